@@ -113,19 +113,19 @@ func serveCheck(order string) error {
 	if err := errors.Join(readErr, err); err != nil {
 		return err
 	}
-	c, err := e.compiledFor(code)
-	if err != nil {
-		return err
-	}
+	e.initialise = a.timedInstance // so a module that is refused for that doesn't reach the cache
+	_, err = e.compiledFor(code)
+	return err
+}
+
+func (a allowance) timedInstance(c *compiled) (*instance, error) {
 	runtime.GC() // or the compiler's garbage would count as the initialisation's time
 	before := processorTime()
-	if _, err := newInstance(c); err != nil {
-		return err
+	p, err := newInstance(c)
+	if took := processorTime() - before; err == nil && took > a.initialise {
+		return nil, invalid(fmt.Errorf("its initialisation takes %v, and the limit is %v", took.Round(time.Millisecond), a.initialise))
 	}
-	if took := processorTime() - before; took > a.initialise {
-		return invalid(fmt.Errorf("its initialisation takes %v, and the limit is %v", took.Round(time.Millisecond), a.initialise))
-	}
-	return nil
+	return p, err
 }
 
 // watch returns when the process has used more than it may, or its parent has gone.

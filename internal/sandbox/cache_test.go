@@ -9,8 +9,10 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,89 +48,119 @@ func only(t *testing.T, dir, pattern string) string {
 
 func TestManyLoadersShareOneCompilation(t *testing.T) {
 	dir := t.TempDir()
-	together := func() os.FileInfo {
-		var loaders sync.WaitGroup
-		for range 16 {
-			loaders.Go(func() { greetThrough(t, dir, cachePatience) })
-		}
-		loaders.Wait()
-		info, _ := os.Stat(only(t, dir, "*/*/*"))
-		return info
+	var loaders sync.WaitGroup
+	var built atomic.Int32
+	for range 16 {
+		loaders.Go(func() {
+			e, _ := NewEngine(dir)
+			e.initialise = func(c *compiled) (*instance, error) {
+				built.Add(1)
+				return newInstance(c)
+			}
+			if err := e.Check(greeterCode(t)); err != nil {
+				t.Error(err)
+			}
+		})
 	}
-	if first, second := together(), together(); !os.SameFile(first, second) || !first.ModTime().Equal(second.ModTime()) {
-		t.Error("the module was compiled again")
+	if loaders.Wait(); built.Load() != 1 {
+		t.Errorf("the module was compiled %d times", built.Load())
 	}
+	only(t, dir, "*")
 }
 
 func TestADamagedCacheIsMadeAnew(t *testing.T) {
-	dir := t.TempDir()
-	greetThrough(t, dir, cachePatience)
-	path := only(t, dir, "*/*/*")
-	// The first bytes hold the functions' offsets, which the engine doesn't check.
-	for at := 0; at < 96; at += 5 {
-		b, _ := os.ReadFile(path)
-		b[at] ^= 0x10
-		if err := os.WriteFile(path, b, 0o600); err != nil {
+	c, hash := cache{dir: t.TempDir()}, sha256.Sum256(greeterCode(t))
+	greetThrough(t, c.dir, cachePatience)
+	sound, _ := os.ReadFile(c.path(hash))
+	e, _ := NewEngine(c.dir)
+	e.Check(guest(nil))
+	another, _ := os.ReadFile(c.path(sha256.Sum256(guest(nil))))
+	damaged := [][]byte{nil, sound[:len(sound)/2], sound[1:], make([]byte, len(sound)), another}
+	for i := range 40 {
+		for _, at := range []int{i * len(sound) / 40, len(sound) - 1 - i} {
+			b := slices.Clone(sound)
+			b[at] ^= 0x10
+			damaged = append(damaged, b)
+		}
+	}
+	for i, b := range damaged {
+		if err := os.WriteFile(c.path(hash), b, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		greetThrough(t, dir, cachePatience)
-		if !isSealed(only(t, dir, "*")) {
-			t.Fatalf("damage at %d was not repaired", at)
+		if c.open(hash) != nil {
+			t.Fatalf("damage %d was not noticed", i)
+		}
+		if greetThrough(t, c.dir, cachePatience); c.open(hash) == nil {
+			t.Fatalf("damage %d was not repaired", i)
 		}
 	}
 }
 
 func TestAPausedCompilerHoldsNobodyUp(t *testing.T) {
-	dir := t.TempDir()
-	greetThrough(t, dir, cachePatience)
-	folder, err := os.Open(only(t, dir, "*"))
-	if err != nil || !tryLock(folder, unix.LOCK_EX) {
-		t.Fatal("the folder could not be locked", err)
-	}
-	defer folder.Close()
-	greetThrough(t, dir, cachePoll)
+	c := cache{dir: t.TempDir()}
+	defer c.lock(sha256.Sum256(greeterCode(t)))()
+	greetThrough(t, c.dir, cachePoll)
+}
+
+// addFile puts a file of this size and age in the cache, and returns its path.
+func (c cache) addFile(name string, size int64, opened time.Time) string {
+	path := c.path(sha256.Sum256([]byte(name)))
+	os.WriteFile(path, nil, 0o600)
+	os.Truncate(path, size)
+	os.Chtimes(path, time.Time{}, opened)
+	return path
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 func TestTheCacheIsBounded(t *testing.T) {
-	dir := t.TempDir()
-	for i := range maxCached + 5 {
-		old := filepath.Join(dir, fmt.Sprint(i, entrySuffix))
-		os.Mkdir(old, 0o700)
-		os.Chtimes(old, time.Time{}, time.Unix(1, 0))
+	c := cache{dir: t.TempDir()}
+	var paths []string
+	for i := range 400 {
+		paths = append(paths, c.addFile(fmt.Sprint(i), smallEntry, time.Unix(int64(i+1), 0)))
 	}
-	greetThrough(t, dir, cachePatience)
-	only(t, dir, "*/"+sealName)
-	if entries, _ := os.ReadDir(dir); len(entries) != maxCached {
-		t.Errorf("there are %d folders", len(entries))
+	mapped, _ := os.Open(paths[0])
+	defer mapped.Close()
+	tryLock(mapped, unix.LOCK_SH)
+	foreign, leftover, beingWritten := filepath.Join(c.dir, "notes"), paths[1]+".1", paths[1]+".2"
+	os.Rename(c.addFile("", 1, time.Unix(1, 0)), foreign)
+	os.Rename(c.addFile("", 1, time.Unix(1, 0)), leftover)
+	os.Rename(c.addFile("", 1, time.Now()), beingWritten)
+	c.prune(300 * smallEntry)
+	for i, path := range paths {
+		if want := i == 0 || i >= 100; exists(path) != want {
+			t.Errorf("file %d is kept: %v", i, !want)
+		}
+	}
+	if !exists(foreign) || exists(leftover) || !exists(beingWritten) {
+		t.Error("of the other files, these are kept:", exists(foreign), exists(leftover), exists(beingWritten))
 	}
 }
 
 func TestSmallModulesPushNoLargeOneOutOfTheCache(t *testing.T) {
 	c := cache{dir: t.TempDir()}
-	add := func(name string, i, size int, at int64) {
-		dir := filepath.Join(c.dir, fmt.Sprint(name, i, entrySuffix))
-		os.Mkdir(dir, 0o700)
-		os.WriteFile(filepath.Join(dir, rewrittenName), make([]byte, size), 0o600)
-		os.Chtimes(dir, time.Time{}, time.Unix(at, 0))
+	large := c.addFile("large", smallEntry, time.Unix(1, 0))
+	for i := range maxSmallEntries + 5 {
+		c.addFile(fmt.Sprint(i), 200, time.Unix(2, 0))
 	}
-	for i := range maxCached + 5 {
-		add("large", i, smallModule, 1)
-		add("small", i, 200, 2)
-	}
-	c.prune()
-	for _, name := range []string{"large*", "small*"} {
-		if left, _ := filepath.Glob(filepath.Join(c.dir, name)); len(left) != maxCached {
-			t.Errorf("%d folders are left of %s", len(left), name)
-		}
+	c.prune(smallEntry)
+	if left, _ := os.ReadDir(c.dir); len(left) != maxSmallEntries+1 || !exists(large) {
+		t.Errorf("%d files are left; the large one: %v", len(left), exists(large))
 	}
 }
 
 func TestACachedModuleIsNotRewrittenAgain(t *testing.T) {
-	dir := t.TempDir()
+	dir, hash := t.TempDir(), sha256.Sum256(greeterCode(t))
+	e, _ := NewEngine(dir)
+	if e.Cached(hash) != nil {
+		t.Fatal("an empty cache has the module")
+	}
 	greetThrough(t, dir, cachePatience)
-	c := cache{dir: dir, patience: cachePatience}
-	if c.compile(sha256.Sum256(greeterCode(t)), nil) == nil {
-		t.Error("the module's code was needed")
+	if p, err := e.Cached(hash).NewInstance(); err != nil || runCall(p, "greet", "Ann").reply != "hello, Ann" {
+		t.Error("the module doesn't run without its code:", err)
 	}
 }
 

@@ -1,7 +1,7 @@
 package sandbox
 
 import (
-	"context"
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,11 +12,9 @@ import (
 	"syscall"
 	"weak"
 
-	"github.com/tetratelabs/wazero"
 	"golang.org/x/sync/singleflight"
 
-	"meridian/internal/sandbox/rewrite"
-	"meridian/internal/sandbox/wasm"
+	"meridian/internal/sandbox/native"
 )
 
 // An Engine compiles modules and makes Programs of them. It is safe for concurrent use.
@@ -25,6 +23,7 @@ import (
 type Engine struct {
 	cache               cache
 	compiling, checking singleflight.Group
+	initialise          func(*compiled) (*instance, error) // a module's first instance
 
 	mu       sync.Mutex
 	modules  map[[sha256.Size]byte]weak.Pointer[compiled] // nil once closed
@@ -32,18 +31,7 @@ type Engine struct {
 	accepted map[[sha256.Size]byte]bool                   // by CheckApart
 }
 
-// compiled is a module as machine code. Each has a runtime of its own, so that
-// the garbage collector can free it, and so that it has its own cache folder.
-type compiled struct {
-	runtime wazero.Runtime
-	module  wazero.CompiledModule
-	bytes   int // about
-}
-
-// compiledPerByte is about the memory that a compiled module takes, for each byte of its rewritten form.
-const compiledPerByte = 5
-
-// largeModule is the size, in bytes, from which loading leaves garbage worth returning to the system.
+// largeModule is the size, in bytes, from which compiling leaves garbage worth returning to the system.
 const largeModule = 256 << 10
 
 var errClosed = errors.New("the sandbox is closed")
@@ -58,9 +46,10 @@ func NewEngine(cacheDir string) (*Engine, error) {
 		}
 	}
 	return &Engine{
-		cache:    cache{dir: cacheDir, patience: cachePatience},
-		modules:  map[[sha256.Size]byte]weak.Pointer[compiled]{},
-		accepted: map[[sha256.Size]byte]bool{},
+		cache:      cache{dir: cacheDir, patience: cachePatience},
+		initialise: newInstance,
+		modules:    map[[sha256.Size]byte]weak.Pointer[compiled]{},
+		accepted:   map[[sha256.Size]byte]bool{},
 	}, nil
 }
 
@@ -71,11 +60,15 @@ func (e *Engine) Load(code []byte) (Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := newInstance(c)
-	if err != nil {
-		return nil, err
+	return c.NewInstance()
+}
+
+// Cached returns the module with this SHA-256, or nil if that would have to be compiled. It takes milliseconds.
+func (e *Engine) Cached(hash [sha256.Size]byte) Template {
+	if c, _ := e.find(hash); c != nil {
+		return c
 	}
-	return p, nil
+	return nil
 }
 
 // Check reports whether Load accepts a module. As that is deterministic, every
@@ -105,6 +98,10 @@ func (e *Engine) compiledFor(code []byte) (*compiled, error) {
 		if c, err := e.find(hash); c != nil || err != nil {
 			return c, err
 		}
+		defer e.cache.lock(hash)()
+		if c, err := e.find(hash); c != nil || err != nil { // another process has built it meanwhile
+			return c, err
+		}
 		c, err := e.build(hash, code)
 		if len(code) >= largeModule {
 			debug.FreeOSMemory()
@@ -117,13 +114,22 @@ func (e *Engine) compiledFor(code []byte) (*compiled, error) {
 	return c.(*compiled), err
 }
 
+// find looks for a module in memory, and then on the disk.
 func (e *Engine) find(hash [sha256.Size]byte) (*compiled, error) {
 	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.modules == nil {
+	c, closed := e.modules[hash].Value(), e.modules == nil
+	e.mu.Unlock()
+	if closed {
 		return nil, errClosed
 	}
-	return e.modules[hash].Value(), nil
+	// A replica that has diverged loads its modules again, and a failing disk under their code may have been the cause.
+	if c != nil && c.code.Intact() {
+		return c, nil
+	}
+	if c = e.cache.open(hash); c != nil {
+		e.remember(hash, c)
+	}
+	return c, nil
 }
 
 func (e *Engine) remember(hash [sha256.Size]byte, c *compiled) {
@@ -136,64 +142,17 @@ func (e *Engine) remember(hash [sha256.Size]byte, c *compiled) {
 }
 
 func (e *Engine) build(hash [sha256.Size]byte, code []byte) (*compiled, error) {
-	if c := e.cache.compile(hash, code); c != nil {
+	a, machineCode, err := buildArtifact(code, e.initialise)
+	if err != nil {
+		return nil, err
+	}
+	e.cache.add(hash, a, machineCode)
+	if c := e.cache.open(hash); c != nil {
 		return c, nil
 	}
-	code, err := prepare(code)
-	if err != nil {
-		return nil, invalid(err)
-	}
-	return compile(code, wazero.NewRuntimeConfigCompiler())
-}
-
-// prepare returns the rewritten module.
-func prepare(code []byte) ([]byte, error) {
-	m, err := wasm.Decode(code)
+	private, err := native.Copy(bytes.NewReader(machineCode), a.Code)
 	if err != nil {
 		return nil, err
 	}
-	if err := fitToABI(m); err != nil {
-		return nil, err
-	}
-	if err := rewrite.Module(m, exportHandle); err != nil {
-		return nil, err
-	}
-	return m.Encode(), nil
+	return a.open(private)
 }
-
-// compile validates and compiles a rewritten module. It does so on one goroutine,
-// though several would be faster, so that a module that makes the compiler panic
-// is refused and doesn't stop the process.
-//
-// The config must name the compiler. Left to choose, the engine falls back on its
-// interpreter where it can't map code, and that gives other outcomes.
-func compile(code []byte, config wazero.RuntimeConfig) (_ *compiled, err error) {
-	defer func() {
-		r := recover()
-		if cause, ok := r.(error); ok {
-			err = blame(fmt.Errorf("the compiler failed on it: %w", cause))
-		} else if r != nil {
-			err = invalid(fmt.Errorf("the compiler failed on it: %v", r))
-		}
-	}()
-	ctx := context.Background()
-	r := wazero.NewRuntimeWithConfig(ctx, config.WithDebugInfoEnabled(false))
-	if err := provideImports(ctx, r); err != nil {
-		return nil, err
-	}
-	module, err := r.CompileModule(ctx, code)
-	if err != nil {
-		return nil, blame(err)
-	}
-	return &compiled{r, module, compiledPerByte * len(code)}, nil
-}
-
-// blame calls the engine's error the module's fault, unless the system has refused something.
-func blame(err error) error {
-	if errors.As(err, new(syscall.Errno)) {
-		return fmt.Errorf("this machine can't map compiled code: %w", err)
-	}
-	return invalid(err)
-}
-
-func invalid(why error) error { return fmt.Errorf("%w: %w", ErrInvalidModule, why) }

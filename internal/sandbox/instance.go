@@ -57,7 +57,7 @@ type scan struct {
 	from, to []byte
 }
 
-// newInstance instantiates a module, initialises it and takes its image.
+// newInstance instantiates a module. Unless that has a snapshot, it initialises it and takes its image.
 func newInstance(c *compiled) (*instance, error) {
 	mem, err := newMemory()
 	if err != nil {
@@ -84,9 +84,16 @@ func newInstance(c *compiled) (*instance, error) {
 	})
 	runtime.AddCleanup(p, func(free func()) { free() }, p.free)
 	p.renewHandle()
-	if err := p.initialise(); err != nil {
+	if c.start != nil {
+		err = p.restore(c.start, c.image)
+	} else if err = p.initialise(); err != nil {
+		err = invalid(fmt.Errorf("its initialisation failed: %w", err))
+	} else {
+		err = mem.saveImage()
+	}
+	if err != nil {
 		p.Close()
-		return nil, invalid(fmt.Errorf("its initialisation failed: %w", err))
+		return nil, err
 	}
 	return p, nil
 }
@@ -100,7 +107,7 @@ func (p *instance) renewHandle() {
 
 // Bytes implements Resident.
 func (p *instance) Bytes() (own, shared int) {
-	if own = p.memory.residentBytes(); p.nativeStack.Kind() == reflect.Slice {
+	if own = p.compiled.own + p.memory.residentBytes(); p.nativeStack.Kind() == reflect.Slice {
 		own += p.nativeStack.Len()
 	}
 	return own, p.compiled.bytes
@@ -125,7 +132,6 @@ func (p *instance) initialise() error {
 	if _, ok := p.memory.read(p.inbox.address, p.inbox.size); !ok {
 		return errors.New("its inbox lies outside its memory")
 	}
-	p.memory.saveImage()
 	p.imageTicks = p.ticks
 	p.run = run{}
 	return nil

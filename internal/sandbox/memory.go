@@ -2,8 +2,6 @@ package sandbox
 
 import (
 	"bytes"
-	"fmt"
-	"os"
 
 	"github.com/tetratelabs/wazero/api"
 	"github.com/tetratelabs/wazero/experimental"
@@ -24,8 +22,10 @@ type memory struct {
 	guest     []byte // from the guest's address 0 to its present size
 	image     []byte
 	imageSize int
-	imageUsed int // the bytes of its pages that are not zero
-	grown     int // the most of keptGrowth that has been used
+	ownImage  *image // unless it is the module's
+	written   []bool // for each page within the image's size, whether it may be a private copy
+	private   int    // the bytes of those, and of the pages below Base
+	grown     int    // the most of keptGrowth that has been used
 	engine    api.Memory
 	shrinking bool
 }
@@ -35,23 +35,22 @@ const (
 	span = rewrite.MaxMemory + wasm.PageSize
 	// keptGrowth is how much grown memory stays with the process, for the next message.
 	keptGrowth = 4 << 20
+	// countedPage is the unit in which written memory is counted: the usual size of the system's pages.
+	countedPage = 4 << 10
 )
 
 func newMemory() (*memory, error) {
-	const size = rewrite.Base + 2*span
-	b, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	b, err := reserve(rewrite.Base + span)
 	if err != nil {
-		return nil, fmt.Errorf("reserving a guest's memory: %w", err)
+		return nil, err
 	}
-	return &memory{
-		mapping: b,
-		marks:   b[:rewrite.Base],
-		guest:   b[rewrite.Base : rewrite.Base : rewrite.Base+span],
-		image:   b[rewrite.Base+span:],
-	}, nil
+	return &memory{mapping: b, marks: b[:rewrite.Base], guest: b[rewrite.Base:rewrite.Base]}, nil
 }
 
-func (m *memory) unmap() { _ = unix.Munmap(m.mapping) } // fails only if it isn't mapped
+func (m *memory) unmap() {
+	_ = unix.Munmap(m.mapping) // fails only if it isn't mapped
+	m.ownImage.close()
+}
 
 // Allocate implements experimental.MemoryAllocator.
 func (m *memory) Allocate(_, _ uint64) experimental.LinearMemory { return m }
@@ -94,20 +93,29 @@ func (m *memory) liveMarks() []byte { return m.marks[:len(m.guest)/rewrite.Block
 func (m *memory) tags() []byte { return m.marks[rewrite.Tags:][:rewrite.TagsBytes] }
 
 // saveImage makes the present contents the image.
-func (m *memory) saveImage() {
-	zero := make([]byte, os.Getpagesize())
-	for at := 0; at < len(m.guest); at += len(zero) {
-		if page := m.guest[at : at+len(zero)]; !bytes.Equal(page, zero) {
-			m.imageUsed += copy(m.image[at:], page)
-		}
-	}
-	m.imageSize = len(m.guest)
+func (m *memory) saveImage() (err error) {
 	clear(m.liveMarks())
 	clear(m.tags())
+	if m.ownImage, err = newImage(usedPages(m.guest)); err == nil {
+		m.image, m.imageSize = m.ownImage.bytes, len(m.guest)
+		m.private = rewrite.Base + m.imageSize + m.ownImage.resident
+	}
+	return err
 }
 
-// residentBytes is the most that the system holds for the memory, after a reset.
-func (m *memory) residentBytes() int { return rewrite.Base + m.imageSize + m.grown + m.imageUsed }
+// startFrom gives an empty memory a module's image, and the pages below Base that go with it.
+func (m *memory) startFrom(i *image, base []wasm.Data) error {
+	m.image, m.imageSize = i.bytes, len(m.guest)
+	m.written, m.private = make([]bool, m.imageSize/countedPage), copyRuns(m.marks, base)+len(m.liveMarks())
+	if i.file != nil {
+		return i.fill(m.guest)
+	}
+	m.private += copyRuns(m.guest, i.runs)
+	return nil
+}
+
+// residentBytes is about the most that the system holds for this memory alone, after a reset.
+func (m *memory) residentBytes() int { return m.private + m.grown }
 
 // reset puts the image back, and returns the price of doing so.
 func (m *memory) reset() (price int64) {
@@ -126,6 +134,11 @@ func (m *memory) reset() (price int64) {
 		}
 		to := i*rewrite.BlockSize + rewrite.Overhang
 		copy(guest[from:to], m.image[from:to])
+		for page := from / countedPage; page <= to/countedPage && page < len(m.written); page++ {
+			if !m.written[page] {
+				m.written[page], m.private = true, m.private+countedPage
+			}
+		}
 	}
 	clear(m.tags())
 	if len(m.guest) > m.imageSize {

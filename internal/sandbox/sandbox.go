@@ -89,11 +89,26 @@ type Program interface {
 // A Resident is a Program that knows what memory it holds, and can free that at once. Those of an Engine are.
 type Resident interface {
 	Program
-	// Bytes returns about the most memory that it holds between two runs: its own, and the code that it shares with
-	// the other instances of its module. The figures may differ between replicas.
+	// Bytes returns about the most memory that it holds between two runs: its own, and what it shares with the
+	// other instances of its module. Machine code, which is mapped from the disk, doesn't count. The figures may differ between replicas.
 	Bytes() (own, shared int)
 	// Close frees its own. It must not be used again.
 	Close()
+}
+
+// A Template is a compiled module. It is safe for concurrent use, and is freed when neither it nor an instance is reachable.
+type Template interface {
+	// NewInstance needs no compiler. It takes a fraction of a millisecond, unless the module's initialisation fills far
+	// more memory than its code has bytes: that is then run again.
+	NewInstance() (Program, error)
+}
+
+// TemplateOf returns the Template of one of an Engine's Programs, and nil for any other.
+func TemplateOf(p Program) Template {
+	if p, ok := p.(*instance); ok {
+		return p.compiled
+	}
+	return nil
 }
 
 // Refusals, which a Host returns and the guest is told of.
