@@ -68,6 +68,7 @@ type Check struct {
 	Invalid  bool // it can't be counted on for this move
 	Passed   bool // a majority has verified its copies, and the source may freeze
 	Paused   bool
+	NoModule bool // the service's module has yet to be loaded
 }
 
 // offers returns the spaces that destinations may read.
@@ -129,7 +130,7 @@ func (h *Host) Chores() *Chores {
 		if a.stage == verifying || a.stage == awaitingSeal {
 			// Once the source may freeze, there is no time to fetch a copy again: the group would wait for it at the takeover.
 			invalid := wrong || fetching && a.stage == awaitingSeal
-			c.Checks = append(c.Checks, Check{move, a.bytes, a.copy.state == copyVerified, fetching || wrong, invalid, a.stage == awaitingSeal, a.paused})
+			c.Checks = append(c.Checks, Check{move, a.bytes, a.copy.state == copyVerified, fetching || wrong, invalid, a.stage == awaitingSeal, a.paused, h.residences.awaitedBy(move) != nil})
 		}
 	}
 	for move, index := range h.settling {

@@ -143,6 +143,8 @@ func (h *Host) obey(m *control.Message) {
 		h.onFlush(m.Flush)
 	case *control.Message_Module:
 		h.onModule(m.Module)
+	case *control.Message_ModuleBudget:
+		h.onModuleBudget(m.ModuleBudget)
 	case *control.Message_DropModule:
 		h.onDropModule(m.DropModule)
 	case *control.Message_Begin:
@@ -186,7 +188,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	wake := h.takeTurns(budget)
 	h.merge(h.desk())
 	h.copyWaiting()
-	h.reloadModule()
+	wake = min(wake, h.reloadModules())
 	return min(wake, h.drainOverflows(), h.advanceDoubts(), h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
 }
 

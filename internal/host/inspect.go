@@ -24,6 +24,9 @@ type meter struct {
 }
 
 type meters struct {
+	unloads       uint64 // of modules, for the budget
+	compilerWaits uint64 // see instanceMaker
+
 	calls, forwarded uint64
 	fuel             int64
 	busy             float64
@@ -104,7 +107,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		Calls: h.meters.calls, Forwarded: h.meters.forwarded, CalendarLead: h.describeCalendars(grid.Time(q.SteadyTime)),
 		Refusals: h.meters.refusals, Refused: h.meters.refused,
 		WaitingMemory: describePool(h.waitingPool()), RecordMemory: describePool(h.recordPool()),
-		UnansweredCalls: describePool(h.unansweredPool()),
+		UnansweredCalls: describePool(h.unansweredPool()), Modules: h.describeModules(),
 	}
 	for _, w := range h.crews {
 		load.Rejects += w.rejects
@@ -150,7 +153,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	}
 	for _, s := range listed {
 		load.Top = append(load.Top, &control.ServiceLoad{
-			Service: uint32(s.id), Address: h.rows[s.id].address, Busy: s.meter.demand,
+			Service: uint32(s.id), Address: h.rows[s.id].address, Busy: s.meter.demand, Module: moduleID(s.module),
 			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.data.Bytes, Waiting: s.waiting(),
 			WaitingBytes: int64(s.mailBytes), RecordBytes: int64(s.chargedBytes), WaitNanos: int64(s.expectedWait()),
 		})

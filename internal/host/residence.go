@@ -10,8 +10,8 @@ import (
 	"meridian/internal/wire"
 )
 
-// Loading a module takes a tenth of a second or more, and a group may have more modules than its replicas have memory
-// for. If each replica loaded a module again when a handler needed it, every service would wait for that. So the log
+// A group may have more modules than its budget allows, and its replicas may have lost their compiled code. If each
+// replica loaded a module when a handler needed it, every service would wait for that. So the log
 // decides which modules are loaded. A service whose module is not sits out its turns, while the replicas load that
 // in the background as they do a new one.
 //
@@ -39,23 +39,39 @@ const (
 type residences struct {
 	byHash map[moduleHash]*residence
 	in     [reloading + 1]int // how many are in each state
+	bytes  int                // that those which are not unloaded count for
+	budget int                // as the operator has set it, or 0
+	pinned map[grid.MoveID]moduleHash
+}
+
+func (rs *residences) count(r *residence, n int) {
+	if rs.in[r.state] += n; r.state != unloaded {
+		rs.bytes += n * r.memory()
+	}
+}
+
+func (rs *residences) byAge() []*residence {
+	return slices.SortedFunc(maps.Values(rs.byHash), (*residence).compareAge)
 }
 
 func (h *Host) addResidence(r *residence) {
 	h.residences.byHash[r.hash] = r
-	h.residences.in[r.state]++
-	h.programs.want(r.hash, r.state != unloaded)
+	if h.residences.count(r, +1); r.state == unloaded {
+		h.programs.unload(r.hash)
+	} else {
+		h.programs.allow(r.hash, r.memory())
+	}
 }
 
 func (h *Host) removeResidence(r *residence) {
 	delete(h.residences.byHash, r.hash)
-	h.residences.in[r.state]--
-	h.programs.want(r.hash, false)
+	h.residences.count(r, -1)
+	h.programs.unload(r.hash)
 }
 
 func (h *Host) setResidence(r *residence, state residenceState) {
-	h.residences.in[r.state]--
-	r.state, r.since = state, h.env.Now
+	h.residences.count(r, -1)
+	r.state, r.since, h.choresChanged = state, h.env.Now, true
 	h.addResidence(r)
 }
 
@@ -64,13 +80,7 @@ func (r *residence) compareAge(o *residence) int {
 	return cmp.Or(cmp.Compare(r.rank, o.rank), bytes.Compare(r.hash[:], o.hash[:]))
 }
 
-// loadedPerByte is about the memory that a Go module takes with one instance, for each byte of its code.
-const loadedPerByte = 14
-
-// memoryOf is the same on all replicas, unlike what they measure. It leaves some room for further instances.
-func (h *Host) memoryOf(r *residence) int {
-	return r.codeBytes*loadedPerByte + h.limits.ProgramBytes.Get()/h.limits.MaxPrograms.Get()
-}
+func (r *residence) memory() int { return grid.ModuleMemory(r.codeBytes) }
 
 // waitsForModule also asks for the module.
 func (s *service) waitsForModule() bool {
@@ -85,50 +95,76 @@ func (s *service) waitsForModule() bool {
 	return r != nil && r.state != loaded
 }
 
-// turnShare is the part of the memory for modules that changes hands in one turn: a Go module, or a dozen small ones.
+// turnShare is the part of the budget that changes hands in one turn.
 const turnShare = 8
 
-// reloadModule ends an entry. It has modules loaded a few at a time.
-func (h *Host) reloadModule() {
+// reloadModules ends an entry. Of the modules that services or moves wait for, those that fit are loaded at once, and the
+// others a few at a time. It returns when it wants the next entry.
+func (h *Host) reloadModules() grid.Time {
+	rs := &h.residences
 	var wanted []*residence
 	for _, w := range h.crews {
 		wanted, w.wanted = append(wanted, w.wanted...), nil
 	}
-	if len(wanted) == 0 || h.residences.in[reloading] > 0 {
-		return
+	if rs.in[unloaded] == 0 {
+		return grid.Never
 	}
-	for _, r := range h.residences.byHash {
-		if r.state == loaded && !h.limits.ModuleTurn.Reached(h.env.Now.Sub(r.since)) {
-			return
+	for move := range rs.pinned {
+		if r := rs.awaitedBy(move); r != nil && r.state == unloaded {
+			wanted = append(wanted, r)
 		}
 	}
-	h.env.Note("module loaded again")
+	if len(wanted) == 0 {
+		return grid.Never
+	}
 	slices.SortFunc(wanted, (*residence).compareAge)
-	room := h.limits.ProgramBytes.Get() / turnShare
-	for i, r := range slices.Compact(wanted) {
-		if room -= h.memoryOf(r); room < 0 && i > 0 {
-			return
-		}
-		h.makeRoomFor(r)
-		h.setResidence(r, reloading)
-		h.compiling[r.hash], h.choresChanged = struct{}{}, true
+	room := h.moduleBudget() - rs.bytes
+	if h.turnIsOver() {
+		room = max(room, h.moduleBudget()/turnShare, wanted[0].memory())
 	}
+	var chosen []*residence
+	needed, wake := 0, grid.Never
+	for _, r := range slices.Compact(wanted) {
+		if needed+r.memory() > room {
+			wake = h.env.Now.Add(h.limits.ModuleTurn.Get())
+			break
+		}
+		chosen, needed = append(chosen, r), needed+r.memory()
+	}
+	if needed > 0 {
+		h.env.Note("module loaded again")
+		h.makeRoom(needed)
+	}
+	for _, r := range chosen {
+		h.setResidence(r, reloading)
+		h.compiling[r.hash] = struct{}{}
+	}
+	return wake
 }
 
-// makeRoomFor unloads other modules until one more fits.
-func (h *Host) makeRoomFor(next *residence) {
-	var others []*residence
-	needed := h.memoryOf(next)
+// turnIsOver reports whether the modules that were loaded last have had their time.
+func (h *Host) turnIsOver() bool {
 	for _, r := range h.residences.byHash {
-		if r != next && r.state != unloaded {
-			needed += h.memoryOf(r)
-		}
-		if r != next && r.state == loaded {
-			others = append(others, r)
+		if r.state == reloading || r.state == loaded && !h.limits.ModuleTurn.Reached(h.env.Now.Sub(r.since)) {
+			return false
 		}
 	}
-	if !h.limits.ProgramBytes.Exceeded(needed) {
+	return true
+}
+
+// makeRoom unloads modules until so many more bytes fit in the budget.
+func (h *Host) makeRoom(needed int) {
+	rs := &h.residences
+	fits := func() bool { return rs.bytes+needed <= h.moduleBudget() }
+	if fits() {
 		return
+	}
+	pinned := slices.Collect(maps.Values(rs.pinned))
+	var others []*residence
+	for _, r := range rs.byHash {
+		if r.state == loaded && !slices.Contains(pinned, r.hash) {
+			others = append(others, r)
+		}
 	}
 	usedAt := map[moduleHash]grid.Time{}
 	for s := range h.services {
@@ -143,8 +179,8 @@ func (h *Host) makeRoomFor(next *residence) {
 		return grid.Never
 	}
 	slices.SortFunc(others, func(a, b *residence) int { return cmp.Or(cmp.Compare(idleSince(a), idleSince(b)), b.compareAge(a)) })
-	for ; len(others) > 0 && h.limits.ProgramBytes.Exceeded(needed); others = others[1:] {
-		if needed -= h.memoryOf(others[0]); idleSince(others[0]) == grid.Never {
+	for ; len(others) > 0 && !fits(); others = others[1:] {
+		if h.meters.unloads++; idleSince(others[0]) == grid.Never {
 			others[0].rank = h.env.Now
 		}
 		h.setResidence(others[0], unloaded)
@@ -153,13 +189,14 @@ func (h *Host) makeRoomFor(next *residence) {
 
 func (rs *residences) append(b []byte) []byte {
 	b = wire.Uint(b, len(rs.byHash))
-	for _, r := range slices.SortedFunc(maps.Values(rs.byHash), (*residence).compareAge) {
+	for _, r := range rs.byAge() {
 		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, r.hash[:]), r.codeBytes), r.state), r.since), r.rank)
 	}
 	return b
 }
 
 func (h *Host) readResidences(r *wire.Reader) {
+	h.loadModuleBudget()
 	for range r.Count() {
 		h.addResidence(&residence{readModuleHash(r), int(r.Uint()), min(residenceState(r.Uint()), reloading), grid.Time(r.Uint()), grid.Time(r.Uint())})
 	}

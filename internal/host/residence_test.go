@@ -12,8 +12,9 @@ import (
 )
 
 func TestModulesThatDoNotFitTakeTurnsAndNoHandlerWaitsForALoad(t *testing.T) {
-	const modules, first, entries = 24, 10, 400
+	const modules, first, entries, budget = 24, 10, 400, 112 << 20
 	g := newBench(t)
+	g.host.onModuleBudget(budget)
 	loadedInAnEntry := 0
 	g.expectServed()
 	g.host.programs.load = func([]byte) (sandbox.Program, error) {
@@ -52,7 +53,7 @@ func TestModulesThatDoNotFitTakeTurnsAndNoHandlerWaitsForALoad(t *testing.T) {
 		load()
 	}
 	g.expect(fmt.Sprint(loadedInAnEntry, len(ran)), fmt.Sprint(0, modules+1))
-	g.atMost("modules in memory", len(g.host.programs.modules), defaults.Host.ProgramBytes.Get()/(loadedPerByte<<21))
+	g.atMost("modules in memory", len(g.host.programs.modules), budget/grid.ModuleMemory(2<<20)+1)
 	before := g.host.residences.append(nil)
 	g.restart()
 	g.expect(g.host.residences.append(nil), fmt.Sprint(before))
@@ -61,6 +62,7 @@ func TestModulesThatDoNotFitTakeTurnsAndNoHandlerWaitsForALoad(t *testing.T) {
 func TestAModuleThatWasOnlyIdleKeepsItsRankAndSmallOnesAreLoadedTogether(t *testing.T) {
 	const modules, first = 400, 10
 	g, ran := newBench(t), map[string]int{}
+	g.host.onModuleBudget(192 << 20)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 		ran[m.Self]++
 		return h.Reply(nil)

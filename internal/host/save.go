@@ -131,7 +131,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		arrivals: map[grid.MoveID]*arrival{}, heldCopies: map[grid.MoveID]*heldCopies{}, settling: map[grid.MoveID]uint64{},
 		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, modules: map[moduleHash]*loadedModule{}, evicted: map[moduleHash]bool{}},
 	}
-	h.residences.byHash, h.programs.unwanted = map[moduleHash]*residence{}, map[moduleHash]bool{}
+	h.residences.byHash, h.residences.pinned, h.programs.allowed = map[moduleHash]*residence{}, map[grid.MoveID]moduleHash{}, map[moduleHash]int{}
 	h.programs.returned.L = &h.programs.mu
 	for i := range h.crews {
 		h.crews[i] = &crew{host: h, env: env, limits: h.limits, store: env.Store}
@@ -340,5 +340,6 @@ func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 	}
 	a.service.sum, a.recordBytes = readSum(r), int(r.Uint())
 	h.arrivals[move] = a
+	h.loadPin(move)
 	h.loadCopy(a, r)
 }

@@ -150,9 +150,12 @@ type Host struct {
 	SweepItems Count `default:"1024" draw:"1.."`
 	// TidyRecords is how many records are written back in one step before a checkpoint.
 	TidyRecords Count `default:"1024" draw:"1.."`
-	// MaxPrograms is how many modules' instances are kept. Others are loaded again when needed.
-	MaxPrograms Count `default:"96" draw:"1.."`
-	// ProgramBytes is the memory that they may hold, with their code. A Go module with one instance takes about 25 MiB.
+	// ModuleBudget is the memory for a group's modules, unless an operator has set another. A Go module counts for about
+	// 10 MiB. With too little, nothing could be deployed: the simulated operator sets the smaller ones.
+	ModuleBudget Bytes `default:"8GiB" draw:"256MiB.."`
+	// MaxPrograms is how many idle instances of modules are kept. Others are made again when needed.
+	MaxPrograms Count `default:"4096" draw:"1.."`
+	// ProgramBytes is the memory that modules and their instances may hold beyond what they count for in the budget.
 	ProgramBytes Bytes `default:"384MiB" draw:"1B.."`
 	// ModuleIdle is how long a module must have been unused to be unloaded before one that is in use.
 	ModuleIdle Duration `default:"10s" draw:"1ms.."`

@@ -79,9 +79,7 @@ type Replica struct {
 	// EarlyReplayBytes is how much of the log may be handed to the machine lane while the rest is still being read. It
 	// stays in memory until it has been applied.
 	EarlyReplayBytes Bytes `default:"128MiB" draw:"1B.."`
-	// PreloadedModules is how many modules are loaded after a start, before any call needs them.
-	PreloadedModules Count `default:"8" draw:"1.."`
-	// ModuleLoaders is how many of those are loaded at a time.
+	// ModuleLoaders is how many modules are loaded at a time, and how many are compiled if the cache has lost them.
 	ModuleLoaders Count `default:"3" draw:"1.."`
 	// ColdRead is what a replay is taken to spend on a key that is not in the cache.
 	ColdRead Duration `default:"20us" draw:"1us..100us"`

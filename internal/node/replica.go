@@ -167,7 +167,7 @@ func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
 func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	stopped := make(chan error, 1)
 	config := replicaConfig(k.folder, k.config)
-	config.Load, config.Log, config.Ballast = engine.Load, k.log, k.ballast
+	config.Load, config.Cached, config.Log, config.Ballast = engine.Load, engine.Cached, k.log, k.ballast
 	config.NewStopwatch = func() host.Stopwatch { return new(process.Stopwatch) }
 	config.CPUTimes = process.CPUTimes
 	config.Stopped = func(err error) {

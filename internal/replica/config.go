@@ -33,6 +33,8 @@ type Config struct {
 	UnrankedCompactions bool
 	// Load compiles a module. It is called from more than one lane.
 	Load func(code []byte) (sandbox.Program, error)
+	// Cached, if set, returns a module that this machine has compiled before, or else nil. It too is called from any lane.
+	Cached func(hash [32]byte) sandbox.Template
 	// NewStopwatch, if set, lets a leader time its services. It is called for each crew.
 	NewStopwatch func() host.Stopwatch
 	// CPUTimes, if set, returns the seconds of CPU time that the machine has ever used, and has been denied by a hypervisor.

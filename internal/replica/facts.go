@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -40,7 +39,7 @@ func (r *Replica) stand() {
 	r.disk.reported = r.disk.credit
 	s := &control.Standing{
 		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring,
-		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
+		Compiled: r.state.modules.compiled, Uncompiled: r.state.modules.uncompiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
 		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: r.durable(),
 		Starved: r.disk.starvedLong, EraseRequest: r.disk.request, StolenPercent: r.steal.percent(),
@@ -148,11 +147,12 @@ func (r *Replica) noteDone(s *control.Standing) {
 
 // A chore is a module to compile, a stage of a move's copy, a service to freeze, or an index to reach.
 type chore struct {
-	module string
-	move   grid.MoveID
-	stage  control.Ready_Stage
-	frozen bool
-	index  uint64
+	module     string
+	uncompiled bool // that module is to be unloaded instead
+	move       grid.MoveID
+	stage      control.Ready_Stage
+	frozen     bool
+	index      uint64
 }
 
 type agreement struct {
@@ -229,14 +229,7 @@ func (f *facts) review() {
 	f.reviewCredit()
 	chores, before := &f.r.state.chores, f.agreed
 	f.agreed = nil
-	for _, hash := range chores.Compile {
-		has := func(s *control.Standing) bool {
-			return slices.ContainsFunc(s.Compiled, func(h []byte) bool { return bytes.Equal(h, hash[:]) })
-		}
-		if ok, _ := f.agree(before, chore{module: string(hash[:])}, &f.r.limits.CopyGrace, has); ok {
-			f.note().Compiled = append(f.note().Compiled, hash[:])
-		}
-	}
+	f.reviewModules(before)
 	maps.DeleteFunc(f.outwaited, func(move grid.MoveID, _ []int) bool {
 		return !slices.ContainsFunc(chores.Copies, func(c host.Copy) bool { return c.Move == move })
 	})
@@ -259,7 +252,7 @@ func (f *facts) review() {
 		if !c.Verified {
 			continue // a leader that has yet to verify its own copy would keep the frozen service waiting for that
 		}
-		if !f.holdersKeepUp(c.Move) {
+		if c.NoModule || !f.holdersKeepUp(c.Move) {
 			continue
 		}
 		if ok, _ := f.agree(before, chore{move: c.Move, stage: control.Ready_VERIFIED}, &f.r.limits.ApplyGrace, reached(c.Move, control.Ready_VERIFIED)); ok {
@@ -440,7 +433,7 @@ func (f *facts) reportCopies() {
 	}
 	for _, c := range f.r.state.chores.Checks {
 		next := chore{move: c.Move, stage: control.Ready_VERIFIED}
-		if _, agreed := f.agreed[next]; !agreed && !checking && c.Verified && !c.Passed && !c.Paused && stalled.move == 0 {
+		if _, agreed := f.agreed[next]; !agreed && !checking && c.Verified && !c.Passed && !c.Paused && !c.NoModule && stalled.move == 0 {
 			stalled = next
 		}
 	}

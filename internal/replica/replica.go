@@ -99,7 +99,7 @@ type state struct {
 	unread     uint64      // see progress
 	chores     host.Chores
 	choresAt   time.Duration // when they changed
-	compiled   [][]byte
+	modules    moduleReport
 	copies     []transfer.Status
 	inquiry    inquiry
 	agreement  witnessing

@@ -50,6 +50,9 @@ func (c *compiled) NewInstance() (Program, error) {
 	return p, nil
 }
 
+// Bytes implements Template.
+func (c *compiled) Bytes() int { return c.bytes }
+
 // buildArtifact returns a module's artifact and its machine code. It makes one instance, with initialise.
 func buildArtifact(code []byte, initialise func(*compiled) (*instance, error)) (*artifact, []byte, error) {
 	m, err := rewritten(code)

@@ -101,6 +101,8 @@ type Template interface {
 	// NewInstance needs no compiler. It takes a fraction of a millisecond, unless the module's initialisation fills far
 	// more memory than its code has bytes: that is then run again.
 	NewInstance() (Program, error)
+	// Bytes returns the memory that its instances share: see Resident.
+	Bytes() int
 }
 
 // TemplateOf returns the Template of one of an Engine's Programs, and nil for any other.

@@ -30,6 +30,7 @@ type member struct {
 	tuning   replica.Tuning
 	backup   *simdisk.Image // an old copy of the disk
 	cpu      cpuTimes
+	compiled moduleCache
 
 	memory  replica.Memory // of its process
 	life    *simworld.Life // nil while it is down
@@ -78,7 +79,7 @@ func (m *member) disarm() {
 func (m *member) config() replica.Config {
 	return replica.Config{
 		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: m.group.oldDisks,
-		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
+		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.compile, Cached: m.cached, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,
 		Applied: func(index, trace uint64, wall grid.Time) {
 			m.checkDeadlines(wall)
@@ -204,6 +205,7 @@ func (m *member) kill() {
 
 // cutPower is the death of the machine, which nobody hears of.
 func (m *member) cutPower() {
+	clear(m.compiled)
 	m.disk.PowerCut(m.s.Rand)
 	m.end()
 }

@@ -230,7 +230,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{55, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type BlockedService_Cause int32
@@ -285,7 +285,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{57, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{58, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -340,6 +340,7 @@ type Message struct {
 	//	*Message_Held
 	//	*Message_DropModule
 	//	*Message_ModuleGone
+	//	*Message_ModuleBudget
 	//	*Message_Quota
 	//	*Message_QuotaUse
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
@@ -591,6 +592,15 @@ func (x *Message) GetModuleGone() *ModuleGone {
 	return nil
 }
 
+func (x *Message) GetModuleBudget() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_ModuleBudget); ok {
+			return x.ModuleBudget
+		}
+	}
+	return 0
+}
+
 func (x *Message) GetQuota() *Quota {
 	if x != nil {
 		if x, ok := x.Kind.(*Message_Quota); ok {
@@ -705,6 +715,10 @@ type Message_ModuleGone struct {
 	ModuleGone *ModuleGone `protobuf:"bytes,51,opt,name=module_gone,json=moduleGone,proto3,oneof"`
 }
 
+type Message_ModuleBudget struct {
+	ModuleBudget int64 `protobuf:"varint,52,opt,name=module_budget,json=moduleBudget,proto3,oneof"` // from the registry: bytes, or 0 for the default
+}
+
 type Message_Quota struct {
 	Quota *Quota `protobuf:"bytes,70,opt,name=quota,proto3,oneof"`
 }
@@ -758,6 +772,8 @@ func (*Message_Held) isMessage_Kind() {}
 func (*Message_DropModule) isMessage_Kind() {}
 
 func (*Message_ModuleGone) isMessage_Kind() {}
+
+func (*Message_ModuleBudget) isMessage_Kind() {}
 
 func (*Message_Quota) isMessage_Kind() {}
 
@@ -1660,6 +1676,7 @@ func (x *Begun) GetInRounds() bool {
 
 type Expect struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
+	Module         []byte                 `protobuf:"bytes,50,opt,name=module,proto3" json:"module,omitempty"`
 	Move           uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
 	Service        uint32                 `protobuf:"varint,2,opt,name=service,proto3" json:"service,omitempty"`
 	Source         uint32                 `protobuf:"varint,3,opt,name=source,proto3" json:"source,omitempty"`
@@ -1699,6 +1716,13 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
 	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Expect) GetModule() []byte {
+	if x != nil {
+		return x.Module
+	}
+	return nil
 }
 
 func (x *Expect) GetMove() uint64 {
@@ -2618,6 +2642,8 @@ type Facts struct {
 	Reachable []uint32 `protobuf:"varint,1,rep,packed,name=reachable,proto3" json:"reachable,omitempty"`
 	// Modules that all live replicas, and a majority, have compiled.
 	Compiled [][]byte `protobuf:"bytes,2,rep,name=compiled,proto3" json:"compiled,omitempty"`
+	// Modules that the leader has yet to compile again, or so many replicas that no majority is left.
+	Uncompiled [][]byte `protobuf:"bytes,50,rep,name=uncompiled,proto3" json:"uncompiled,omitempty"`
 	// Moves whose copy all live replicas, and a majority, hold.
 	Copied  []uint64    `protobuf:"varint,3,rep,packed,name=copied,proto3" json:"copied,omitempty"`
 	Copying []*Progress `protobuf:"bytes,4,rep,name=copying,proto3" json:"copying,omitempty"`
@@ -2696,6 +2722,13 @@ func (x *Facts) GetReachable() []uint32 {
 func (x *Facts) GetCompiled() [][]byte {
 	if x != nil {
 		return x.Compiled
+	}
+	return nil
+}
+
+func (x *Facts) GetUncompiled() [][]byte {
+	if x != nil {
+		return x.Uncompiled
 	}
 	return nil
 }
@@ -2976,10 +3009,11 @@ func (x *DiskCredit) GetCompaction() int64 {
 type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	Trace         uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"`     // after that entry
-	Durable       uint64                 `protobuf:"varint,18,opt,name=durable,proto3" json:"durable,omitempty"` // the index that it has applied, has in its log on disk, and has read the copies for
-	Sound         bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`      // it has caught up, and has a state
-	Compiled      [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`
+	Trace         uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"`          // after that entry
+	Durable       uint64                 `protobuf:"varint,18,opt,name=durable,proto3" json:"durable,omitempty"`      // the index that it has applied, has in its log on disk, and has read the copies for
+	Sound         bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`           // it has caught up, and has a state
+	Compiled      [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`      // of the modules that the group waits for, sorted
+	Uncompiled    [][]byte               `protobuf:"bytes,50,rep,name=uncompiled,proto3" json:"uncompiled,omitempty"` // of those that it may run, sorted
 	Copied        []uint64               `protobuf:"varint,5,rep,packed,name=copied,proto3" json:"copied,omitempty"`
 	Copying       []*Progress            `protobuf:"bytes,6,rep,name=copying,proto3" json:"copying,omitempty"`
 	Near          []uint64               `protobuf:"varint,14,rep,packed,name=near,proto3" json:"near,omitempty"`
@@ -3083,6 +3117,13 @@ func (x *Standing) GetSound() bool {
 func (x *Standing) GetCompiled() [][]byte {
 	if x != nil {
 		return x.Compiled
+	}
+	return nil
+}
+
+func (x *Standing) GetUncompiled() [][]byte {
+	if x != nil {
+		return x.Uncompiled
 	}
 	return nil
 }
@@ -4766,6 +4807,7 @@ type Load struct {
 	Refused          []*Refused        `protobuf:"bytes,74,rep,name=refused,proto3" json:"refused,omitempty"`                                              // in the last second, most first
 	Refusals         uint64            `protobuf:"varint,75,opt,name=refusals,proto3" json:"refusals,omitempty"`                                           // since this replica started
 	LongWaits        []*LongWait       `protobuf:"bytes,76,rep,name=long_waits,json=longWaits,proto3" json:"long_waits,omitempty"`                         // that its services expect in their mailboxes
+	Modules          *ModuleLoad       `protobuf:"bytes,50,opt,name=modules,proto3" json:"modules,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -4961,6 +5003,115 @@ func (x *Load) GetLongWaits() []*LongWait {
 	return nil
 }
 
+func (x *Load) GetModules() *ModuleLoad {
+	if x != nil {
+		return x.Modules
+	}
+	return nil
+}
+
+// A ModuleLoad describes the modules that a group's services use.
+type ModuleLoad struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ids     []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`    // the start of each one's hash
+	Sizes   []int64                `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"` // what each counts for in the budget
+	Bytes   int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`        // the sum of those
+	Budget  int64                  `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`
+	Loaded  uint32                 `protobuf:"varint,5,opt,name=loaded,proto3" json:"loaded,omitempty"`  // in this replica's memory
+	Trouble string                 `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"` // why calls wait for modules, if they do
+	// Counted since this replica started.
+	Unloads       uint64 `protobuf:"varint,7,opt,name=unloads,proto3" json:"unloads,omitempty"`                                  // for lack of room in the budget
+	CompilerWaits uint64 `protobuf:"varint,8,opt,name=compiler_waits,json=compilerWaits,proto3" json:"compiler_waits,omitempty"` // times that an entry had to wait for the compiler
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModuleLoad) Reset() {
+	*x = ModuleLoad{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModuleLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModuleLoad) ProtoMessage() {}
+
+func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
+func (*ModuleLoad) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ModuleLoad) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ModuleLoad) GetSizes() []int64 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+func (x *ModuleLoad) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ModuleLoad) GetBudget() int64 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+func (x *ModuleLoad) GetLoaded() uint32 {
+	if x != nil {
+		return x.Loaded
+	}
+	return 0
+}
+
+func (x *ModuleLoad) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *ModuleLoad) GetUnloads() uint64 {
+	if x != nil {
+		return x.Unloads
+	}
+	return 0
+}
+
+func (x *ModuleLoad) GetCompilerWaits() uint64 {
+	if x != nil {
+		return x.CompilerWaits
+	}
+	return 0
+}
+
 // A LongWait names a service whose calls wait long for their turn. A list of them has the few longest, longest first.
 type LongWait struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4974,7 +5125,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[53]
+	mi := &file_internal_grid_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5137,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[53]
+	mi := &file_internal_grid_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4999,7 +5150,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -5042,7 +5193,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[54]
+	mi := &file_internal_grid_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5054,7 +5205,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[54]
+	mi := &file_internal_grid_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5067,7 +5218,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -5104,7 +5255,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[55]
+	mi := &file_internal_grid_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5116,7 +5267,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[55]
+	mi := &file_internal_grid_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5129,7 +5280,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Refused) GetAddress() string {
@@ -5172,7 +5323,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[56]
+	mi := &file_internal_grid_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5335,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[56]
+	mi := &file_internal_grid_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5348,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -5235,7 +5386,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[57]
+	mi := &file_internal_grid_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5247,7 +5398,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[57]
+	mi := &file_internal_grid_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5260,7 +5411,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -5309,13 +5460,14 @@ type ServiceLoad struct {
 	WaitingBytes   int64                  `protobuf:"varint,7,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"` // of Load.waiting_memory
 	RecordBytes    int64                  `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // of Load.record_memory
 	WaitNanos      int64                  `protobuf:"varint,9,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`          // that a further call may expect
+	Module         uint64                 `protobuf:"fixed64,50,opt,name=module,proto3" json:"module,omitempty"`                               // see ModuleLoad.ids
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[58]
+	mi := &file_internal_grid_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5327,7 +5479,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[58]
+	mi := &file_internal_grid_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5340,7 +5492,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -5406,6 +5558,13 @@ func (x *ServiceLoad) GetWaitNanos() int64 {
 	return 0
 }
 
+func (x *ServiceLoad) GetModule() uint64 {
+	if x != nil {
+		return x.Module
+	}
+	return 0
+}
+
 type ExportPage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Image  uint64                 `protobuf:"varint,1,opt,name=image,proto3" json:"image,omitempty"`
@@ -5425,7 +5584,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[59]
+	mi := &file_internal_grid_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5437,7 +5596,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[59]
+	mi := &file_internal_grid_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5450,7 +5609,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -5520,7 +5679,7 @@ var File_internal_grid_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
-	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xa9\n" +
+	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xd0\n" +
 	"\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
@@ -5548,7 +5707,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vdrop_module\x182 \x01(\v2\x1c.meridian.control.DropModuleH\x00R\n" +
 	"dropModule\x12?\n" +
 	"\vmodule_gone\x183 \x01(\v2\x1c.meridian.control.ModuleGoneH\x00R\n" +
-	"moduleGone\x12/\n" +
+	"moduleGone\x12%\n" +
+	"\rmodule_budget\x184 \x01(\x03H\x00R\fmoduleBudget\x12/\n" +
 	"\x05quota\x18F \x01(\v2\x17.meridian.control.QuotaH\x00R\x05quota\x129\n" +
 	"\tquota_use\x18G \x01(\v2\x1a.meridian.control.QuotaUseH\x00R\bquotaUseB\x06\n" +
 	"\x04kind\"K\n" +
@@ -5616,8 +5776,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05Begun\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
-	"\tin_rounds\x18\x03 \x01(\bR\binRounds\"\xbf\x01\n" +
-	"\x06Expect\x12\x12\n" +
+	"\tin_rounds\x18\x03 \x01(\bR\binRounds\"\xd7\x01\n" +
+	"\x06Expect\x12\x16\n" +
+	"\x06module\x182 \x01(\fR\x06module\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\rR\x06source\x12\x14\n" +
@@ -5692,10 +5853,13 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\xe7\x05\n" +
+	"\tVERIFYING\x10\x03\"\x87\x06\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
-	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
+	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x1e\n" +
+	"\n" +
+	"uncompiled\x182 \x03(\fR\n" +
+	"uncompiled\x12\x16\n" +
 	"\x06copied\x18\x03 \x03(\x04R\x06copied\x124\n" +
 	"\acopying\x18\x04 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x12\n" +
 	"\x04near\x18\n" +
@@ -5732,13 +5896,16 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xf1\b\n" +
+	"compaction\"\x91\t\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
 	"\adurable\x18\x12 \x01(\x04R\adurable\x12\x14\n" +
 	"\x05sound\x18\x03 \x01(\bR\x05sound\x12\x1a\n" +
-	"\bcompiled\x18\x04 \x03(\fR\bcompiled\x12\x16\n" +
+	"\bcompiled\x18\x04 \x03(\fR\bcompiled\x12\x1e\n" +
+	"\n" +
+	"uncompiled\x182 \x03(\fR\n" +
+	"uncompiled\x12\x16\n" +
 	"\x06copied\x18\x05 \x03(\x04R\x06copied\x124\n" +
 	"\acopying\x18\x06 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x12\n" +
 	"\x04near\x18\x0e \x03(\x04R\x04near\x12\x1a\n" +
@@ -5903,7 +6070,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12#\n" +
 	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\x12&\n" +
-	"\x0fonly_roll_calls\x18) \x01(\bR\ronlyRollCalls\"\x8e\a\n" +
+	"\x0fonly_roll_calls\x18) \x01(\bR\ronlyRollCalls\"\xc6\a\n" +
 	"\x04Load\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x14\n" +
@@ -5930,7 +6097,18 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\arefused\x18J \x03(\v2\x19.meridian.control.RefusedR\arefused\x12\x1a\n" +
 	"\brefusals\x18K \x01(\x04R\brefusals\x129\n" +
 	"\n" +
-	"long_waits\x18L \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\"{\n" +
+	"long_waits\x18L \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\x126\n" +
+	"\amodules\x182 \x01(\v2\x1c.meridian.control.ModuleLoadR\amodules\"\xd5\x01\n" +
+	"\n" +
+	"ModuleLoad\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x14\n" +
+	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x16\n" +
+	"\x06budget\x18\x04 \x01(\x03R\x06budget\x12\x16\n" +
+	"\x06loaded\x18\x05 \x01(\rR\x06loaded\x12\x18\n" +
+	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x18\n" +
+	"\aunloads\x18\a \x01(\x04R\aunloads\x12%\n" +
+	"\x0ecompiler_waits\x18\b \x01(\x04R\rcompilerWaits\"{\n" +
 	"\bLongWait\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\x03R\x05calls\x12\x14\n" +
@@ -5971,7 +6149,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x01\x12\x10\n" +
 	"\fOUT_OF_ORDER\x10\x02\x12\x11\n" +
 	"\rUNKNOWN_ROUTE\x10\x03\x12\r\n" +
-	"\tDISK_FULL\x10#\"\x96\x02\n" +
+	"\tDISK_FULL\x10#\"\xae\x02\n" +
 	"\vServiceLoad\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -5982,7 +6160,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\rwaiting_bytes\x18\a \x01(\x03R\fwaitingBytes\x12!\n" +
 	"\frecord_bytes\x18\b \x01(\x03R\vrecordBytes\x12\x1d\n" +
 	"\n" +
-	"wait_nanos\x18\t \x01(\x03R\twaitNanos\"\xe2\x01\n" +
+	"wait_nanos\x18\t \x01(\x03R\twaitNanos\x12\x16\n" +
+	"\x06module\x182 \x01(\x06R\x06module\"\xe2\x01\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\x04R\x05image\x12\x14\n" +
@@ -6008,7 +6187,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -6068,13 +6247,14 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*GatewayClock)(nil),      // 55: meridian.control.GatewayClock
 	(*Backlog)(nil),           // 56: meridian.control.Backlog
 	(*Load)(nil),              // 57: meridian.control.Load
-	(*LongWait)(nil),          // 58: meridian.control.LongWait
-	(*Pool)(nil),              // 59: meridian.control.Pool
-	(*Refused)(nil),           // 60: meridian.control.Refused
-	(*CalendarLead)(nil),      // 61: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 62: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 63: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 64: meridian.control.ExportPage
+	(*ModuleLoad)(nil),        // 58: meridian.control.ModuleLoad
+	(*LongWait)(nil),          // 59: meridian.control.LongWait
+	(*Pool)(nil),              // 60: meridian.control.Pool
+	(*Refused)(nil),           // 61: meridian.control.Refused
+	(*CalendarLead)(nil),      // 62: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 63: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 64: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 65: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	6,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -6130,30 +6310,31 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	6,  // 50: meridian.control.Report.rows:type_name -> meridian.control.Rows
 	53, // 51: meridian.control.Report.health:type_name -> meridian.control.Health
 	57, // 52: meridian.control.Report.load:type_name -> meridian.control.Load
-	64, // 53: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	65, // 53: meridian.control.Report.export:type_name -> meridian.control.ExportPage
 	48, // 54: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
 	44, // 55: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
 	56, // 56: meridian.control.Health.streams:type_name -> meridian.control.Backlog
 	54, // 57: meridian.control.Health.clock:type_name -> meridian.control.Clock
 	55, // 58: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	58, // 59: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	58, // 60: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	59, // 59: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	59, // 60: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
 	54, // 61: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	63, // 62: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	62, // 63: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	61, // 64: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	59, // 65: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	59, // 66: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	59, // 67: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	60, // 68: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	58, // 69: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	3,  // 70: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	4,  // 71: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	64, // 62: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	63, // 63: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	62, // 64: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	60, // 65: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	60, // 66: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	60, // 67: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	61, // 68: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	59, // 69: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	58, // 70: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	3,  // 71: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	4,  // 72: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -6185,6 +6366,7 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Held)(nil),
 		(*Message_DropModule)(nil),
 		(*Message_ModuleGone)(nil),
+		(*Message_ModuleBudget)(nil),
 		(*Message_Quota)(nil),
 		(*Message_QuotaUse)(nil),
 	}
@@ -6202,14 +6384,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Usage)(nil),
 	}
 	file_internal_grid_control_control_proto_msgTypes[45].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[53].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,241 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"slices"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/host"
+	"meridian/internal/sandbox"
+	"meridian/internal/world"
+)
+
+type moduleHash = [sha256.Size]byte
+
+// A moduleLoader gets modules ready in the background, so that the machine lane, to which it belongs, need not. It takes
+// those that the group waits for first, and then all that the group had loaded when the machine was opened.
+//
+// Each is first looked for in the machine's cache, which takes milliseconds. The compiler has lanes of its own, so a
+// module that needs it holds up none that doesn't.
+type moduleLoader struct {
+	a                  *applier
+	stages             map[moduleHash]loadStage
+	openers, compilers loadQueue
+	lost               map[moduleHash]bool // the group had these loaded, and this machine has yet to find or compile them
+	reported           moduleReport
+}
+
+type loadStage uint8
+
+const (
+	opening loadStage = iota + 1
+	compiling
+	compiled // kept only while the group waits for it
+)
+
+// A loadQueue is modules that wait for one step, and the lanes for that.
+type loadQueue struct {
+	waiting []moduleHash
+	idle    []world.Lane
+	busy    int
+}
+
+// A moduleReport is this replica's part of a control.Standing. Each list is sorted.
+type moduleReport struct{ compiled, uncompiled [][]byte }
+
+// begin starts over for a host that has just been opened, or for none.
+func (l *moduleLoader) begin(h *host.Host) {
+	l.stages, l.lost, l.openers.waiting, l.compilers.waiting = map[moduleHash]loadStage{}, map[moduleHash]bool{}, nil, nil
+	if l.reported = (moduleReport{}); h == nil {
+		return
+	}
+	h.UseCache(l.a.r.cfg.Cached)
+	for _, hash := range h.LoadedModules() {
+		l.lost[hash] = true
+		l.add(hash)
+	}
+	l.dispatch()
+}
+
+func (l *moduleLoader) add(hash moduleHash) {
+	if l.stages[hash] == 0 {
+		l.stages[hash], l.openers.waiting = opening, append(l.openers.waiting, hash)
+	}
+}
+
+func (l *moduleLoader) awaited(hash moduleHash) bool {
+	return slices.Contains(l.a.chores.Compile, hash)
+}
+
+// follow takes up the chores. A module that the group no longer waits for is loaded all the same: its services will.
+func (l *moduleLoader) follow() {
+	maps.DeleteFunc(l.stages, func(hash moduleHash, stage loadStage) bool { return stage == compiled && !l.awaited(hash) })
+	for _, hash := range l.a.chores.Compile {
+		l.add(hash)
+	}
+	l.dispatch()
+	l.report()
+}
+
+func (l *moduleLoader) dispatch() {
+	cfg, most := &l.a.r.cfg, &l.a.r.limits.ModuleLoaders
+	for q := &l.openers; len(q.waiting) > 0 && !most.Reached(q.busy); {
+		hash := l.next(q)
+		awaited := l.awaited(hash)
+		l.run(q, hash, func(h *host.Host) (bool, error) { return openModule(h, cfg, hash, awaited) })
+	}
+	// Anybody can send new modules, and each may take the compiler 1 GiB. So only lost ones are compiled side by side.
+	for q := &l.compilers; len(q.waiting) > 0 && (q.busy == 0 || l.lost[l.next(q)] && !most.Reached(q.busy)); {
+		hash := l.next(q)
+		code := l.a.host.Code(hash)
+		if len(code) == 0 && !l.awaited(hash) { // the group has dropped it meanwhile
+			q.remove(hash)
+			l.finish(hash)
+			continue
+		}
+		l.run(q, hash, func(h *host.Host) (bool, error) {
+			return true, warm(h, hash, func() (sandbox.Program, error) { return host.Compile(hash, code, cfg.Load) })
+		})
+	}
+}
+
+// openModule gives the host a module from the cache. It makes an instance only if one is about to be needed: a hostile
+// module's may take a second.
+func openModule(h *host.Host, cfg *Config, hash moduleHash, needed bool) (found bool, err error) {
+	var template sandbox.Template
+	if cfg.Cached != nil {
+		template = cfg.Cached(hash)
+	}
+	switch {
+	case template == nil:
+		return false, nil
+	case needed:
+		return true, warm(h, hash, template.NewInstance)
+	}
+	h.Keep(hash, template)
+	return true, nil
+}
+
+func warm(h *host.Host, hash moduleHash, newInstance func() (sandbox.Program, error)) error {
+	program, err := newInstance()
+	if err == nil {
+		h.Warm(hash, program)
+	}
+	return err
+}
+
+func (l *moduleLoader) next(q *loadQueue) moduleHash {
+	return q.waiting[max(0, slices.IndexFunc(q.waiting, l.awaited))]
+}
+
+func (q *loadQueue) remove(hash moduleHash) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(other moduleHash) bool { return other == hash })
+}
+
+// run does a module's step on one of the queue's lanes. A module that is not done after that must be compiled.
+func (l *moduleLoader) run(q *loadQueue, hash moduleHash, step func(*host.Host) (done bool, err error)) {
+	if len(q.idle) == 0 {
+		q.idle = append(q.idle, l.a.r.world.NewLane("load", world.Background))
+	}
+	lane, h := q.idle[0], l.a.host
+	q.idle, q.busy = q.idle[1:], q.busy+1
+	q.remove(hash)
+	lane.Do(func() {
+		done, err := step(h)
+		if err != nil && !errors.Is(err, sandbox.ErrInvalidModule) {
+			l.a.r.fail(err)
+			return
+		}
+		l.a.lane.Do(func() {
+			q.idle, q.busy = append(q.idle, lane), q.busy-1
+			switch {
+			case l.a.host != h:
+			case !done:
+				l.stages[hash], l.compilers.waiting = compiling, append(l.compilers.waiting, hash)
+			default:
+				l.finish(hash)
+			}
+			l.dispatch()
+			l.report()
+		})
+	})
+}
+
+func (l *moduleLoader) finish(hash moduleHash) {
+	delete(l.lost, hash)
+	if l.stages[hash] = compiled; !l.awaited(hash) {
+		delete(l.stages, hash)
+	}
+}
+
+// report tells the leader of any change.
+func (l *moduleLoader) report() {
+	var now moduleReport
+	for hash, stage := range l.stages {
+		switch {
+		case stage == compiled:
+			now.compiled = append(now.compiled, hash[:])
+		case stage == compiling && l.a.host.MayRun(hash):
+			now.uncompiled = append(now.uncompiled, hash[:])
+		}
+	}
+	slices.SortFunc(now.compiled, bytes.Compare)
+	slices.SortFunc(now.uncompiled, bytes.Compare)
+	if slices.EqualFunc(now.compiled, l.reported.compiled, bytes.Equal) && slices.EqualFunc(now.uncompiled, l.reported.uncompiled, bytes.Equal) {
+		return
+	}
+	l.reported = now
+	l.a.tellControl(func() {
+		l.a.r.state.modules = now
+		l.a.r.stand()
+	})
+}
+
+func lists(sorted [][]byte, hash []byte) bool {
+	_, found := slices.BinarySearchFunc(sorted, hash, bytes.Compare)
+	return found
+}
+
+// reviewModules keeps the group from running a module that its leader, or so many others that no majority is left, would
+// have to compile first. All of its calls would wait for that.
+func (f *facts) reviewModules(before map[chore]agreement) {
+	own := &f.r.state.modules
+	for _, hash := range f.r.state.chores.Compile {
+		if !lists(own.compiled, hash[:]) {
+			continue
+		}
+		has := func(s *control.Standing) bool { return lists(s.Compiled, hash[:]) }
+		if ok, _ := f.agree(before, chore{module: string(hash[:])}, &f.r.limits.CopyGrace, has); ok {
+			f.note().Compiled = append(f.note().Compiled, hash[:])
+		}
+	}
+	live, lacking := 0, map[string]int{}
+	for i, s := range f.standings {
+		if f.r.node.Live(i) {
+			live++
+			for _, hash := range s.GetUncompiled() {
+				lacking[string(hash)]++
+			}
+		}
+	}
+	uncompiled := slices.Clone(own.uncompiled)
+	for _, hash := range slices.Sorted(maps.Keys(lacking)) {
+		if majority := grid.Majority(len(f.standings)); live >= majority && live-lacking[hash] < majority && !lists(own.uncompiled, []byte(hash)) {
+			uncompiled = append(uncompiled, []byte(hash))
+		}
+	}
+	for _, hash := range uncompiled {
+		c := chore{module: string(hash), uncompiled: true}
+		if !before[c].logged {
+			f.note().Uncompiled = append(f.note().Uncompiled, hash)
+		}
+		if f.agreed == nil {
+			f.agreed = map[chore]agreement{}
+		}
+		f.agreed[c] = agreement{logged: true}
+	}
+}
