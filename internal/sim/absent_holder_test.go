@@ -19,6 +19,7 @@ import (
 
 // The holder leaves at one of three moments. All other holders are lost with the source, before or after the group hears of the commit.
 func TestAHolderThatWasAwayCarriesItsGroupThroughTheTakeover(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5, 7} {
 		for _, leaves := range []string{"as it has verified", "before the freeze", "at the seal"} {
 			for _, elects := range []bool{false, true} {
@@ -73,6 +74,7 @@ func (s *simulation) outliveHoldersButOneThatWasAway(leaves string, elects bool)
 
 // The move can't go on, the holder stays away, and the third replica can't reach the source.
 func TestAMoveThatWaitsDoesNotKeepTheLogForEver(t *testing.T) {
+	t.Parallel()
 	for _, sealed := range []bool{false, true} {
 		for _, full := range []string{"no", "the follower's", "both"} {
 			t.Run(fmt.Sprintf("sealed %t, %s disks full", sealed, full), func(t *testing.T) {
@@ -149,6 +151,7 @@ func TestADestinationOutlivesItsSourceThoughFullDisksLeftItsLastHolderBehind(t *
 
 // The move is paused before the third replica has its copy, and then a holder dies. That must not keep other moves from ending.
 func TestAPausedMoveDoesNotHoldUpOthersWhenAHolderDies(t *testing.T) {
+	t.Parallel()
 	for _, reaches := range []bool{true, false} {
 		t.Run(fmt.Sprint("the late replica reaches the source ", reaches), func(t *testing.T) {
 			story(t, calm(3, 3), func(s *simulation) {
@@ -178,6 +181,7 @@ func TestAPausedMoveDoesNotHoldUpOthersWhenAHolderDies(t *testing.T) {
 
 // One replica dies before the move, or once it has verified its copy. The other follower is slow to verify, while the log grows.
 func TestADeadReplicaIsNotTakenForAHolder(t *testing.T) {
+	t.Parallel()
 	shape := cramped(2, 3)
 	shape.tuning = func() replica.Tuning {
 		t := smallTuning()

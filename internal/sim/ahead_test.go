@@ -16,6 +16,7 @@ const attackSeeds = 4
 
 // The full group hears its destination's word ahead of the stream, of moves that are cancelled and begun again. At last it hears all of it again.
 func TestStepsThatWentAheadOfCancelledMovesDoNoHarm(t *testing.T) {
+	t.Parallel()
 	shape := calm(2, 3)
 	shape.limits = func(l *limits.Set) {
 		l.Replica.ReserveBytes.Set(1 << 20)
@@ -65,6 +66,7 @@ func TestStepsThatWentAheadOfCancelledMovesDoNoHarm(t *testing.T) {
 
 // What one leader took without its calls' bodies, the next may take whole. The audit wants one outcome for each, and no run of a rejected one.
 func TestLeadersThatShedCallsMayFail(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(attackSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			storyWithSeed(t, 7100000+seed, cramped(2, 3), func(s *simulation) {

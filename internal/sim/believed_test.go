@@ -155,6 +155,7 @@ func TestAMinorityThatGoesWrongAlikeGivesNoWrongAnswer(t *testing.T) {
 
 // The only state in touch went wrong in the very last entry, and does so whenever it runs that. The check of every trace would find a copy.
 func TestALoneStateIsCopiedOnlyAsFarAsAMajorityHasHadIt(t *testing.T) {
+	t.Parallel()
 	shape := calm(1, 3)
 	shape.tuning = shortLog
 	for _, leaderIsOdd := range []bool{false, true} {

@@ -47,6 +47,7 @@ func (s *simulation) fetchedInAll(m *member) int64 {
 }
 
 func TestCatchUpGoesOnWhenItsSendersDie(t *testing.T) {
+	t.Parallel()
 	const stateBytes = 4 << 20
 	for name, lose := range map[string]func(*simulation, *member) func(){
 		"killed": (*simulation).killOne, "power cut": (*simulation).cutPowerOfOne, "cut off": (*simulation).cutOff,
@@ -91,6 +92,7 @@ func TestCatchUpGoesOnWhenBothEndsLosePower(t *testing.T) {
 
 // Each replica has its own copy of an arriving service, so that one space must come from one sender.
 func TestCatchUpGoesOnWhenItsSenderDiesDuringAMove(t *testing.T) {
+	t.Parallel()
 	const residentBytes, arrivingBytes = 4 << 20, 2 << 20
 	for name, c := range map[string]struct {
 		copied     bool

@@ -11,6 +11,7 @@ import (
 
 // Streams run from leader to leader. Only that one link is cut, so each leader is still answered by the other's followers.
 func TestOneCutLinkBetweenTwoLeadersDoesNotPartTheirGroups(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 7} {
 		for name, cut := range map[string]struct{ there, back bool }{"both ways": {true, true}, "there": {true, false}, "back": {false, true}} {
 			t.Run(fmt.Sprint(replicas, " replicas, ", name), func(t *testing.T) {

@@ -99,6 +99,7 @@ var harms = map[string]func(m *member, id uint64){
 }
 
 func TestACopyThatIsDamagedOnAllReplicasCostsNothingElse(t *testing.T) {
+	t.Parallel()
 	for phase, hold := range holds {
 		for when, harm := range harms {
 			for how, bytes := range map[string]int{"through the log": 30 << 10, "in one round": 300 << 10, "in rounds": 600 << 10} {
@@ -168,6 +169,7 @@ func (s *simulation) outliveDamagedCopies(bytes int, hold func(*simulation, *ser
 
 // A minority is dead, and the others find damage only in an arriving copy.
 func TestADamagedCopyBesideADeadMinorityCostsOnlyThatCopy(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ replicas, dead, damaged int }{{7, 0, 3}, {7, 2, 1}, {7, 1, 6}, {3, 1, 1}, {7, 3, 1}, {7, 3, 4}, {7, 2, 2}, {7, 1, 3}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			story(t, calm(2, c.replicas), func(s *simulation) {

@@ -60,6 +60,7 @@ func TestOrderIsKeptAroundACallThatMissesItsDeadline(t *testing.T) {
 
 // L433. The followers' readings of their clocks wait for the leader too, and are old when it takes them.
 func TestAPauseOfTheLeaderDoesNotTurnTheTimeBack(t *testing.T) {
+	t.Parallel()
 	for _, step := range []time.Duration{0, -15 * time.Millisecond} {
 		t.Run(fmt.Sprint("clocks step by ", step), func(t *testing.T) {
 			story(t, calm(1, 3), func(s *simulation) {
@@ -83,6 +84,7 @@ func TestAPauseOfTheLeaderDoesNotTurnTheTimeBack(t *testing.T) {
 }
 
 func TestADeadlinePassesDuringAMove(t *testing.T) {
+	t.Parallel()
 	for _, cancelled := range []bool{false, true} {
 		t.Run(fmt.Sprint("cancelled ", cancelled), func(t *testing.T) {
 			story(t, calm(3, 3), func(s *simulation) {

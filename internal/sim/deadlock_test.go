@@ -14,6 +14,7 @@ import (
 // last commit, and they are too few to commit anything. The state that is needed was once as of that commit. It is now
 // as of the stable index, so the story passes even if no follower tells its leader of a commit.
 func TestACommitThatOnlyReplicasWithoutAStateKnowIsShared(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) { loseLeaderOfStatelessMinority(t, seed+1) })
 	}

@@ -40,6 +40,7 @@ func TestADeposedLeaderBeginsNoExport(t *testing.T) {
 
 // The leader wakes at various moments of the lookup, so that at some the question is waiting for it.
 func TestADeposedLeaderOfTheRegistryDeniesNoAddress(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, 100 * time.Millisecond, 450 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			story(t, calm(1, 3), func(s *simulation) {

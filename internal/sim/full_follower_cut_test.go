@@ -26,6 +26,7 @@ func TestALeaderThatHearsTooFewRoomyDisksGivesWay(t *testing.T) {
 // Followers that still hear their leader ask for no votes, so nobody hears of them unasked. In a group of three only the full
 // one can lead. The disk fills first, so the leader gives way while it holds its entries, and nothing is refused.
 func TestALeaderGivesWayForSpaceHoweverItsLinksAreCut(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5, 7} {
 		for _, way := range []string{"from", "to", "from and to"} {
 			t.Run(fmt.Sprintf("%d replicas, %s it", replicas, way), func(t *testing.T) {
@@ -52,6 +53,7 @@ func TestALeaderGivesWayForSpaceHoweverItsLinksAreCut(t *testing.T) {
 
 // No follower would do better, and each new leader would hold up calls while it waited for the silent.
 func TestALeaderKeepsTheLeadIfTheDisksThatItDoesNotHearAreNoHelp(t *testing.T) {
+	t.Parallel()
 	for _, others := range []string{"dead", "full"} {
 		t.Run(others, func(t *testing.T) {
 			story(t, calm(1, 5), func(s *simulation) {

@@ -215,6 +215,7 @@ func TestReadsAreAnsweredSoonAfterFullDisksHaveSpaceAgain(t *testing.T) {
 // After a power cut nobody is admitted until every replica holds a new entry. Only a replica that is behind, and has lost its
 // reserve too, can't take that. It is then like a dead one.
 func TestAFullReplicaDoesNotKeepItsGroupWaitingAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 7} {
 		for _, c := range []struct {
 			name          string

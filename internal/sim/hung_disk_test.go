@@ -11,6 +11,7 @@ import (
 )
 
 func TestAReplicaWhoseDiskHangsIsNotReady(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		lanes []string
 		busy  bool

@@ -64,6 +64,7 @@ func (s *simulation) expectAllServedFromAPeer(services ...*service) {
 }
 
 func TestALoneHolderGivesItsPeersTheCopy(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5, 7} {
 		for _, overwritten := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%d replicas, overwritten %t", replicas, overwritten), func(t *testing.T) {
@@ -85,6 +86,7 @@ func TestALoneHolderGivesItsPeersTheCopy(t *testing.T) {
 
 // Nobody can fetch anything from the holder until it has lost power, before or after the checkpoint that passes the takeover.
 func TestALoneHolderStillHasTheCopyAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	for _, wait := range []time.Duration{0, time.Minute} {
 		t.Run(fmt.Sprint("after ", wait), func(t *testing.T) {
 			story(t, calm(2, 5), func(s *simulation) {

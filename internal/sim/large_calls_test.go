@@ -39,6 +39,7 @@ func (s *simulation) outliveLargeCalls(full []*member, after time.Duration, byte
 }
 
 func TestLargeCallsDoNotStopAFullGroup(t *testing.T) {
+	t.Parallel()
 	for _, bytes := range []int{450 << 10, 900 << 10} {
 		t.Run(fmt.Sprint(bytes>>10, " KiB, all full"), func(t *testing.T) {
 			storyWithSeed(t, 7200100, cramped(1, 3), func(s *simulation) {
@@ -57,6 +58,7 @@ func TestLargeCallsDoNotStopAFullGroup(t *testing.T) {
 
 // The leader takes the calls before it has heard that the disks are full.
 func TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		for _, bytes := range []int{250 << 10, 900 << 10} {
 			for _, full := range []int{replicas/2 + 1, replicas} {
@@ -73,6 +75,7 @@ func TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen(t *testing.T) {
 
 // The calls wait in its queue when it finds that its disk has filled, and it has nobody to give way to.
 func TestLargeCallsDoNotStopAGroupOfOne(t *testing.T) {
+	t.Parallel()
 	for _, bytes := range []int{250 << 10, 900 << 10} {
 		t.Run(fmt.Sprint(bytes>>10, " KiB"), func(t *testing.T) {
 			story(t, cramped(1, 1), func(s *simulation) {
@@ -85,6 +88,7 @@ func TestLargeCallsDoNotStopAGroupOfOne(t *testing.T) {
 
 // No entry is large for the leader's own disk.
 func TestLargeCallsDoNotStopAGroupWhoseLeaderHasALargerReserve(t *testing.T) {
+	t.Parallel()
 	for _, bytes := range []int{250 << 10, 900 << 10} {
 		t.Run(fmt.Sprint(bytes>>10, " KiB"), func(t *testing.T) {
 			shape, reserve := calm(1, 3), int64(crampedReserve)

@@ -42,6 +42,7 @@ func (s *simulation) leaveLoneHolder(inOneEntry bool) (resident *service) {
 // The lone holder diverges. All the others are sound and in touch, and would outvote it if they had the copies. So it must
 // not give them its state. In a group of three that ends in a tie, which the operator settles.
 func TestALoneHolderThatHasDivergedIsNotCopied(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 7} {
 		for _, inOneEntry := range []bool{false, true} {
 			for _, cut := range []bool{false, true} {
@@ -62,6 +63,7 @@ func TestALoneHolderThatHasDivergedIsNotCopied(t *testing.T) {
 // The only other replica in touch with the holder and the laggard waits for a copy. In a group of three the log is kept for the laggard.
 // In one of five it is not, since a majority holds the copy without it, so there it needs a state.
 func TestALoneHolderThatHasDivergedIsNotCopiedToALaggard(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			shape := calm(2, replicas)
@@ -108,6 +110,7 @@ func (s *simulation) expectDivergenceUndone(m *member, c *service) {
 
 // None of those that wait has got further than another, but each half has the copy that the other lacks.
 func TestReplicasThatLackDifferentCopiesForOneEntryCatchUp(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 7} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			story(t, calm(3, replicas), func(s *simulation) {

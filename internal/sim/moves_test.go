@@ -110,6 +110,7 @@ func TestAThousandMovesOfOneServiceCostNoMoreThanTheFirst(t *testing.T) {
 }
 
 func TestAMoveToAGroupWithNoMajorityAbortsAndTheSourceServes(t *testing.T) {
+	t.Parallel()
 	for _, phase := range []string{phaseBegin, phaseCopying, phaseFollowing, phaseFrozen} {
 		t.Run(phase, func(t *testing.T) {
 			story(t, calm(2, 3), func(s *simulation) {
@@ -146,6 +147,7 @@ func TestAnOverloadedGroupStillGivesAServiceAway(t *testing.T) {
 // A job rewrites half of a service once a second. Between two runs the backlog of its move shrinks, and over
 // several it doesn't.
 func TestAMoveEndsWhateverTheRhythmOfItsServicesWrites(t *testing.T) {
+	t.Parallel()
 	for name, window := range map[string]int{"a fast link": 2 << 20, "a slow link": 4 << 10} {
 		t.Run(name, func(t *testing.T) {
 			shape := calm(2, 3)
@@ -359,6 +361,7 @@ func TestAMoveDoesNotWaitForADeafReplica(t *testing.T) {
 
 // With one page in flight, a copy would go at a page for each round trip.
 func TestCopiesFillALongLink(t *testing.T) {
+	t.Parallel()
 	const stateBytes, pageBytes, roundTrip = 16 << 20, 16 << 10, 80 * time.Millisecond
 	for name, loss := range map[string]float64{"clear": 0, "lossy": 0.01} {
 		t.Run(name, func(t *testing.T) {

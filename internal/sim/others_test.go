@@ -58,6 +58,7 @@ func TestOfTwoMovesThatRaceOneIsRefused(t *testing.T) {
 
 // dfinity/ic 7610.
 func TestADeleteThatRacesAMoveWaitsItsTurn(t *testing.T) {
+	t.Parallel()
 	for _, phase := range []string{phaseBegin, phaseFrozen, phaseCommitted} {
 		t.Run(phase, func(t *testing.T) {
 			story(t, calm(2, 3), func(s *simulation) {
@@ -210,6 +211,7 @@ func TestNoWriteLandsAfterTheFreeze(t *testing.T) {
 
 // vitess 17620.
 func TestACancelWorksInEveryPhaseBeforeTheCommit(t *testing.T) {
+	t.Parallel()
 	for _, phase := range phases[:len(phases)-4] {
 		t.Run(phase, func(t *testing.T) {
 			story(t, calm(2, 3), func(s *simulation) {
@@ -280,6 +282,7 @@ func passHeldCalls(t *testing.T, shape setup, thousands int) {
 
 // akka 29034.
 func TestAMoveDoesNotWaitForACrashedReplica(t *testing.T) {
+	t.Parallel()
 	for _, phase := range []string{phaseCopying, phaseFrozen, phaseCommitted} {
 		t.Run(phase, func(t *testing.T) {
 			story(t, calm(2, 3), func(s *simulation) {

@@ -57,6 +57,7 @@ func TestABackupThatIsUnpackedOverAReplicaCostsNoService(t *testing.T) {
 
 // Backups of any age, also of disks that were wiped or rolled back since, are unpacked over one replica while services move.
 func TestBackupsOfAnyAgeMayBeUnpackedOverAReplica(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			storyWithSeed(t, 25300000+seed, catchUpShape(2, 3, 1<<20), func(s *simulation) {
@@ -100,6 +101,7 @@ func TestAReplicaThatHasLostAServiceIsRebuilt(t *testing.T) {
 
 // L241: in a group of three, the one follower that can send a state has a pair too many, under sound checksums and with the right trace.
 func TestAWrongStateDoesNotSpreadByCatchUp(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
 			story(t, catchUpShape(1, replicas, 1<<20), func(s *simulation) {

@@ -79,6 +79,7 @@ func TestCatchUpResumesWhereItWasInterrupted(t *testing.T) {
 }
 
 func TestLosingALeaderCostsItsCallersUnderASecond(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*simulation, *member) func(){
 		"killed": (*simulation).killOne, "power cut": (*simulation).cutPowerOfOne,
 		"cut off": (*simulation).cutOff, "stopped": (*simulation).stopGently,
@@ -102,6 +103,7 @@ func TestLosingALeaderCostsItsCallersUnderASecond(t *testing.T) {
 }
 
 func TestALeaderThatCannotReachAnotherGroupGivesWay(t *testing.T) {
+	t.Parallel()
 	for name, side := range map[string]int{"the caller's": 0, "the callee's": 1} {
 		t.Run(name, func(t *testing.T) {
 			story(t, calm(2, 3), func(s *simulation) {
@@ -124,6 +126,7 @@ func TestALeaderThatCannotReachAnotherGroupGivesWay(t *testing.T) {
 
 // Plain Raft loses the call here: the wiped replica and those that missed it are a majority.
 func TestAWipedReplicaDoesNotHelpToForgetACall(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*simulation, *member) func(){"wiped": (*simulation).wipe, "rewound": (*simulation).rewind} {
 		t.Run(name, func(t *testing.T) {
 			story(t, calm(1, 3), func(s *simulation) {
@@ -148,6 +151,7 @@ func TestAWipedReplicaDoesNotHelpToForgetACall(t *testing.T) {
 }
 
 func TestADivergedReplicaIsRebuiltAndSaysSo(t *testing.T) {
+	t.Parallel()
 	for _, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
 			story(t, calm(1, 3), func(s *simulation) {

@@ -335,6 +335,7 @@ func (s *simulation) expectSoundStateKept() {
 // A copy would be a second vote for whichever state it was taken from. The check of every trace would find it.
 // The laggard is given the state from before the dispute, and breaks the tie by its own run.
 func TestADisputedStateIsNotCopied(t *testing.T) {
+	t.Parallel()
 	shape := calm(1, 3)
 	shape.tuning = shortLog
 	for name, leaderIsOdd := range map[string]bool{"a follower has diverged": false, "the leader has": true} {

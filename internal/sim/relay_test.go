@@ -30,6 +30,7 @@ func (s *simulation) callThrough(g *gateway, c *service) time.Duration {
 }
 
 func TestTheOnlyGatewayReachesLeadersThroughTheirFollowers(t *testing.T) {
+	t.Parallel()
 	for name, ways := range map[string]int{"to the leader": fromGateway, "from the leader": toGateway, "both ways": fromGateway | toGateway} {
 		t.Run(name, func(t *testing.T) {
 			shape := calm(2, 5)
@@ -104,6 +105,7 @@ func TestALostRelayIsReplacedAndAHealedLinkIsUsedAgain(t *testing.T) {
 }
 
 func TestAGatewayReachesAGroupThroughAnotherGateway(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{1, 3} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			story(t, calm(1, replicas), func(s *simulation) {

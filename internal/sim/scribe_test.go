@@ -41,6 +41,7 @@ func TestAFollowerDoesNotWaitForATranscriptThatItHadNoRoomFor(t *testing.T) {
 // Each pair of a group of five diverges in one entry, while a scribe is named. So these are the leader with the scribe,
 // either of them with another follower, and two other followers.
 func TestAnyTwoReplicasThatDivergeInOneEntryAreOutvoted(t *testing.T) {
+	t.Parallel()
 	shape := calm(1, 5)
 	shape.limits = func(l *limits.Set) { l.Replica.ScribeTerm.Set(2 * time.Second) }
 	shape.tuning = func() replica.Tuning {

@@ -12,6 +12,7 @@ import (
 // The seal waits for a majority of the source to have frozen the same state. No message marks the start of that wait,
 // so no ambush of a seed is laid there.
 func TestFaultsBetweenTheFreezeAndTheSeal(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		fault   func(s *simulation, id uint64)
 		arrives bool // otherwise it may end either way

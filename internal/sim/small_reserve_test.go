@@ -13,6 +13,7 @@ import (
 // One append can be as large as a small reserve. Disks fill at random under large calls, while replicas fall behind and
 // are then sent much at once. The story fails if a replica stops.
 func TestALogTakesNoMoreThanItsDiskHasLeft(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			storyWithSeed(t, seed, cramped(1, []int{3, 5, 7}[seed%3]), func(s *simulation) {
@@ -55,6 +56,7 @@ func TestALogTakesNoMoreThanItsDiskHasLeft(t *testing.T) {
 
 // S121: calls that are refused pass through the log too, and the followers are slow to witness those entries.
 func TestRefusedCallsDoNotFillTheLastOfAGroupsReserve(t *testing.T) {
+	t.Parallel()
 	for _, left := range []int64{6, 8} {
 		for _, bytes := range []int{3 << 10, 28 << 10} {
 			t.Run(fmt.Sprintf("%d 32nds left, calls of %d KiB", left, bytes>>10), func(t *testing.T) {

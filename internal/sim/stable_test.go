@@ -13,6 +13,7 @@ import (
 // The leader alone has applied the entry that lets the source free its copy, and is lost in a power cut. Two of the others
 // wait at the takeover, so nothing more can be committed until they have learned that the group can do without their states.
 func TestTheStableIndexOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
 	for first := range 4 {
 		t.Run(fmt.Sprint("followers from ", first, " lack the copy"), func(t *testing.T) {
 			story(t, calm(2, 5).withOneOldDisk(), func(s *simulation) { s.cutPowerAtTheRelease(first) })
@@ -26,6 +27,7 @@ func TestTheStableIndexOutlastsAPowerCut(t *testing.T) {
 // In the same plot, two replicas count at once after the power cut. The two that wait at the takeover give up their states
 // a little later, and must still be admitted. Whether they were once depended on the delays: 3 seeds of 60 left the group waiting.
 func TestAPowerCutIsOutlivedByReplicasThatMustThenFetchAState(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{4, 19, 27, 34, 43, 49} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			storyWithSeed(t, seed, calm(2, 5).withOneOldDisk(), func(s *simulation) { s.cutPowerAtTheRelease(int(seed % 4)) })
@@ -54,6 +56,7 @@ func (s *simulation) cutPowerAtTheRelease(first int) {
 
 // After a power cut a bare majority has caught up, and the others have the log but wait at a takeover. Then the leader is lost.
 func TestALeaderMayBeLostOnceTheLogsHaveCaughtUpAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5, 7} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			story(t, calm(2, replicas), func(s *simulation) {

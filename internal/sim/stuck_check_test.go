@@ -11,6 +11,7 @@ import (
 // One replica of the destination can't fetch its copy, and another dies, so no majority will have one, or verify one.
 // The group elects a leader more often than the registry loses patience, which is no progress of the move.
 func TestAStuckMoveEndsThoughItsDestinationKeepsElectingLeaders(t *testing.T) {
+	t.Parallel()
 	for _, verifying := range []bool{false, true} {
 		t.Run(fmt.Sprint("verifying: ", verifying), func(t *testing.T) {
 			story(t, calm(2, 3), func(s *simulation) {

@@ -10,6 +10,7 @@ import (
 
 // What the replicas have done so far is news to each new leader, but it is no progress.
 func TestAStuckMoveIsAbortedThoughItsDestinationKeepsChangingLeaders(t *testing.T) {
+	t.Parallel()
 	for name, stick := range map[string]func(s *simulation, mover *service) (id uint64, mend func()){
 		"while it is copied": func(s *simulation, mover *service) (uint64, func()) {
 			id := s.give(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(mover, 1)}, BytesPerSecond: 8 << 10}).Moves[0].Id

@@ -22,6 +22,7 @@ func (p stumbler) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, er
 
 // The audit wants each timer and each outcome in a diary exactly once, and each reply that waits for one, through all faults and moves.
 func TestSeedsWithHandlersThatTrap(t *testing.T) {
+	t.Parallel()
 	for seed := range *stumblingSeeds {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			t.Parallel()

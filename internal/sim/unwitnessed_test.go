@@ -38,6 +38,7 @@ func carrying(c *service, bytes int) witness.Task {
 // The laggard's log takes no more until it has written a checkpoint. Its peers have forgotten their traces of that time, so
 // only the entries that it refuses can say that its state is witnessed. The group needs it, since another replica is dead.
 func TestALaggardWithLittleSpaceCatchesUpWithPeersThatHaveForgottenItsTraces(t *testing.T) {
+	t.Parallel()
 	for _, left := range []int64{20, 32} {
 		for _, bytes := range []int{8 << 10, 28 << 10} {
 			t.Run(fmt.Sprintf("%d 32nds of the reserve, calls of %d bytes", left, bytes), func(t *testing.T) {

@@ -138,6 +138,7 @@ func (s *simulation) fillGroup() []*member {
 
 // The disks fill before any of it could be written.
 func TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn(t *testing.T) {
+	t.Parallel()
 	t.Run("at the outcome", func(t *testing.T) {
 		outliveBurst(t, 100*time.Millisecond, func(s *simulation, send func()) (timely []*member) {
 			send()
@@ -273,6 +274,7 @@ func TestAFullGroupGivesServicesToAGroupThatHasMuchWaitingForIt(t *testing.T) {
 
 // The calls are taken, but that leaves each group under half of its reserve. With 270 they are mixed with outcomes in their slices.
 func TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther(t *testing.T) {
+	t.Parallel()
 	for _, calls := range []int{45, 50, 270} {
 		t.Run(fmt.Sprint(calls), func(t *testing.T) { fillBetween(t, calls) })
 	}
