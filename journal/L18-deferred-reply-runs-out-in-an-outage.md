@@ -99,6 +99,9 @@ With pulses at random points, word of an outage went up a chain of nine. On real
 The first thought for gateways was to raise their longest timeout from 3 minutes to over an hour. That was wrong: a call could then wait at a gateway until it is too old to run, and be told `expired`. So the longer time
 counts only once the service has taken the call (`TestOnlyACallThatWasTakenHasTheLongerTimeout`). A client's own timeout is not stretched, since its caller relies on it.
 
+The first version could still lose a reply. A client can't acknowledge the outcomes behind an open call, and in an hour a busy session fills its service with them. The service then [drops the open call's record](S23-long-ticket-keeps-old-outcomes.md),
+and the call was told `expired`. Now its ticket stands for it, and keeps its session (`TestALongCallOutlastsTheOutcomesBehindIt`).
+
 **What it costs.** A service with such a ticket keeps its pulse, two entries a second in an idle group, for up to an hour. Its callers may have default tickets, which need its word of outages.
 A timeout whose handler always traps keeps its call open, as a failing timer already did. It is charged to its service, `status` names it, and an upgrade or a delete ends it.
 

@@ -141,7 +141,7 @@ func (w *crew) buryPage(s *service) {
 		s.space, s.storedHead, s.buried = deletedSpace(s), store.Sum{}, true
 	}
 	s.sum, s.data, s.burial = b.sum.Plus(s.storedHead), store.Sum{}, nil
-	s.timers, s.timerOrder, s.timerBytes, s.timeouts = records[timerName, timer]{}, nil, 0, 0
+	s.timers, s.timerOrder, s.timerBytes, s.timeouts, s.longCalls = records[timerName, timer]{}, nil, 0, 0, longCalls{}
 	s.kept, s.keptOrder, s.keptCharge, s.keptBytes, s.failedTimers = records[keptID, keptOutcome]{}, nil, 0, 0, 0
 	w.lackedRoom, s.lackedRoom = w.lackedRoom-s.lackedRoom, 0
 	s.chargeRecords(s.recordBytes())

@@ -105,7 +105,11 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	}
 	switch {
 	case c.Number <= known.dropped:
-		w.refuse(message, grid.Expired)
+		if t, open := s.tickets.get(s.longCalls.tickets[id]); open && t.stamp == c.FirstSent {
+			w.awaitReply(s, s.longCalls.tickets[id], &c)
+		} else {
+			w.refuse(message, grid.Expired)
+		}
 	case c.Number <= known.ran:
 		w.answerAgain(s, id, &c, message)
 	case s.mayBeForgotten(&c):
@@ -263,8 +267,7 @@ func (w *crew) holdEarly(s *service, id clientCallID, message []byte, until grid
 	s.countMail(message, +1)
 }
 
-// answerAgain answers a resend. If the reply is still to come and a second gateway has asked for it, it will go to every
-// gateway: the one that asked last need not be the one at which the client waits.
+// answerAgain answers a resend.
 func (w *crew) answerAgain(s *service, id clientCallID, c *grid.ClientCall, message []byte) {
 	w.env.Note("resend answered from its record")
 	o := readOutcome(s.savedOutcome(id))
@@ -279,9 +282,14 @@ func (w *crew) answerAgain(s *service, id clientCallID, c *grid.ClientCall, mess
 		w.answer(s, c.Gateway, id, o)
 		return
 	}
-	w.taken(s, c)
 	r := wire.Read(o.body)
-	key := ticketID(r.Uint())
+	w.awaitReply(s, ticketID(r.Uint()), c)
+}
+
+// awaitReply takes a resend whose reply is still to come. If a second gateway has asked for that, it will go to every
+// gateway: the one that asked last need not be the one at which the client waits.
+func (w *crew) awaitReply(s *service, key ticketID, c *grid.ClientCall) {
+	w.taken(s, c)
 	if t, ok := s.tickets.get(key); ok && t.gateway != c.Gateway && t.gateway != grid.EveryGateway {
 		t.gateway = grid.EveryGateway
 		s.tickets.put(s, key, t)

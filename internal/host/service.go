@@ -55,6 +55,7 @@ type service struct {
 	unanswered     tally
 	timerBytes     int
 	timeouts       int // among its timers
+	longCalls      longCalls
 	clientTickets  int
 	failedTimers   int
 	lackedRoom     int                      // timers and kept outcomes: see countFailure
@@ -161,8 +162,9 @@ func (h *Host) adopt(s *service) {
 	for name, t := range s.timers.rows.all {
 		s.countTimer(name, t, +1)
 	}
-	for _, t := range s.tickets.rows.all {
+	for id, t := range s.tickets.rows.all {
 		s.countTicket(t.asker, +1)
+		s.noteLongCall(id, t.asker)
 	}
 	for _, k := range s.kept.rows.all {
 		s.countKept(k, +1)

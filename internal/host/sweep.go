@@ -103,7 +103,7 @@ func (w *crew) expireSessions(s *service) grid.Time {
 		if known.dropped == known.ran {
 			known.checkAt = known.latest.Add(w.env.Limits.Client.SessionLife.Get())
 			if w.env.Limits.Client.SessionLife.Reached(s.clock.Sub(known.latest)) {
-				if w.forgetSession(s, id, known) {
+				if s.longCalls.bySession[id] == 0 && w.forgetSession(s, id, known) {
 					continue
 				}
 				known.checkAt = s.clock.Add(w.env.Limits.Client.OutcomeLife.Get())

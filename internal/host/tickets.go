@@ -265,6 +265,7 @@ func (s *service) afterElection() bool { return s.countedTo == s.clock+1 }
 func (s *service) addTicket(id ticketID, to asker) {
 	wait := s.crew.env.Limits.Client.MaxReplyWait.Get()
 	s.countTicket(to, +1)
+	s.noteLongCall(id, to)
 	s.tickets.put(s, id, ticket{to, s.replyClock().Add(wait)})
 	s.sweepBy(s.clock.Add(s.crew.limits.ReplyTick.Clamp(wait)))
 }
@@ -349,7 +350,10 @@ func (w *crew) redeem(s *service, id ticketID, status grid.Status, body []byte) 
 	if call := (clientCallID{t.session, t.number}); t.service == 0 {
 		// A ticket can outlast its call's record, and then its session. The name may then stand for another call.
 		known, ok := s.sessions.get(t.session)
-		if !ok || !readOutcome(s.savedOutcome(call)).awaits(id) {
+		if long := s.longCalls.remove(call, id); !ok || !readOutcome(s.savedOutcome(call)).awaits(id) {
+			if long {
+				w.concludeLongCall(s, t.asker, status, body)
+			}
 			return
 		}
 		s.dropOutcome(call, &known)

@@ -33,6 +33,8 @@ func newPoller(t *testing.T, wait time.Duration) (*bench, *poller) {
 			return h.ReplyTo(binary.LittleEndian.Uint64(m.Context), m.Body)
 		case string(m.Method) == "publish":
 			return h.ReplyTo(p.ticket, []byte("news"))
+		case string(m.Method) == "large":
+			return h.Reply(make([]byte, 64<<10))
 		case string(m.Method) == "arm":
 			return h.SetTimer(nil, math.MaxInt64, nil, nil)
 		}
@@ -126,4 +128,24 @@ func TestTimeoutsAreBoundedInTimeAndMemory(t *testing.T) {
 			t.Fatalf("the service has %d large timeouts", n)
 		}
 	}
+}
+
+// The client can't acknowledge the later outcomes while its first call is open, so they fill the service.
+func TestALongCallOutlastsTheOutcomesBehindIt(t *testing.T) {
+	lower(t, &defaults.Host.MaxSavedBytes, 1<<20)
+	g, _ := newPoller(t, 30*time.Minute)
+	stamp := g.now
+	g.client(1, stamp, "poll")
+	for n := uint64(2); !strings.HasSuffix(g.client(n, g.now, "large"), "busy"); n++ {
+	}
+	g.passSeconds(20 * time.Minute)
+	g.restart()
+	g.expect(g.host.rows[a].service.savedBytes, "0")
+	g.expect(g.client(1, stamp, "poll"), "")
+	g.passSeconds(10 * time.Minute)
+	g.expect(g.told(), "1 replied no news")
+	g.expect(g.client(1, stamp, "poll"), "1 replied no news")
+	g.passSeconds(grid.SessionLife)
+	g.expectShelvesCounted()
+	g.expect(g.host.rows[a].service.sessions.len(), "0")
 }

@@ -510,10 +510,14 @@ func (p *play) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, er
 		return fuel, sandbox.ErrTrap
 	}
 	r := wire.Read(m.Context)
-	if m.Kind == sandbox.KindTimer {
+	if m.Kind != sandbox.KindOutcome {
 		r = wire.Read(m.Body)
 	}
 	key, asked, ticket, replyBytes := r.Bytes(), readErrand(&r), r.Uint(), r.Uint()
+	if m.Kind == sandbox.KindTimeout {
+		r = wire.Read(m.Context)
+		ticket = r.Fixed()
+	}
 	if _, waits := h.Get(key); !waits {
 		p.t.Errorf("%s has heard twice", m.Self)
 	}
@@ -539,12 +543,13 @@ func (p *play) runErrand(h sandbox.Host, m *sandbox.Message, random *rand.Rand) 
 	if e.depth == 0 && e.how == replyAfterCall {
 		e.how = replyAtOnce
 	}
-	switch e.how {
-	case rejectIt:
+	timesOut := e.how == replyAfterTimer && m.Seed>>32%2 == 0
+	switch {
+	case e.how == rejectIt:
 		return sandbox.Reject("as asked")
-	case replyAtOnce:
+	case e.how == replyAtOnce:
 		err = h.Reply(make([]byte, e.replyBytes))
-	default:
+	case !timesOut:
 		ticket, err = h.Defer()
 	}
 	note := func(asked errand, owes bool) []byte {
@@ -557,7 +562,12 @@ func (p *play) runErrand(h sandbox.Host, m *sandbox.Message, random *rand.Rand) 
 	if e.how == replyAfterTimer {
 		body := note(errand{}, true)
 		at := m.Now + random.Int64N(2)*int64(min(time.Second, p.limits.Client.MaxReplyWait.Get()/2))
-		err = errors.Join(err, h.SetTimer(body[:10], at, []byte("fire"), body))
+		if timesOut {
+			_, refused := h.DeferUntil(at, []byte("fire"), body)
+			err = errors.Join(err, refused)
+		} else {
+			err = errors.Join(err, h.SetTimer(body[:10], at, []byte("fire"), body))
+		}
 	}
 	for i := range min(e.depth, 1+random.Uint64N(3)) {
 		next := drawErrand(random, e.depth-1)
