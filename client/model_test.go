@@ -140,6 +140,9 @@ func (m *model) handle(calm bool) {
 		m.attempts = append(m.attempts, modelAttempt{a.Call, a.stamp, true})
 	default:
 		o.Code = []outcome.Code{outcome.Busy, outcome.Overloaded, outcome.Overloaded, outcome.Unavailable, outcome.BadStamp}[m.IntN(5)]
+		if m.wasAhead && o.Code == outcome.BadStamp { // as for an era from the future
+			o.Era = grid.Era(m.step)
+		}
 	}
 	if o.Tag = a.Tag; !a.stray {
 		m.answers = append(m.answers, o)

@@ -85,6 +85,8 @@ func (s *service) mayBeForgotten(c *grid.ClientCall) bool {
 func (w *crew) refuseForEra(s *service, c *grid.ClientCall, status grid.Status) {
 	w.env.Note("call refused for its era")
 	a := w.answerToAttempt(s, c, status)
-	a.Era = s.era()
+	if a.Era = s.era(); status == grid.BadStamp {
+		a.Body = []byte("the service has not issued the call's era: use 0, or one that it has given")
+	}
 	w.tell(c.Gateway, &a)
 }

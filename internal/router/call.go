@@ -333,6 +333,10 @@ func (r *Router) turnedAway(c *call, a *grid.Answer) {
 	case grid.UnknownSession:
 		r.gap(c, outcome.UnknownSession)
 	case grid.BadStamp:
+		if a.Era != 0 && !c.mayRun() { // its client needs that era
+			r.answered(c, outcome.BadStamp, a)
+			return
+		}
 		r.refuse(c, outcome.BadStamp)
 	}
 	if c.state == closing && len(c.open) == 0 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meridian/internal/grid"
+	"meridian/internal/outcome"
 )
 
 // wantEras checks the eras of the attempts that have been sent, and returns those.
@@ -24,6 +25,9 @@ func (s *script) wantEras(want string) (sent []grid.ClientCall) {
 
 func (s *script) askForEra(c grid.ClientCall, era grid.Era) {
 	a := grid.Answer{Service: c.To, Number: c.Number, Attempt: c.Attempt, Status: grid.Expired, Route: home, Era: era}
+	if c.Era > era {
+		a.Status = grid.BadStamp
+	}
 	s.receive(node(0, 0), a.Append([]byte{byte(grid.FrameAnswers)}))
 }
 
@@ -57,5 +61,15 @@ func TestACallGetsNoNewEraWhileAnAttemptMayHaveRun(t *testing.T) {
 		s.askForEra(sent[0], 70)
 		s.wantEras(want[0])
 		s.wantOutcomes(want[1])
+	}
+}
+
+func TestACallWithAnEraFromTheFutureIsToldTheServicesEra(t *testing.T) {
+	s := newScript(t)
+	var got Outcome
+	s.Call([]Call{{Address: []byte("a"), Method: []byte("m"), Number: 2, Eras: ClientsEra, Era: 99, Timeout: scriptTimeout}}, func(o Outcome) { got = o })
+	s.pass(0)
+	if s.askForEra(s.wantEras("[99]")[0], 70); got.Code != outcome.BadStamp || got.Era != 70 {
+		t.Fatalf("it is told %v, with the era %d", got.Code, got.Era)
 	}
 }
