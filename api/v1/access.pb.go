@@ -585,7 +585,8 @@ type AuditRecord struct {
 	Token         string                 `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`     // its id
 	Action        string                 `protobuf:"bytes,5,opt,name=action,proto3" json:"action,omitempty"`   // deploy, order, cancel, ...
 	Detail        string                 `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
-	Order         uint64                 `protobuf:"varint,7,opt,name=order,proto3" json:"order,omitempty"` // if it started one
+	Order         uint64                 `protobuf:"varint,7,opt,name=order,proto3" json:"order,omitempty"`  // if it started one
+	Tenant        string                 `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"` // of the token, if it has one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +670,13 @@ func (x *AuditRecord) GetOrder() uint64 {
 	return 0
 }
 
+func (x *AuditRecord) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 var File_api_v1_access_proto protoreflect.FileDescriptor
 
 const file_api_v1_access_proto_rawDesc = "" +
@@ -711,7 +719,7 @@ const file_api_v1_access_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\"C\n" +
 	"\rAuditResponse\x122\n" +
-	"\arecords\x18\x01 \x03(\v2\x18.meridian.v1.AuditRecordR\arecords\"\xc7\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x18.meridian.v1.AuditRecordR\arecords\"\xdf\x01\n" +
 	"\vAuditRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x18\n" +
@@ -719,7 +727,8 @@ const file_api_v1_access_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x16\n" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x14\n" +
-	"\x05order\x18\a \x01(\x04R\x05orderB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
+	"\x05order\x18\a \x01(\x04R\x05order\x12\x16\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenantB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_access_proto_rawDescOnce sync.Once

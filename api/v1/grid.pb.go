@@ -24,7 +24,7 @@ var File_api_v1_grid_proto protoreflect.FileDescriptor
 
 const file_api_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto2\x92\x12\n" +
+	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\xd3\x15\n" +
 	"\x04Grid\x12;\n" +
 	"\x04Call\x12\x18.meridian.v1.CallRequest\x1a\x19.meridian.v1.CallResponse\x12>\n" +
 	"\x05Where\x12\x19.meridian.v1.WhereRequest\x1a\x1a.meridian.v1.WhereResponse\x12A\n" +
@@ -56,7 +56,13 @@ const file_api_v1_grid_proto_rawDesc = "" +
 	"SetReplica\x12\x1e.meridian.v1.SetReplicaRequest\x1a\x1f.meridian.v1.SetReplicaResponse\x12M\n" +
 	"\n" +
 	"TrustDisks\x12\x1e.meridian.v1.TrustDisksRequest\x1a\x1f.meridian.v1.TrustDisksResponse\x12D\n" +
-	"\aRollout\x12\x1b.meridian.v1.RolloutRequest\x1a\x1c.meridian.v1.RolloutResponse\x12M\n" +
+	"\aRollout\x12\x1b.meridian.v1.RolloutRequest\x1a\x1c.meridian.v1.RolloutResponse\x12E\n" +
+	"\fCreateTenant\x12 .meridian.v1.CreateTenantRequest\x1a\x13.meridian.v1.Tenant\x12?\n" +
+	"\tSetTenant\x12\x1d.meridian.v1.SetTenantRequest\x1a\x13.meridian.v1.Tenant\x12S\n" +
+	"\fDeleteTenant\x12 .meridian.v1.DeleteTenantRequest\x1a!.meridian.v1.DeleteTenantResponse\x12P\n" +
+	"\vListTenants\x12\x1f.meridian.v1.ListTenantsRequest\x1a .meridian.v1.ListTenantsResponse\x12P\n" +
+	"\vSetAudience\x12\x1f.meridian.v1.SetAudienceRequest\x1a .meridian.v1.SetAudienceResponse\x12>\n" +
+	"\x05Usage\x12\x19.meridian.v1.UsageRequest\x1a\x1a.meridian.v1.UsageResponse\x12M\n" +
 	"\n" +
 	"IssueToken\x12\x1e.meridian.v1.IssueTokenRequest\x1a\x1f.meridian.v1.IssueTokenResponse\x12P\n" +
 	"\vRevokeToken\x12\x1f.meridian.v1.RevokeTokenRequest\x1a .meridian.v1.RevokeTokenResponse\x12M\n" +
@@ -94,41 +100,52 @@ var file_api_v1_grid_proto_goTypes = []any{
 	(*SetReplicaRequest)(nil),    // 26: meridian.v1.SetReplicaRequest
 	(*TrustDisksRequest)(nil),    // 27: meridian.v1.TrustDisksRequest
 	(*RolloutRequest)(nil),       // 28: meridian.v1.RolloutRequest
-	(*IssueTokenRequest)(nil),    // 29: meridian.v1.IssueTokenRequest
-	(*RevokeTokenRequest)(nil),   // 30: meridian.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),    // 31: meridian.v1.ListTokensRequest
-	(*AuditRequest)(nil),         // 32: meridian.v1.AuditRequest
-	(*CallResponse)(nil),         // 33: meridian.v1.CallResponse
-	(*WhereResponse)(nil),        // 34: meridian.v1.WhereResponse
-	(*DeployResponse)(nil),       // 35: meridian.v1.DeployResponse
-	(*UpgradeResponse)(nil),      // 36: meridian.v1.UpgradeResponse
-	(*DeleteResponse)(nil),       // 37: meridian.v1.DeleteResponse
-	(*ListServicesResponse)(nil), // 38: meridian.v1.ListServicesResponse
-	(*ExportResponse)(nil),       // 39: meridian.v1.ExportResponse
-	(*ImportResponse)(nil),       // 40: meridian.v1.ImportResponse
-	(*OrderResponse)(nil),        // 41: meridian.v1.OrderResponse
-	(*ListMovesResponse)(nil),    // 42: meridian.v1.ListMovesResponse
-	(*WaitsResponse)(nil),        // 43: meridian.v1.WaitsResponse
-	(*SlowCallsResponse)(nil),    // 44: meridian.v1.SlowCallsResponse
-	(*Explanation)(nil),          // 45: meridian.v1.Explanation
-	(*CancelResponse)(nil),       // 46: meridian.v1.CancelResponse
-	(*SteerResponse)(nil),        // 47: meridian.v1.SteerResponse
-	(*PlanResponse)(nil),         // 48: meridian.v1.PlanResponse
-	(*PinResponse)(nil),          // 49: meridian.v1.PinResponse
-	(*Autopilot)(nil),            // 50: meridian.v1.Autopilot
-	(*StatusResponse)(nil),       // 51: meridian.v1.StatusResponse
-	(*TopResponse)(nil),          // 52: meridian.v1.TopResponse
-	(*DirectoryResponse)(nil),    // 53: meridian.v1.DirectoryResponse
-	(*AddGroupResponse)(nil),     // 54: meridian.v1.AddGroupResponse
-	(*DrainResponse)(nil),        // 55: meridian.v1.DrainResponse
-	(*RetireGroupResponse)(nil),  // 56: meridian.v1.RetireGroupResponse
-	(*SetReplicaResponse)(nil),   // 57: meridian.v1.SetReplicaResponse
-	(*TrustDisksResponse)(nil),   // 58: meridian.v1.TrustDisksResponse
-	(*RolloutResponse)(nil),      // 59: meridian.v1.RolloutResponse
-	(*IssueTokenResponse)(nil),   // 60: meridian.v1.IssueTokenResponse
-	(*RevokeTokenResponse)(nil),  // 61: meridian.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),   // 62: meridian.v1.ListTokensResponse
-	(*AuditResponse)(nil),        // 63: meridian.v1.AuditResponse
+	(*CreateTenantRequest)(nil),  // 29: meridian.v1.CreateTenantRequest
+	(*SetTenantRequest)(nil),     // 30: meridian.v1.SetTenantRequest
+	(*DeleteTenantRequest)(nil),  // 31: meridian.v1.DeleteTenantRequest
+	(*ListTenantsRequest)(nil),   // 32: meridian.v1.ListTenantsRequest
+	(*SetAudienceRequest)(nil),   // 33: meridian.v1.SetAudienceRequest
+	(*UsageRequest)(nil),         // 34: meridian.v1.UsageRequest
+	(*IssueTokenRequest)(nil),    // 35: meridian.v1.IssueTokenRequest
+	(*RevokeTokenRequest)(nil),   // 36: meridian.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),    // 37: meridian.v1.ListTokensRequest
+	(*AuditRequest)(nil),         // 38: meridian.v1.AuditRequest
+	(*CallResponse)(nil),         // 39: meridian.v1.CallResponse
+	(*WhereResponse)(nil),        // 40: meridian.v1.WhereResponse
+	(*DeployResponse)(nil),       // 41: meridian.v1.DeployResponse
+	(*UpgradeResponse)(nil),      // 42: meridian.v1.UpgradeResponse
+	(*DeleteResponse)(nil),       // 43: meridian.v1.DeleteResponse
+	(*ListServicesResponse)(nil), // 44: meridian.v1.ListServicesResponse
+	(*ExportResponse)(nil),       // 45: meridian.v1.ExportResponse
+	(*ImportResponse)(nil),       // 46: meridian.v1.ImportResponse
+	(*OrderResponse)(nil),        // 47: meridian.v1.OrderResponse
+	(*ListMovesResponse)(nil),    // 48: meridian.v1.ListMovesResponse
+	(*WaitsResponse)(nil),        // 49: meridian.v1.WaitsResponse
+	(*SlowCallsResponse)(nil),    // 50: meridian.v1.SlowCallsResponse
+	(*Explanation)(nil),          // 51: meridian.v1.Explanation
+	(*CancelResponse)(nil),       // 52: meridian.v1.CancelResponse
+	(*SteerResponse)(nil),        // 53: meridian.v1.SteerResponse
+	(*PlanResponse)(nil),         // 54: meridian.v1.PlanResponse
+	(*PinResponse)(nil),          // 55: meridian.v1.PinResponse
+	(*Autopilot)(nil),            // 56: meridian.v1.Autopilot
+	(*StatusResponse)(nil),       // 57: meridian.v1.StatusResponse
+	(*TopResponse)(nil),          // 58: meridian.v1.TopResponse
+	(*DirectoryResponse)(nil),    // 59: meridian.v1.DirectoryResponse
+	(*AddGroupResponse)(nil),     // 60: meridian.v1.AddGroupResponse
+	(*DrainResponse)(nil),        // 61: meridian.v1.DrainResponse
+	(*RetireGroupResponse)(nil),  // 62: meridian.v1.RetireGroupResponse
+	(*SetReplicaResponse)(nil),   // 63: meridian.v1.SetReplicaResponse
+	(*TrustDisksResponse)(nil),   // 64: meridian.v1.TrustDisksResponse
+	(*RolloutResponse)(nil),      // 65: meridian.v1.RolloutResponse
+	(*Tenant)(nil),               // 66: meridian.v1.Tenant
+	(*DeleteTenantResponse)(nil), // 67: meridian.v1.DeleteTenantResponse
+	(*ListTenantsResponse)(nil),  // 68: meridian.v1.ListTenantsResponse
+	(*SetAudienceResponse)(nil),  // 69: meridian.v1.SetAudienceResponse
+	(*UsageResponse)(nil),        // 70: meridian.v1.UsageResponse
+	(*IssueTokenResponse)(nil),   // 71: meridian.v1.IssueTokenResponse
+	(*RevokeTokenResponse)(nil),  // 72: meridian.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),   // 73: meridian.v1.ListTokensResponse
+	(*AuditResponse)(nil),        // 74: meridian.v1.AuditResponse
 }
 var file_api_v1_grid_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Grid.Call:input_type -> meridian.v1.CallRequest
@@ -160,45 +177,57 @@ var file_api_v1_grid_proto_depIdxs = []int32{
 	26, // 26: meridian.v1.Grid.SetReplica:input_type -> meridian.v1.SetReplicaRequest
 	27, // 27: meridian.v1.Grid.TrustDisks:input_type -> meridian.v1.TrustDisksRequest
 	28, // 28: meridian.v1.Grid.Rollout:input_type -> meridian.v1.RolloutRequest
-	29, // 29: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	30, // 30: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	31, // 31: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	32, // 32: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
-	33, // 33: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
-	34, // 34: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
-	35, // 35: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
-	36, // 36: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
-	37, // 37: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
-	38, // 38: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
-	39, // 39: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
-	40, // 40: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
-	41, // 41: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
-	41, // 42: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
-	42, // 43: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
-	43, // 44: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
-	44, // 45: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
-	45, // 46: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
-	46, // 47: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
-	47, // 48: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
-	48, // 49: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
-	49, // 50: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
-	50, // 51: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
-	50, // 52: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
-	51, // 53: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
-	52, // 54: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
-	53, // 55: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
-	54, // 56: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
-	55, // 57: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
-	56, // 58: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
-	57, // 59: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
-	58, // 60: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
-	59, // 61: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
-	60, // 62: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	61, // 63: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
-	62, // 64: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	63, // 65: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
-	33, // [33:66] is the sub-list for method output_type
-	0,  // [0:33] is the sub-list for method input_type
+	29, // 29: meridian.v1.Grid.CreateTenant:input_type -> meridian.v1.CreateTenantRequest
+	30, // 30: meridian.v1.Grid.SetTenant:input_type -> meridian.v1.SetTenantRequest
+	31, // 31: meridian.v1.Grid.DeleteTenant:input_type -> meridian.v1.DeleteTenantRequest
+	32, // 32: meridian.v1.Grid.ListTenants:input_type -> meridian.v1.ListTenantsRequest
+	33, // 33: meridian.v1.Grid.SetAudience:input_type -> meridian.v1.SetAudienceRequest
+	34, // 34: meridian.v1.Grid.Usage:input_type -> meridian.v1.UsageRequest
+	35, // 35: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	36, // 36: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	37, // 37: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	38, // 38: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
+	39, // 39: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
+	40, // 40: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
+	41, // 41: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
+	42, // 42: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
+	43, // 43: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
+	44, // 44: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
+	45, // 45: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
+	46, // 46: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
+	47, // 47: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
+	47, // 48: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
+	48, // 49: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
+	49, // 50: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
+	50, // 51: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
+	51, // 52: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
+	52, // 53: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
+	53, // 54: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
+	54, // 55: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
+	55, // 56: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
+	56, // 57: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
+	56, // 58: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
+	57, // 59: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
+	58, // 60: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
+	59, // 61: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
+	60, // 62: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
+	61, // 63: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
+	62, // 64: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
+	63, // 65: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
+	64, // 66: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
+	65, // 67: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
+	66, // 68: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
+	66, // 69: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
+	67, // 70: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
+	68, // 71: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
+	69, // 72: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
+	70, // 73: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
+	71, // 74: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	72, // 75: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
+	73, // 76: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	74, // 77: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
+	39, // [39:78] is the sub-list for method output_type
+	0,  // [0:39] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -215,6 +244,7 @@ func file_api_v1_grid_proto_init() {
 	file_api_v1_rollout_proto_init()
 	file_api_v1_services_proto_init()
 	file_api_v1_stalls_proto_init()
+	file_api_v1_tenants_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

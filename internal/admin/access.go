@@ -40,13 +40,22 @@ func (s *Server) IssueToken(ctx context.Context, r *connect.Request[apiv1.IssueT
 	}
 	now := s.cfg.Router.Now()
 	claims := token.Claims{ID: token.NewID(), Subject: r.Msg.Subject, Role: role, Expires: now.Add(life), Rate: int(r.Msg.Rate), InFlight: int(r.Msg.InFlight)}
+	claims.Tenant, claims.Service = r.Msg.Tenant, r.Msg.Service
+	parent := ""
+	if caller := Caller(ctx); caller.Tenant != "" {
+		if err := claims.Narrow(&caller); err != nil {
+			return nil, connect.NewError(connect.CodePermissionDenied, err)
+		}
+		parent = caller.ID
+	}
 	secret, err := s.cfg.Key.Sign(claims)
 	if err != nil {
 		return nil, invalid("%w", err)
 	}
 	listed := &apiv1.Token{
 		Id: claims.ID, Subject: claims.Subject, Role: string(role), IssuedBy: Caller(ctx).Subject,
-		Issued: timestamppb.New(now), Expires: timestamppb.New(claims.Expires), Rate: r.Msg.Rate, InFlight: r.Msg.InFlight,
+		Issued: timestamppb.New(now), Expires: timestamppb.New(claims.Expires), Rate: uint32(claims.Rate), InFlight: uint32(claims.InFlight),
+		Tenant: claims.Tenant, Service: claims.Service, Parent: parent,
 	}
 	err = s.submit(ctx, &request.Command{Kind: &request.Command_IssueToken{IssueToken: listed}}, listed, commandTimeout)
 	if err == nil && listed.Id != claims.ID { // an earlier copy of this request has made the token

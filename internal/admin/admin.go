@@ -3,7 +3,7 @@
 //
 // It decides nothing and remembers nothing that matters: every change is one command in the registry's log,
 // so a gateway, or an operator's command, may die at any moment. The gateway checks a request's token against
-// Roles before it comes here, and names the bearer with WithCaller.
+// RuleFor before it comes here, and names the bearer with WithCaller.
 package admin
 
 import (
@@ -33,7 +33,7 @@ import (
 	"meridian/internal/token"
 )
 
-// Roles gives the least role for each procedure. One that is missing here is allowed to nobody.
+// Roles gives the least role for each procedure. One that is missing here is allowed to nobody. See tenantRoles too.
 var Roles = map[string]token.Role{
 	apiv1connect.GridCallProcedure:  token.Call,
 	apiv1connect.GridWhereProcedure: token.Any,
@@ -47,13 +47,16 @@ var Roles = map[string]token.Role{
 	apiv1connect.GridGetAutopilotProcedure: token.View,
 	apiv1connect.GridStatusProcedure:       token.View,
 	apiv1connect.GridTopProcedure:          token.View,
+	apiv1connect.GridListTenantsProcedure:  token.View,
+	apiv1connect.GridUsageProcedure:        token.View,
 	apiv1connect.GridDirectoryProcedure:    token.View,
 
-	apiv1connect.GridDeployProcedure:  token.Deploy,
-	apiv1connect.GridUpgradeProcedure: token.Deploy,
-	apiv1connect.GridDeleteProcedure:  token.Deploy,
-	apiv1connect.GridExportProcedure:  token.Deploy,
-	apiv1connect.GridImportProcedure:  token.Deploy,
+	apiv1connect.GridDeployProcedure:      token.Deploy,
+	apiv1connect.GridUpgradeProcedure:     token.Deploy,
+	apiv1connect.GridDeleteProcedure:      token.Deploy,
+	apiv1connect.GridSetAudienceProcedure: token.Deploy,
+	apiv1connect.GridExportProcedure:      token.Deploy,
+	apiv1connect.GridImportProcedure:      token.Deploy,
 
 	apiv1connect.GridOrderProcedure:        token.Operate,
 	apiv1connect.GridMoveBackProcedure:     token.Operate,
@@ -67,6 +70,9 @@ var Roles = map[string]token.Role{
 	apiv1connect.GridSetReplicaProcedure:   token.Operate,
 	apiv1connect.GridTrustDisksProcedure:   token.Operate,
 	apiv1connect.GridRolloutProcedure:      token.Operate,
+	apiv1connect.GridCreateTenantProcedure: token.Operate,
+	apiv1connect.GridSetTenantProcedure:    token.Operate,
+	apiv1connect.GridDeleteTenantProcedure: token.Operate,
 	apiv1connect.GridIssueTokenProcedure:   token.Operate,
 	apiv1connect.GridRevokeTokenProcedure:  token.Operate,
 	apiv1connect.GridListTokensProcedure:   token.Operate,
@@ -225,7 +231,7 @@ func mayUndo(c *request.Command) bool {
 	case *request.Command_Order:
 		return kind.Order.AutopilotAfter == nil
 	case *request.Command_Pin, *request.Command_Upgrade, *request.Command_Delete, *request.Command_Cancel, *request.Command_Steer,
-		*request.Command_SetAutopilot, *request.Command_Drain, *request.Command_CondemnGroup:
+		*request.Command_SetAutopilot, *request.Command_Drain, *request.Command_CondemnGroup, *request.Command_SetAudience, *request.Command_SetTenant:
 		return true
 	}
 	return false
@@ -284,6 +290,7 @@ func inParallel[T, R any](items []T, f func(T) R) []R {
 func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Message, timeout time.Duration) error {
 	caller := Caller(ctx)
 	c.Subject, c.Token, c.Operator = caller.Subject, caller.ID, caller.Role.Allows(token.Operate)
+	c.Tenant = caller.Tenant
 	c.Key, _ = ctx.Value(requestKey{}).(string)
 	if len(c.Key) > maxKeyBytes || !utf8.ValidString(c.Key) {
 		return invalid("a key is text of at most %d bytes", maxKeyBytes)
@@ -317,7 +324,7 @@ func watching(ctx context.Context) context.Context {
 
 // query asks the registry's leader. Unless the asker is watching, the answer has every change that was made before.
 func (s *Server) query(ctx context.Context, q *request.Query, body proto.Message, timeout time.Duration) (*request.Response, error) {
-	q.MinIndex = max(q.MinIndex, s.seen.Load())
+	q.MinIndex, q.Tenant = max(q.MinIndex, s.seen.Load()), scopeOf(ctx)
 	question := q.Question()
 	question.Confirmed = ctx.Value(watchingKey{}) == nil
 	report, err := s.ask(ctx, grid.Registry, question, timeout)
@@ -344,9 +351,11 @@ func (s *Server) ask(ctx context.Context, group grid.GroupID, q *control.Questio
 	defer cancel()
 	why := "see meridian status"
 	for {
-		report, err := await(ctx, func(done func(*control.Report, error)) { s.cfg.Router.Ask(group, q, within(ctx, timeout), done) })
+		report, err := await(ctx, func(done func(*control.Report, error)) {
+			s.cfg.Router.Ask(group, scoped(ctx, q), within(ctx, timeout), done)
+		})
 		if err == nil && report.Error == "" {
-			return report, nil
+			return visible(ctx, report), nil
 		}
 		if err == nil {
 			why = report.Error

@@ -105,6 +105,10 @@ func (s *Server) ListMoves(ctx context.Context, r *connect.Request[apiv1.ListMov
 		list := new(apiv1.ListMovesResponse)
 		response, err := s.query(ctx, q, list, queryTimeout)
 		if err != nil || len(list.Moves) > 0 || r.Msg.ChangedSince == nil || !time.Now().Before(until) {
+			c := s.censor(ctx)
+			for _, m := range list.Moves {
+				c.explanation(m.LongestWait)
+			}
 			return respond(list, err)
 		}
 		r.Msg.ChangedSince = &list.Sequence

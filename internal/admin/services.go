@@ -19,6 +19,9 @@ import (
 
 // Where goes through the registry's log, so that its answer is never stale.
 func (s *Server) Where(ctx context.Context, r *connect.Request[apiv1.WhereRequest]) (*connect.Response[apiv1.WhereResponse], error) {
+	if err := new(Caller(ctx)).CheckService([]byte(r.Msg.Address)); err != nil {
+		return nil, connect.NewError(connect.CodePermissionDenied, err)
+	}
 	return command[apiv1.WhereResponse](ctx, s, &request.Command{Kind: &request.Command_Where{Where: r.Msg}})
 }
 

@@ -63,6 +63,7 @@ func (s *Server) Explain(ctx context.Context, r *connect.Request[apiv1.ExplainRe
 	}
 	explanation := x.explain(call)
 	explanation.Address = r.Msg.Address
+	s.censor(ctx).explanation(explanation)
 	return connect.NewResponse(explanation), nil
 }
 
@@ -101,6 +102,10 @@ func (s *Server) SlowCalls(ctx context.Context, r *connect.Request[apiv1.SlowCal
 	response, err := x.slowest(address, from, to, limit, kept)
 	if err != nil && kept != nil { // the service may have been deleted
 		response, err = &apiv1.SlowCallsResponse{Calls: []*apiv1.Explanation{kept}}, nil
+	}
+	c := s.censor(ctx)
+	for _, call := range response.GetCalls() {
+		c.explanation(call)
 	}
 	return respond(response, err)
 }

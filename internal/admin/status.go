@@ -88,7 +88,7 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 	}
 	status := health.Judge(observed, survey)
 	status.Rollout = <-rollout
-	return connect.NewResponse(status), nil
+	return connect.NewResponse(s.censorStatus(ctx, status)), nil
 }
 
 func (s *Server) replicasOf(group grid.GroupID) []grid.NodeID {

@@ -13,9 +13,12 @@ import (
 	"meridian/internal/router"
 )
 
-// Waits reads this gateway's own history, and asks nobody.
+// Waits reads this gateway's own history.
 func (s *Server) Waits(ctx context.Context, r *connect.Request[apiv1.WaitsRequest]) (*connect.Response[apiv1.WaitsResponse], error) {
 	last := cmp.Or(r.Msg.Last.AsDuration(), time.Minute)
+	if s.censor(ctx).hides(r.Msg.Address) {
+		r.Msg.Address = "" // which no service has
+	}
 	spells, err := await(ctx, func(done func([]router.Spell, error)) {
 		s.cfg.Router.Waits(r.Msg.Address, last, func(spells []router.Spell) { done(spells, nil) })
 	})

@@ -25,7 +25,10 @@ func tokenCommand() *cobra.Command {
   call      call services, and ask where they are
   view      see status, services, moves and plans
   deploy    deploy, and upgrade, delete, export and import what its subject has deployed
-  operate   do that to any service, move services, look after groups, and manage tokens`,
+  operate   do that to any service, move services, look after groups, and manage tenants and tokens
+
+A tenant's token does that only for the tenant's own services. With the role deploy it also
+manages the tenant's tokens, and can make none that is wider than itself.`,
 		Example: `  meridian token create shop --role call --life 720h
   meridian token list`,
 		Args: arguments(),
@@ -36,26 +39,35 @@ func tokenCommand() *cobra.Command {
 }
 
 func tokenCreateCommand() *cobra.Command {
-	var role string
+	var role, tenant, service string
 	var life time.Duration
 	var rate, inFlight uint32
 	cmd := &cobra.Command{
 		Use:     "create SUBJECT",
 		Short:   "Print a new token for a person or a program",
 		Long:    "Sessions, services and the audit trail go by SUBJECT, and limits by the token.\nThe grid doesn't keep the token, so it is shown only once.",
-		Example: "  SHOP_TOKEN=$(meridian token create shop --role call)",
+		Example: "  SHOP_TOKEN=$(meridian token create shop --role call)\n  meridian token create ann --tenant acme --role deploy\n  meridian token create kiosk --service acme:stock",
 		Args:    arguments("SUBJECT"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			issued, err := ask(ctx, r, r.api.IssueToken, &apiv1.IssueTokenRequest{Subject: args[0], Role: role, Life: durationpb.New(life), Rate: rate, InFlight: inFlight})
+			for _, flag := range []string{"tenant", "service"} { // an unset variable must not make a wider token
+				if f := r.cmd.Flag(flag); f.Changed && f.Value.String() == "" {
+					return misuse(r.cmd, fmt.Errorf("--%s is empty", flag))
+				}
+			}
+			issued, err := ask(ctx, r, r.api.IssueToken, &apiv1.IssueTokenRequest{
+				Subject: args[0], Role: role, Life: durationpb.New(life), Rate: rate, InFlight: inFlight, Tenant: tenant, Service: service,
+			})
 			if err != nil {
 				return err
 			}
 			t := issued.Token
-			r.note("Token %s lets %s %s until %s.", t.GetId(), t.GetSubject(), t.GetRole(), timeText(t.GetExpires().AsTime()))
+			r.note("Token %s lets %s %s until %s.", t.GetId(), subjectText(t.GetSubject(), t.GetTenant()), roleText(t), timeText(t.GetExpires().AsTime()))
 			return r.say(issued, "%s", issued.Secret)
 		}),
 	}
 	cmd.Flags().StringVar(&role, "role", "call", "call, view, deploy or operate")
+	cmd.Flags().StringVar(&tenant, "tenant", "", "the tenant that it belongs to (default: your own, if you have one)")
+	cmd.Flags().StringVar(&service, "service", "", "the only address that it may call")
 	cmd.Flags().DurationVar(&life, "life", 30*24*time.Hour, "how long it lasts")
 	// A rate keeps one client from taking a gateway's time; what that gains the others was not measured. Off, since no one rate
 	// suits all clients, and calls above it are refused. Set it for a client that is not trusted. See
@@ -84,7 +96,7 @@ func tokenListCommand() *cobra.Command {
 					if token.Revoked {
 						expires = "revoked"
 					}
-					t.row(token.Id, token.Subject, token.Role, limitText(token.Rate, "any"), limitText(token.InFlight, "default"), token.IssuedBy, expires)
+					t.row(token.Id, subjectText(token.Subject, token.Tenant), roleText(token), limitText(token.Rate, "any"), limitText(token.InFlight, "default"), token.IssuedBy, expires)
 				}
 				t.flush()
 			})
@@ -92,7 +104,16 @@ func tokenListCommand() *cobra.Command {
 	}
 }
 
-func limitText(limit uint32, unset string) string {
+func subjectText(subject, tenant string) string {
+	if tenant == "" {
+		return subject
+	}
+	return subject + " of " + tenant
+}
+
+func roleText(t *apiv1.Token) string { return strings.TrimSpace(t.GetRole() + " " + t.GetService()) }
+
+func limitText[N uint32 | float64](limit N, unset string) string {
 	if limit == 0 {
 		return unset
 	}
@@ -105,7 +126,8 @@ func tokenRevokeCommand() *cobra.Command {
 		Use:   "revoke ID",
 		Short: "End a token, at every gateway within a few seconds",
 		Long: `ID is the token's name in "meridian token list", or the token itself.
-The first operator's token is not listed. Give that itself, or its id from "meridian audit --json" with --unlisted.`,
+The first operator's token is not listed. Give that itself, or its id from "meridian audit --json" with --unlisted.
+Revoking a tenant's token also revokes those that it has made.`,
 		Example: "  meridian token revoke 7f3a9c01d2e4b856",
 		Args:    arguments("ID"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
@@ -144,7 +166,7 @@ func auditCommand() *cobra.Command {
 					var notes phrases
 					notes.addIf(a.Order != 0, "order %d", a.Order)
 					notes.addIf(a.Detail != "", "%s", a.Detail)
-					t.row(a.Number, timeText(a.At.AsTime()), a.Subject, a.Action, notes)
+					t.row(a.Number, timeText(a.At.AsTime()), subjectText(a.Subject, a.Tenant), a.Action, notes)
 				}
 				t.flush()
 			})

@@ -32,10 +32,10 @@ func sections() []section {
 		}},
 		{"Services:", []*cobra.Command{
 			deployCommand(), upgradeCommand(), deleteCommand(), callCommand(),
-			whereCommand(), servicesCommand(), exportCommand(), importCommand(),
+			whereCommand(), servicesCommand(), exportCommand(), importCommand(), openCommand(), closeCommand(),
 		}},
 		{"Watch:", []*cobra.Command{
-			statusCommand(), topCommand(), slowCommand(), consoleCommand(),
+			statusCommand(), topCommand(), slowCommand(), usageCommand(), consoleCommand(),
 		}},
 		{"Move:", []*cobra.Command{
 			moveCommand(), swapCommand(), movesCommand(),
@@ -44,7 +44,7 @@ func sections() []section {
 		}},
 		{"Look after a grid:", []*cobra.Command{
 			rolloutCommand(), restartCommand(), replaceCommand(), addGroupCommand(),
-			drainCommand(), retireCommand(), trustDisksCommand(), tokenCommand(), auditCommand(),
+			drainCommand(), retireCommand(), trustDisksCommand(), tenantCommand(), tokenCommand(), auditCommand(),
 		}},
 		{"Measure and test:", []*cobra.Command{
 			benchCommand(), simCommand(),

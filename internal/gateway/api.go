@@ -40,7 +40,7 @@ func (g *Gateway) api() (string, http.Handler) {
 	_, large := apiv1connect.NewGridHandler(service, connect.WithReadMaxBytes(admin.MaxRequestBytes), options)
 	errorWriter := connect.NewErrorWriter()
 	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		needed, known := admin.Roles[r.URL.Path]
+		needed, known := admin.RuleFor(r.URL.Path)
 		if !known {
 			g.strangers.open(http.NotFound)(w, r)
 			return

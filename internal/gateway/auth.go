@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"meridian/internal/admin"
 	"meridian/internal/admission"
+	"meridian/internal/grid"
 	"meridian/internal/outcome"
 	"meridian/internal/token"
 )
@@ -51,20 +53,28 @@ type bearer struct {
 	token.Claims
 	valid  context.Context // ends, with the reason as its cause, when the token expires or is revoked
 	end    context.CancelCauseFunc
-	rate   *rate.Limiter       // nil if there is no limit
-	frames *semaphore.Weighted // bytes that its pipelines have read, and the router has yet to take
-	queued *semaphore.Weighted // calls, likewise
+	rate   *rate.Limiter // nil if there is no limit
+	caller grid.Caller
+	*account
 
 	tooManyCalls, tooManyBytes *denial // made once, since they may come in floods
+
+	calls    atomic.Int64
+	lastSeen atomic.Int64 // in seconds since 1970
+}
+
+// An account is what a token holds of the gateway's memory and connections. All tokens of a tenant share one, since it can make more of them.
+type account struct {
+	frames *semaphore.Weighted // bytes that its pipelines have read, and the router has yet to take
+	queued *semaphore.Weighted // calls, likewise
 
 	waiting lobby         // its connections on which no request is let in
 	coming  atomic.Int64  // what those with a call of HTTP/1 open will weigh there
 	busy    atomic.Int64  // its connections of HTTP/2 that have requests open
 	turn    chan struct{} // has room for one: see maxCredit
 
-	calls, room, open atomic.Int64
-	unsent            atomic.Int64 // bytes of outcomes and responses
-	lastSeen          atomic.Int64 // in seconds since 1970
+	room, open atomic.Int64
+	unsent     atomic.Int64 // bytes of outcomes and responses
 }
 
 // bearers caches checked tokens. Only the key's holders can add to it, and idle entries are dropped.
@@ -72,14 +82,15 @@ type bearers struct {
 	key   token.Key
 	keyID string
 
-	mu      sync.RWMutex
-	known   map[string]*bearer
-	revoked revocations
+	mu       sync.RWMutex
+	known    map[string]*bearer
+	accounts map[string]*account // by tenant
+	revoked  revocations
 }
 
 // newBearers returns usable bearers even with an error, which says why they have no list of revoked tokens.
 func newBearers(key token.Key, dir string) (*bearers, error) {
-	b := &bearers{key: key, keyID: key.ID(), known: map[string]*bearer{}}
+	b := &bearers{key: key, keyID: key.ID(), known: map[string]*bearer{}, accounts: map[string]*account{}}
 	return b, b.revoked.load(dir)
 }
 
@@ -116,7 +127,7 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	}
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
-	if bs.revoked.ids[claims.ID] {
+	if bs.revoked.has(&claims) {
 		return nil, token.ErrRevoked
 	} else if bs.revoked.ids[bs.keyID] {
 		return nil, errKeyEnded
@@ -125,8 +136,7 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	}
 	b := bs.known[secret]
 	if b == nil {
-		b = &bearer{Claims: claims, frames: semaphore.NewWeighted(maxFramesBytes), queued: semaphore.NewWeighted(maxQueuedCalls)}
-		b.turn = make(chan struct{}, 1)
+		b = &bearer{Claims: claims, caller: claims.Caller(), account: bs.accountOf(claims.Tenant)}
 		b.valid, b.end = context.WithCancelCause(context.Background())
 		if b.InFlight == 0 {
 			b.InFlight = token.DefaultInFlight
@@ -142,13 +152,25 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	return b, nil
 }
 
+// accountOf needs the lock. It returns a new account for each token that has no tenant.
+func (bs *bearers) accountOf(tenant string) *account {
+	a := bs.accounts[tenant]
+	if a == nil {
+		a = &account{frames: semaphore.NewWeighted(maxFramesBytes), queued: semaphore.NewWeighted(maxQueuedCalls), turn: make(chan struct{}, 1)}
+	}
+	if tenant != "" {
+		bs.accounts[tenant] = a
+	}
+	return a
+}
+
 // sweep ends the tokens that have expired or been revoked, and with them all that they have open.
 func (bs *bearers) sweep(now time.Time) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	for secret, b := range bs.known {
 		switch {
-		case bs.revoked.ids[b.ID], bs.revoked.ids[bs.keyID]:
+		case bs.revoked.has(&b.Claims), bs.revoked.ids[bs.keyID]:
 			b.end(token.ErrRevoked)
 		case !now.Before(b.Expires):
 			b.end(token.ErrExpired)
@@ -173,7 +195,7 @@ func (d *denial) retryAfter() time.Duration {
 }
 
 // enter checks a request's token, role and limits. If it lets the request in, the caller must leave.
-func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, *denial) {
+func (g *Gateway) enter(r *http.Request, rule token.Rule, w weight) (*bearer, *denial) {
 	b, err := g.bearers.check(r.Header.Get("Authorization"), g.cfg.Router.Now())
 	if errors.Is(err, errNoList) {
 		g.bearers.revoked.await(r.Context())
@@ -186,8 +208,8 @@ func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, 
 		d = &denial{outcome.Unavailable, err.Error()}
 	case err != nil:
 		d = &denial{outcome.Unauthenticated, err.Error()}
-	case !b.Role.Allows(needed):
-		d = forbidden(b, needed)
+	case !b.Role.Allows(rule.For(&b.Claims)):
+		d = forbidden(b, rule.For(&b.Claims))
 	case !headersFit(r):
 		d = &denial{outcome.Malformed, fmt.Sprintf("a request has at most %d headers, of %d bytes", maxHeaders, maxHeaderBytes)}
 	case !paid:
@@ -220,7 +242,7 @@ func forbidden(b *bearer, needed token.Role) *denial {
 
 func (g *Gateway) guard(needed token.Role, held weight, serve func(http.ResponseWriter, *http.Request, *bearer)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		b, d := g.enter(r, needed, held)
+		b, d := g.enter(r, token.Needs(needed), held)
 		if d != nil {
 			g.strangers.serve(w, r, func() { writeProblem(w, d.code.Problem(d.detail)) })
 			return
@@ -240,7 +262,7 @@ func (g *Gateway) guardPlain(needed token.Role, serve http.HandlerFunc) http.Han
 	return g.guard(needed, reportWeight, func(w http.ResponseWriter, r *http.Request, b *bearer) {
 		ctx, stop := b.bind(r.Context())
 		defer stop()
-		serve(w, r.WithContext(ctx))
+		serve(w, r.WithContext(admin.WithCaller(ctx, b.Claims)))
 	})
 }
 
@@ -256,7 +278,10 @@ func (b *bearer) bind(parent context.Context) (context.Context, func()) {
 
 // mayCall keeps the platform's own methods, which write a service's state directly, for operators. A service's
 // creator reaches them through Import, which asks the registry whose it is.
-func (b *bearer) mayCall(method []byte) *denial {
+func (b *bearer) mayCall(address, method []byte) *denial {
+	if err := b.CheckService(address); err != nil {
+		return &denial{outcome.Forbidden, err.Error()}
+	}
 	if method[0] == '$' && !b.Role.Allows(token.Operate) {
 		return forbidden(b, token.Operate)
 	}

@@ -29,10 +29,10 @@ import (
 var promisedRoles = map[token.Role]string{
 	token.Any:    "Where",
 	token.Call:   "Call",
-	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Waits SlowCalls Explain Directory",
-	token.Deploy: "Deploy Upgrade Delete Export Import",
+	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Waits SlowCalls Explain Directory ListTenants Usage",
+	token.Deploy: "Deploy Upgrade Delete Export Import SetAudience",
 	token.Operate: "Order MoveBack Cancel Steer Pin SetAutopilot AddGroup Drain RetireGroup SetReplica TrustDisks Rollout " +
-		"IssueToken RevokeToken ListTokens Audit",
+		"IssueToken RevokeToken ListTokens Audit CreateTenant SetTenant DeleteTenant",
 }
 
 func endpoints(t *testing.T) map[string]token.Role {

@@ -51,10 +51,10 @@ func check(b *bearer, c *pipeline.Call, identified bool) *denial {
 	if detail != "" {
 		return &denial{code, detail}
 	}
-	return b.mayCall(c.Method)
+	return b.mayCall(c.Address, c.Method)
 }
 
-func routed(c *pipeline.Call, session grid.SessionID) router.Call {
+func (b *bearer) routed(c *pipeline.Call, session grid.SessionID) router.Call {
 	timeout := defaultTimeout
 	if c.Timeout != 0 {
 		timeout = pipeline.Duration(c.Timeout)
@@ -67,7 +67,7 @@ func routed(c *pipeline.Call, session grid.SessionID) router.Call {
 		Eras: eras, Era: c.Era,
 		Address: c.Address, Method: c.Method, Body: c.Body,
 		Timeout: timeout, Patience: pipeline.Duration(c.Patience), DeferredTimeout: c.DeferredTimeout(),
-		Session: session, Number: c.Number, Received: c.Received, FirstSent: grid.Time(c.FirstSent) * grid.Time(time.Millisecond),
+		Caller: b.caller, Session: session, Number: c.Number, Received: c.Received, FirstSent: grid.Time(c.FirstSent) * grid.Time(time.Millisecond),
 		Deadline: grid.Time(min(c.Deadline, pipeline.MaxStamp)) * grid.Time(time.Millisecond),
 	}
 }
@@ -77,22 +77,22 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	began, address, lent := time.Now(), string(c.Address), len(c.Session) == 0
 	var session pooledSession
 	if lent {
-		session = g.sessions.take(borrower{b.Subject, address}, &b.Claims, began)
+		session = g.sessions.take(borrower{b.Tenant, b.Subject, address}, &b.Claims, began)
 		c.Session = session.name
 		c.Number, c.Received, c.FirstSent = session.number+1, session.number, uint64(g.cfg.Router.Now().UnixMilli())
 	} else {
 		session.id = b.Session(c.Session)
 	}
 	ended := make(chan router.Outcome, 1)
-	call := routed(c, session.id)
+	call := b.routed(c, session.id)
 	if lent {
 		call.Eras = router.RoutersEra
 	}
 	g.cfg.Router.Call([]router.Call{call}, func(o router.Outcome) {
 		if lent && o.Code.Ran() {
-			g.sessions.put(borrower{b.Subject, address}, pooledSession{session.id, session.number + 1, began, session.name})
+			g.sessions.put(borrower{b.Tenant, b.Subject, address}, pooledSession{session.id, session.number + 1, began, session.name})
 		} else if lent && o.Code == outcome.Overloaded && session.number > 0 {
-			g.sessions.put(borrower{b.Subject, address}, session)
+			g.sessions.put(borrower{b.Tenant, b.Subject, address}, session)
 		}
 		g.release(b, room)
 		ended <- o
@@ -107,7 +107,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 		if c.Body = *e.Returned; lent && e.Era != 0 {
 			c.UsesEras, c.Era = true, e.Era
 		}
-		e.Outcome = g.resend(ctx, b, c, began.Add(routed(c, session.id).Timeout), !e.TurnedAway)
+		e.Outcome = g.resend(ctx, b, c, began.Add(b.routed(c, session.id).Timeout), !e.TurnedAway)
 	}
 	if len(e.Body) <= maxCopiedBytes {
 		e.Body = bytes.Clone(e.Body) // so that a client that doesn't read it pins no frame of answers

@@ -140,7 +140,7 @@ func FuzzParseCall(f *testing.F) {
 		if d != nil || check(&bearer{}, &c, identified) != nil {
 			return
 		}
-		if call := routed(&c, grid.SessionID{}); len(c.Session) == 0 || call.Number == 0 || call.FirstSent < 0 || call.Timeout <= 0 {
+		if call := new(bearer).routed(&c, grid.SessionID{}); len(c.Session) == 0 || call.Number == 0 || call.FirstSent < 0 || call.Timeout <= 0 {
 			t.Fatalf("let in %+v", call)
 		}
 	})

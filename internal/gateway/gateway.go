@@ -5,7 +5,7 @@
 // killed at any moment. Four rules hold throughout:
 //
 //   - Nothing of a request's body is read before its token has been checked.
-//   - A session's id comes from the token's subject, never from the client alone.
+//   - A session's id comes from the token's tenant and subject, never from the client alone.
 //   - Every call that is let in holds room until it has an outcome, whether or not its client still waits.
 //   - Whatever else a request makes the gateway hold is charged to its token too, or else to a small bound for strangers.
 //
@@ -87,6 +87,7 @@ type Gateway struct {
 	server    *http.Server
 	admin     *admin.Server
 	bearers   *bearers
+	tenants   tenants
 	sessions  sessionPool
 	metrics   *metrics
 	room      atomic.Int64 // taken by all calls and requests in flight
@@ -197,7 +198,7 @@ func (g *Gateway) routes() http.Handler {
 	mux.Handle("/healthz", open(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }))
 	mux.Handle("/readyz", open(g.serveReady))
 	mux.Handle(pipeline.Path, g.guard(token.Call, pipelineWeight, g.servePipeline))
-	mux.Handle("/metrics", g.guardPlain(token.View, g.metrics.handler().ServeHTTP))
+	mux.Handle("/metrics", g.guardPlain(token.View, g.serveMetrics))
 	mux.Handle("/debug/pprof/", g.guardPlain(token.Operate, pprof.Index))
 	mux.Handle("/debug/pprof/profile", g.guardPlain(token.Operate, pprof.Profile))
 	mux.Handle("/debug/pprof/symbol", g.guardPlain(token.Operate, pprof.Symbol))

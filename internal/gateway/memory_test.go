@@ -320,7 +320,7 @@ func TestOnlyConnectionsThatHaveShownNoTokenArePushedOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s strangers
 		var known, others atomic.Int64
-		s.meet(&countedConn{closed: &known}).recognise(new(bearer), false)
+		s.meet(&countedConn{closed: &known}).recognise(&bearer{account: new(account)}, false)
 		for range maxNewcomers + 3 {
 			s.meet(&countedConn{closed: &others})
 		}
@@ -335,7 +335,7 @@ func TestATokensWaitingConnectionsAreBoundedByWhatTheyHaveSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s strangers
 		var served, others, own atomic.Int64
-		b := new(bearer)
+		b := &bearer{account: new(account)}
 		meet := func(b *bearer, closed *atomic.Int64) *visitor {
 			v := s.meet(&countedConn{closed: closed})
 			v.recognise(b, false)
@@ -343,7 +343,7 @@ func TestATokensWaitingConnectionsAreBoundedByWhatTheyHaveSent(t *testing.T) {
 			return v
 		}
 		meet(b, &served).admit()
-		meet(new(bearer), &others)
+		meet(&bearer{account: new(account)}, &others)
 		for range maxNewcomers*leastWeight/mostWeight + 3 {
 			meet(b, &own).admit()()
 		}
@@ -356,7 +356,7 @@ func TestATokenPaysForOnlySoManyBusyConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s strangers
 		var closed atomic.Int64
-		b := new(bearer)
+		b := &bearer{account: new(account)}
 		begin := func() (*visitor, bool) {
 			v := s.meet(&countedConn{closed: &closed})
 			followVisitor(v, http.StateIdle)

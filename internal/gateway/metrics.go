@@ -1,12 +1,9 @@
 package gateway
 
 import (
-	"net/http"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"meridian/internal/outcome"
 	"meridian/internal/router"
@@ -85,7 +82,3 @@ func (g *Gateway) heldCalls() (held float64) {
 }
 
 func (m *metrics) count(code outcome.Code) { m.calls[code].Inc() }
-
-func (m *metrics) handler() http.Handler {
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
-}

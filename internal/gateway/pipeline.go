@@ -185,7 +185,7 @@ func (p *pipe) admit(calls []router.Call, c *pipeline.Call) []router.Call {
 		p.answer(&pipeline.Outcome{Tag: c.Tag, Code: d.code, RetryAfter: d.retryAfter(), Body: []byte(d.detail)})
 		return calls
 	}
-	call := routed(c, p.session(c.Session))
+	call := p.bearer.routed(c, p.session(c.Session))
 	call.Tag = c.Tag | uint64(room)<<pipeline.TagBits | mark // so the pipe needs no record of its own for each call
 	return append(calls, call)
 }

@@ -15,6 +15,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/registry/request"
+	"meridian/internal/token"
 	"meridian/internal/topology"
 )
 
@@ -47,6 +48,11 @@ func (r *revocations) known() bool {
 	default:
 		return false
 	}
+}
+
+// has reports whether a token has been revoked, alone or with its tenant.
+func (r *revocations) has(c *token.Claims) bool {
+	return r.ids[c.ID] || c.Tenant != "" && r.ids[grid.TenantRevocation(c.Tenant)]
 }
 
 // await gives the first list some time to come.
@@ -135,13 +141,13 @@ func (r *revocations) saveApart(running *sync.WaitGroup) error {
 	}
 }
 
-func decodeRevocations(report *control.Report) (index uint64, ids []string, ok bool) {
+func decodeRevocations(report *control.Report) (index uint64, list *request.Revocations, ok bool) {
 	if report == nil || report.Error != "" {
 		return 0, nil, false
 	}
-	var list request.Revocations
-	response, err := request.Decode(report.Registry, &list)
-	return response.Index, list.Ids, err == nil
+	list = new(request.Revocations)
+	response, err := request.Decode(report.Registry, list)
+	return response.Index, list, err == nil
 }
 
 // pollRevocations is the only writer of the list, so it reads it without the lock.
@@ -158,15 +164,16 @@ func (g *Gateway) pollRevocations() {
 	case report = <-reports:
 	case <-g.ctx.Done():
 	}
-	index, ids, ok := decodeRevocations(report)
+	index, list, ok := decodeRevocations(report)
 	if !ok {
 		return
 	}
 	g.bearers.mu.Lock()
-	g.bearers.revoked.update(index, ids)
+	g.bearers.revoked.update(index, list.Ids)
 	g.bearers.mu.Unlock()
 	g.metrics.revocationsAt.SetToCurrentTime()
 	g.revokeEndedKeys()
+	g.learnTenants(list.TenantsVersion)
 }
 
 // revokeEndedKeys doesn't wait: the next list shows whether it has to ask again.

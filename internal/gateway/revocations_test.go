@@ -26,10 +26,11 @@ func FuzzRevocations(f *testing.F) {
 		}
 		var r, restarted revocations
 		loaded := r.load(dir) == nil
-		index, ids, decoded := decodeRevocations(&control.Report{Registry: answer})
+		index, list, decoded := decodeRevocations(&control.Report{Registry: answer})
 		if !loaded || !decoded {
 			return
 		}
+		ids := list.Ids
 		before, stale := maps.Clone(r.ids), index < r.index
 		r.update(index, ids)
 		for id := range before {

@@ -28,7 +28,7 @@ type sessionPool struct {
 }
 
 // A borrower is one subject that calls one service. A session counts against its subject there, so it is lent to no other.
-type borrower struct{ subject, address string }
+type borrower struct{ tenant, subject, address string }
 
 type pooledSession struct {
 	id     grid.SessionID

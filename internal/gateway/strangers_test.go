@@ -32,7 +32,7 @@ func TestAStrangerIsReadSlowlyUntilItShowsATokenOrIsClosed(t *testing.T) {
 	}
 
 	s.turn <- struct{}{} // and no other turn ever comes
-	for _, release := range []func(*visitor){func(v *visitor) { v.recognise(new(bearer), false) }, func(v *visitor) { v.Close() }} {
+	for _, release := range []func(*visitor){func(v *visitor) { v.recognise(&bearer{account: new(account)}, false) }, func(v *visitor) { v.Close() }} {
 		v := s.meet(endless{})
 		io.CopyN(io.Discard, v, helping)
 		go release(v)

@@ -53,3 +53,11 @@ func CheckTenant(name string) error {
 	}
 	return nil
 }
+
+// TenantRevocation returns the id that ends all of a tenant's tokens, once it is among those of the revoked ones.
+func TenantRevocation(tenant string) string { return "tenant:" + tenant }
+
+// OverQuotaOf begins every refusal for a quota.
+func OverQuotaOf(tenant, quota string) string {
+	return fmt.Sprintf("the tenant %q has reached its quota of %s", tenant, quota)
+}

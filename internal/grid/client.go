@@ -147,7 +147,7 @@ const (
 	NoRoomToReply
 	// Private: this attempt was not accepted, because the service is not open to the caller's tenant.
 	Private
-	// OverQuota: this attempt was not accepted, because the service's tenant is over its quota of CPU. The body says so in words.
+	// OverQuota: this attempt was not accepted, because the service's tenant is over its quota of CPU. The Wait is until it no longer is.
 	OverQuota
 )
 

@@ -36,6 +36,7 @@ var unkept = []store.Range{
 func (h *Host) bury(s *service) {
 	h.env.Note("deleted")
 	s.deleted = true
+	h.chargeBytes(s, -1)
 	s.updateTimes()
 	s.clearShelves()
 	h.beginBurial(s)
@@ -43,7 +44,7 @@ func (h *Host) bury(s *service) {
 
 // beginBurial claims the space for the copy. It is called between rounds, since crews would all count on the same.
 func (h *Host) beginBurial(s *service) {
-	s.enlistIn(&s.crew.turns.busy)
+	s.enlistIn(&s.ring().busy)
 	if s.unsaved = true; !s.crew.mayBury(s) {
 		h.env.Note("burial put off")
 		s.sweepAt = s.clock

@@ -198,7 +198,8 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 		w.conclude(s, &asker{service: m.From, number: m.Number}, grid.Rejected, w.host.reasonShed(s))
 		return 0
 	}
-	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: w.host.rows[m.From].address}
+	from := &w.host.rows[m.From]
+	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: from.address, Identity: from.access.tenant.identity}
 	used := w.runCall(s, call, &asker{service: m.From, number: m.Number}, m.Deadline)
 	if w.undone() && known {
 		s.callers.put(s, callerID(m.From), before)

@@ -127,7 +127,7 @@ func (h *Host) chooseSlowCrew() *crew {
 }
 
 func (w *crew) hasSlowService() bool {
-	for s := range w.turns.all {
+	for s := range rings(w.plan).all {
 		if s.slow() {
 			return true
 		}
@@ -225,6 +225,7 @@ func (h *Host) onOvertime(o *control.Overtime) {
 	h.env.Note("overtime")
 	s := h.rows[id].service
 	s.debt, s.unlogged = max(s.debt, 0)+fuel(over), holdUp{}
+	h.tenants.serve(s.tenant, fuel(over), 0)
 	s.factor, s.factorAt = min(int64(o.Factor), maxFactor), h.env.Now
 	// A debt costs nothing while the neighbours have little to do, but they have waited. A service that keeps doing
 	// this gets a share of the time that falls as its steps get longer. A sum of many counts as one long step only up to a

@@ -192,7 +192,7 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 			s.clients.pushFront(attempt)
 		}
 	}
-	call := sandbox.Message{Kind: sandbox.KindCall, Method: c.Method, Body: c.Body}
+	call := sandbox.Message{Kind: sandbox.KindCall, Method: c.Method, Body: c.Body, Identity: c.Caller.Identity()}
 	ticket := ticketID(s.lastTicket + 1) // that it gets if it puts off its reply
 	used := w.runCall(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number, stamp: c.FirstSent}, c.Deadline)
 	if _, deferred := s.tickets.get(ticket); deferred {

@@ -28,7 +28,8 @@ type crew struct {
 	limits *limits.Host
 	store  *store.Store
 
-	turns         ring
+	turns         rings
+	plan          []*share   // those that run in this round, in order
 	resting       []*service // until the next entry: they sit out their turns
 	messages      int        // that wait for its services
 	lines         int        // that they have: see aside.go
@@ -37,6 +38,7 @@ type crew struct {
 	recordBytes   int
 	unanswered    int        // calls that its services have made
 	budget, spent int64      // of fuel, in this round
+	limit         int64      // the figure for spent at which the share at hand has had its part
 	charged       int64      // of fuel, in this step, beside its handler: see charges.go
 	slowUntil     grid.Time  // none of its services is slow after this
 	suspects      int        // but for so many

@@ -196,7 +196,7 @@ func (s *service) nextKept() keptSlot {
 func (w *crew) hear(s *service, id keptID, k keptOutcome, body []byte) (used int64, ended bool) {
 	used, err := w.run(s, sandbox.Message{
 		Kind: sandbox.KindOutcome, Method: k.note[:k.handler], Context: k.note[k.handler:],
-		Status: sandbox.Status(k.status), Body: body, Caller: w.host.rows[k.callee].address,
+		Status: sandbox.Status(k.status), Body: body, Caller: w.host.rows[k.callee].address, Identity: w.host.rows[k.callee].access.tenant.identity,
 	}, nil, legacy{serves: k.serves, kept: k.failure != nil})
 	switch w.handler.verdict {
 	case decided:

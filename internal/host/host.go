@@ -7,7 +7,7 @@
 // overloaded group can still give a service away (departure.go) or take one in (arrival.go).
 //
 // Memory is charged to the service that it is held for (memory.go), and a backlog is pushed back to where it comes
-// from (backlog.go).
+// from (backlog.go). Tenants are kept apart (tenants.go), share the time (shares.go), and have quotas (quota.go).
 //
 // All that belongs to a service is in one space of the store (service.go), and moves as one. Messages that
 // have not run are not part of it: they are in the group's custody, and follow by the streams.
@@ -61,8 +61,9 @@ type Host struct {
 	version uint64
 	rows    []row // by ServiceID
 	ids     map[string]grid.ServiceID
-	owned   map[grid.GroupID]int      // how many of the rows each group has, if any
-	living  int                       // services that run here and have not been deleted
+	owned   map[grid.GroupID]int // how many of the rows each group has, if any
+	living  int                  // services that run here and have not been deleted
+	tenants tenants
 	parked  map[grid.ServiceID]parked // by the row that they wait for
 
 	crews        [store.Parts]*crew
@@ -137,6 +138,8 @@ func (h *Host) obey(m *control.Message) {
 	switch m := m.Kind.(type) {
 	case *control.Message_Rows:
 		h.onRows(m.Rows)
+	case *control.Message_Quota:
+		h.onQuota(m.Quota)
 	case *control.Message_Retire:
 		h.onRetire(m.Retire)
 	case *control.Message_Flush:
@@ -189,7 +192,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	h.merge(h.desk())
 	h.copyWaiting()
 	wake = min(wake, h.reloadModules())
-	return min(wake, h.drainOverflows(), h.advanceDoubts(), h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
+	return min(wake, h.drainOverflows(), h.advanceDoubts(), h.advanceDepartures(facts), h.freeOldCopies(), h.reportQuotas(), h.nextAlarm(), h.recheckAt)
 }
 
 func (h *Host) tellRegistry(m *control.Message) { h.env.Tell(grid.Registry, m) }

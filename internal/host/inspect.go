@@ -89,11 +89,13 @@ func (h *Host) Answer(q *control.Question) *control.Report {
 			if h.knows(grid.ServiceID(id)) {
 				r := &h.rows[id]
 				rows.Rows = append(rows.Rows, &control.Row{
-					Service: id, Address: r.address, Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.deleted,
+					Service: id, Address: r.address, Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.deleted, Access: r.access.Access,
 				})
 			}
 		}
 		return &control.Report{Rows: rows}
+	case *control.Question_Usage:
+		return &control.Report{Usage: h.describeUsage(q.Usage.Tenant)}
 	case *control.Question_Load:
 		return &control.Report{Load: h.describeLoad(q.Load)}
 	}
@@ -147,6 +149,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 			}
 		}
 	}
+	listed = slices.DeleteFunc(listed, func(s *service) bool { return q.Tenant != nil && s.tenant.name != *q.Tenant })
 	slices.SortStableFunc(listed, func(a, b *service) int { return cmp.Compare(b.meter.demand, a.meter.demand) })
 	if !q.All && q.Busiest > 0 {
 		listed = listed[:min(len(listed), int(q.Busiest))]

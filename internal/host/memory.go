@@ -79,7 +79,7 @@ func chargeFor(message []byte) int { return len(message) + messageBytes }
 func (s *service) countMail(message []byte, sign int) {
 	s.mailBytes += sign * chargeFor(message)
 	s.crew.mailBytes += sign * chargeFor(message)
-	s.crew.messages += sign
+	s.share.messages += sign
 	if len(message) > 0 && grid.Kind(message[0]) == grid.KindOutcome {
 		s.outcomeBytes += sign * chargeFor(message)
 	}

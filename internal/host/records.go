@@ -21,6 +21,7 @@ const (
 	tagOutcome   = 'e' // of a client's call
 	tagCallee    = 'f'
 	tagHead      = 'h'
+	tagUsage     = 'i'
 	tagCaller    = 'l'
 	tagPending   = 'p'
 	tagSession   = 's'

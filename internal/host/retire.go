@@ -53,6 +53,7 @@ func (h *Host) onRetire(m *control.Retire) {
 		}
 	}
 	h.endCopiesFrom(grid.GroupID(m.Group))
+	h.recountBytes()
 	if !m.Dead {
 		return
 	}

@@ -1,6 +1,6 @@
 package host
 
-// A ring holds the services of a crew that have work. Those that were idle before are kept apart, and go first while
+// A ring holds one tenant's services of a crew that have work. Those that were idle before are kept apart, and go first while
 // they have used less than half of a round. So a service with little to do doesn't wait for a turn of each that has a
 // backlog. FQ-CoDel (RFC 8290) treats sparse flows in the same way.
 //
@@ -23,7 +23,9 @@ func (r *ring) all(yield func(*service) bool) {
 	}
 }
 
-func (r *ring) queues() [2]*queue[*service] { return [...]*queue[*service]{&r.woken, &r.busy} }
+const ringQueues = 2
+
+func (r *ring) queues() [ringQueues]*queue[*service] { return [...]*queue[*service]{&r.woken, &r.busy} }
 
 // next returns the queue whose turn it is, when so much of the round's budget has been spent.
 func (r *ring) next(spent, budget int64) *queue[*service] {

@@ -15,6 +15,7 @@ type row struct {
 	deleted    bool
 	lost       bool // it was deleted on a group that was then retired as dead, perhaps with some of its calls
 	address    string
+	access     *access
 	service    *service // if this group is the owner
 	notice     *notice  // of its backlog, or nil
 }
@@ -61,6 +62,8 @@ func (h *Host) Deliver(message []byte) {
 		case kind == grid.KindCall && s.nearlyFull(h.waitingPool()):
 			h.desk().send(&grid.Message{Kind: grid.KindBacklog, To: from, From: to, Backlog: s.backlog(true)})
 		}
+	} else if !h.admitsClient(r, message, rest) {
+		return
 	}
 	if kind == grid.KindBacklog {
 		return
@@ -154,6 +157,7 @@ func (h *Host) onRow(change *control.Row) {
 	h.countLiving(id, -1)
 	r := h.setRow(id, route, change.Address, change.Deleted)
 	h.saveRow(id, r)
+	h.changeAccess(id, change.Access)
 	switch mine := r.Owner == h.env.Group; {
 	case !mine && r.service != nil:
 		h.depart(r.service)
@@ -165,7 +169,7 @@ func (h *Host) onRow(change *control.Row) {
 		h.takeOver(grid.MoveID(change.Move))
 	}
 	if s := r.service; s != nil {
-		if len(change.Module) == len(s.module) {
+		if len(change.Module) == len(s.module) && !s.frozen() { // only its access can change during a move
 			s.module, s.unsaved = moduleHash(change.Module), true
 		}
 		if r.deleted && !s.deleted {
@@ -201,6 +205,7 @@ func (h *Host) setRow(id grid.ServiceID, route grid.Route, address string, delet
 	r := &h.rows[id]
 	if r.Epoch == 0 {
 		r.address = address
+		h.tenants.setAccess(r, nil)
 		h.ids[address] = id
 	} else if h.owned[r.Owner]--; h.owned[r.Owner] == 0 {
 		delete(h.owned, r.Owner)
@@ -222,6 +227,10 @@ func (h *Host) saveRow(id grid.ServiceID, r *row) {
 
 func (h *Host) loadRows() {
 	h.env.Store.Scan(tableSpace, nil, nil, func(key, value []byte) bool {
+		if len(key) > rowKeyBytes {
+			h.loadTenancy(key, value)
+			return true
+		}
 		r := wire.Read(value)
 		route, deleted, lost := grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, r.Bool(), r.Bool()
 		h.setRow(grid.ServiceID(binary.BigEndian.Uint32(key)), route, string(r.Rest()), deleted).lost = lost

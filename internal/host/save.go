@@ -39,15 +39,18 @@ func (h *Host) Tidy() (done bool) {
 func (h *Host) Save() (parts [][]byte) {
 	b := append(make([]byte, 0, savedPartBytes), savedFormat)
 	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.overdrawn))
+	h.saveTenants()
 	for s := range h.services {
 		s.save()
 		b = s.appendState(wire.Uint(b, s.id))
 	}
 	b = wire.Uint(b, 0)
-	for i := range len(h.desk().turns.queues()) {
+	for i := range ringQueues {
 		for _, w := range h.crews {
-			for s := range w.turns.queues()[i].all {
-				b = wire.Uint(b, s.id)
+			for _, sh := range w.turns {
+				for s := range sh.queues()[i].all {
+					b = wire.Uint(b, s.id)
+				}
 			}
 		}
 		b = wire.Uint(b, 0)
@@ -155,9 +158,9 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		h.adopt(s)
 		h.countLiving(id, +1)
 	}
-	for i := range len(h.desk().turns.queues()) {
+	for i := range ringQueues {
 		for s := h.readService(&r); s != nil; s = h.readService(&r) {
-			s.enlistIn(s.crew.turns.queues()[i])
+			s.enlistIn(s.ring().queues()[i])
 		}
 	}
 	for range r.Count() {

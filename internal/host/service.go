@@ -21,6 +21,9 @@ type service struct {
 	space store.SpaceID
 	sum   store.Sum // of the whole space
 
+	tenant *tenant
+	share  *share
+
 	// These are in the space, and move with it.
 	head
 	pending  records[callNumber, pendingCall]
@@ -30,6 +33,7 @@ type service struct {
 	sessions records[sessionID, session]
 	timers   records[timerName, timer]
 	kept     records[keptID, keptOutcome]
+	usage    usage
 	outcomes map[clientCallID][]byte // those not yet written
 
 	// These stay with the group.
@@ -150,12 +154,17 @@ func (h *Host) create(id grid.ServiceID, row *control.Row) {
 }
 
 func (h *Host) newService(id grid.ServiceID, space store.SpaceID) *service {
-	return &service{crew: h.crews[space.Part()], id: id, space: space}
+	s := &service{crew: h.crews[space.Part()], id: id, space: space}
+	if h.knows(id) {
+		s.join(&h.rows[id])
+	}
+	return s
 }
 
 // adopt makes s the copy that runs here.
 func (h *Host) adopt(s *service) {
 	h.rows[s.id].service = s
+	s.join(&h.rows[s.id])
 	for _, c := range s.callees.rows.all {
 		s.unanswered.add(c.tally)
 	}
@@ -215,6 +224,7 @@ func (s *service) save() {
 	if s.unsaved {
 		s.saveRecords()
 		s.saveHead()
+		s.saveUsage()
 		s.unsaved = false
 	}
 }
@@ -254,6 +264,8 @@ func (s *service) restore(key, value []byte, sum store.Sum) {
 	switch key[0] {
 	case tagHead:
 		s.head, s.storedHead = readHead(&v), sum
+	case tagUsage:
+		s.usage = usage{v.Uint(), int64(v.Uint()), sum}
 	case tagPending:
 		s.pending.restore(callNumber(k.Uint()), readPendingCall(&v), sum)
 	case tagCallee:

@@ -86,6 +86,9 @@ func (t *handler) runProgram() (used int64, err error) {
 			used += int64(t.replaced) * undoByteWork
 		}
 	}
+	if err == nil {
+		err = t.checkBytes()
+	}
 	switch t.verdict = t.judge(err, allowed); {
 	case mode != recording:
 	case err != nil:

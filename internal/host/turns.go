@@ -49,8 +49,8 @@ func (s *service) mailboxFor(message []byte) *mailbox {
 // queued counts the messages in both of a service's mailboxes.
 func (s *service) queued() int { return s.mail.len() + s.clients.len() }
 
-// enlist puts a service in its crew's ring. A frozen one never is.
-func (s *service) enlist() { s.enlistIn(&s.crew.turns.woken) }
+// enlist puts a service in its ring. A frozen one never is.
+func (s *service) enlist() { s.enlistIn(&s.ring().woken) }
 
 func (s *service) enlistIn(q *queue[*service]) {
 	s.crew.posted++
@@ -64,7 +64,7 @@ func (s *service) delist() {
 	s.setTrials(0)
 	if s.inTurns {
 		s.inTurns = false
-		s.crew.turns.remove(s)
+		s.share.remove(s)
 	}
 }
 
@@ -73,7 +73,6 @@ type round struct {
 	waiting, records, unanswered admission.Pool
 	allRecords                   admission.Pool // with the stranded calls
 	streams                      admission.Pool
-	services, messages           int        // that are waiting
 	budget                       int64      // of the whole entry
 	slowCrew                     *crew      // the one that may run slow services, or nil
 	wary                         bool       // handlers run on trial
@@ -86,8 +85,9 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 	h.dropLapsedNotices()
 	h.countStranded()
 	h.noteSlowSteps()
-	whole := budget
+	whole, mostServed := budget, int64(0)
 	for budget > 0 {
+		h.planRound(budget)
 		waiting := h.waitingPool()
 		h.round = round{
 			waiting: waiting, records: h.unstrandedPool(), allRecords: h.recordPool(), unanswered: h.unansweredPool(), streams: h.streamPool(),
@@ -96,25 +96,17 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 		var all [store.Parts]*crew
 		busy := all[:0]
 		for _, w := range h.crews {
-			if w.turns.len() > 0 {
+			if len(w.plan) > 0 {
 				busy = append(busy, w)
-				h.round.services, h.round.messages = h.round.services+w.turns.len(), h.round.messages+w.messages
 			}
 		}
 		if len(busy) == 0 {
 			break
 		}
-		weights := 0
-		for _, w := range busy {
-			weights += h.weight(w.turns.len(), w.messages)
-		}
-		for _, w := range busy {
-			w.budget = max(1, budget*int64(h.weight(w.turns.len(), w.messages))/int64(weights))
-		}
 		h.runRound(busy)
 		h.noteSlowSteps()
 		for _, w := range busy {
-			budget -= w.spent
+			budget, mostServed = budget-w.spent, max(mostServed, h.settleRound(w))
 			if h.merge(w); h.overrun == 0 {
 				w.recallPassed()
 			}
@@ -125,19 +117,22 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 	if over := -budget; h.isLong(over) {
 		h.overrun = min(h.overrun+over, 2*sandbox.MaxFuel, longestRepayment*whole)
 	}
+	for _, w := range h.crews {
+		w.recallPassed()
+	}
+	h.raiseFloor(mostServed)
 	wake := grid.Never
 	for _, w := range h.crews {
-		if w.turns.len() > 0 || len(w.passed) > 0 {
+		if w.turns.len() > 0 {
 			h.limits.DefaultWork.Use()
 			wake = h.env.Now
 		} else if len(w.resting) > 0 {
 			wake = min(wake, h.env.Now.Add(h.limits.RestTime.Use()))
 		}
 		for _, s := range w.resting {
-			w.turns.busy.push(s)
+			s.ring().busy.push(s)
 		}
 		w.resting = nil
-		w.recallPassed()
 	}
 	return wake
 }
@@ -145,37 +140,51 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 // recallPassed gives the slow services that have been passed over their places at the front of the ring again.
 func (w *crew) recallPassed() {
 	for _, s := range slices.Backward(w.passed) {
-		w.turns.busy.pushFront(s)
+		s.ring().busy.pushFront(s)
 	}
 	w.passed = nil
 }
 
-// weight returns how many turns some services get, with so many messages waiting for them. Each gets one, or more if its
+// weight returns how many turns some of a tenant's services get, with so many messages waiting for them. Each gets one, or more if its
 // backlog is above the average. So backlogs that have built up together drain together, as if they were one queue in
 // order of arrival, and yet no service has less than half of an equal share. With equal turns the most called services
 // would finish last, and so would every client's call that needs one of them.
-func (h *Host) weight(services, messages int) int {
-	return max(services, min(messages*h.round.services/max(1, h.round.messages), services*h.limits.MaxTurns.Use()))
+func (h *Host) weight(t *tenant, services, messages int) int {
+	return max(services, min(messages*t.waiting.services/max(1, t.waiting.messages), services*h.limits.MaxTurns.Use()))
 }
 
-// work is a crew's part of a round: its services take turns in a ring. A handler can't be stopped halfway,
-// so one that overruns its turn leaves a debt, paid by sitting turns out. Those count against the crew's
-// budget, or a service that is alone in its crew would sit them all out at once, while other crews wait.
+// work is a crew's part of a round. Shares that a long handler has left no time go first in a later one.
 func (w *crew) work() {
 	w.spent, w.steps = 0, 0
 	if w.watch != nil {
 		w.watch.Lap(math.MaxInt64) // what came before is no service's
 	}
+	for _, sh := range w.plan {
+		if before := w.spent; before < w.budget {
+			w.serve(sh)
+			sh.spent = w.spent - before
+		}
+	}
+	w.flushWrites()
+	w.returnPrograms()
+}
+
+// serve has a share's services take turns in their ring. A handler can't be stopped halfway,
+// so one that overruns its turn leaves a debt, paid by sitting turns out. Those count against the share's
+// budget, or a service that is alone in its crew would sit them all out at once, while other crews wait.
+func (w *crew) serve(sh *share) {
+	before := w.spent
+	w.limit = before + sh.budget
 	turnWork, satOut := fuel(w.limits.TurnWork.Use()), int64(0)
-	for w.turns.len() > 0 && !w.done(satOut) {
-		from := w.turns.next(w.spent, w.budget)
+	for sh.len() > 0 && !w.done(satOut) {
+		from := sh.next(w.spent-before, sh.budget)
 		s := from.pop()
 		if s.slow() && w != w.host.round.slowCrew {
 			w.passed = append(w.passed, s)
 			continue
 		}
 		if s.debt >= 0 { // otherwise it goes on with a turn that the last round cut short
-			turn := turnWork * int64(w.host.weight(1, s.queued()))
+			turn := turnWork * int64(w.host.weight(sh.tenant, 1, s.queued()))
 			satOut += min(s.debt, turn)
 			s.debt -= turn
 		}
@@ -192,22 +201,20 @@ func (w *crew) work() {
 			from.pushFront(s)
 			continue
 		default:
-			w.turns.putBack(s, from)
+			sh.putBack(s, from)
 		}
 		s.debt = max(s.debt, 0)
 	}
-	w.flushWrites()
-	w.returnPrograms()
 }
 
-// done reports whether the crew's round is over, with some more fuel counted as spent.
+// done reports whether the round is over for the share at hand, with some more fuel counted as spent.
 func (w *crew) done(more int64) bool {
-	return w.spent+more >= w.budget || w.limits.RoundBytes.Reached(len(w.sent.data)) || w.wroteEnough()
+	return w.spent+more >= w.limit || w.limits.RoundBytes.Reached(len(w.sent.data)) || w.wroteEnough()
 }
 
-// sitsOut reports whether a service must wait for what it has written to be sent or stored, for its module, or for having held up the group.
+// sitsOut reports whether a service must wait for what it has written to be sent or stored, for its module, for its tenant's quota, or for having held up the group.
 func (s *service) sitsOut() bool {
-	return s.slowed() || s.waitsForStream() || s.waitsForStore() || s.waitsForModule() || s.crew.env.Now < s.restUntil
+	return s.slowed() || s.waitsForStream() || s.waitsForStore() || s.waitsForModule() || s.waitsForQuota() || s.crew.env.Now < s.restUntil
 }
 
 // turn runs a service until its turn or the round is over, and reports whether it has nothing left that it may do.

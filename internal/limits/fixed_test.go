@@ -35,6 +35,7 @@ var fixed = map[string]string{
 		host.timerBytes host.callBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIntakeBytes`,
+	"tenants': a key's layout, the size of a list, or a weight": `host.rowKeyBytes host.ringQueues host.maxLead registry.maxAudience registry.maxOrigins registry.minCores registry.tokenShare`,
 	"a lease's, which only real gateways have":                  `router.renewals`,
 	"the autopilot's, which runs outside the simulation":        `registry.budgetPeriod registry.newAutopilot`,
 }

@@ -107,6 +107,12 @@ type Host struct {
 	MaxTurns Count `default:"64" draw:"1.."`
 	// RoundBytes is what a crew may send before its round ends. Until then no limit of the group's knows of it.
 	RoundBytes Bytes `default:"256KiB" draw:"1B.."`
+	// CPUBurst is how far ahead of its quota of CPU a tenant may be before its clients are refused. At twice that, its services wait.
+	CPUBurst Duration `default:"1s" draw:"10ms.."`
+	// QuotaReport is the least time between a group's reports of one tenant's bytes and CPU.
+	QuotaReport Duration `default:"100ms" draw:"1ms.."`
+	// QuotaGrace is how far timers and outcomes may go beyond a quota of bytes, if that is more than an eighth of it.
+	QuotaGrace DiskBytes `default:"4MiB" draw:"1B.."`
 	// RestTime is how soon a service that has work, and is being held back, gets another turn.
 	RestTime Duration `default:"1ms" draw:"100us..20ms"`
 

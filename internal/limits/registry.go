@@ -52,6 +52,8 @@ type Registry struct {
 	MaxAuditRecords Entries `default:"100000" draw:"1.."`
 	// MaxTokens is how many tokens are listed. Half of the room is kept for revocations.
 	MaxTokens Count `default:"10000" draw:"2.."`
+	// MaxTenants is how many tenants a grid has room for, deleted ones included.
+	MaxTenants Count `default:"10000" draw:"8.."`
 	// MaxModuleBytes is the size of all modules together.
 	MaxModuleBytes DiskBytes `default:"1GiB" draw:"32B.."`
 
@@ -75,6 +77,8 @@ type Registry struct {
 
 	// Streams to groups.
 
+	// AnnounceAfter is how long the groups' reports of a tenant's bytes and CPU gather before all groups are told their sum.
+	AnnounceAfter Duration `default:"50ms" draw:"1ms.."`
 	// RowsPerMessage is how many rows one message carries.
 	RowsPerMessage Count `default:"4096" draw:"1.."`
 	// MaxBacklogBytes is the backlog toward a group beyond which it is sent only what it has to act on.

@@ -29,7 +29,7 @@ func (r *Registry) Request(in machine.Request) {
 		if c.ToChange {
 			r.respond(asker, request.NewResponse(r.whereToChange(c, where)))
 		} else {
-			r.respond(asker, request.NewResponse(r.where(where)))
+			r.respond(asker, request.NewResponse(r.whereFor(c, where)))
 		}
 		return
 	}
@@ -61,7 +61,7 @@ func (r *Registry) Request(in machine.Request) {
 		return
 	}
 	switch c.Kind.(type) {
-	case *request.Command_Deploy, *request.Command_Upgrade, *request.Command_Delete, *request.Command_AwaitTable:
+	case *request.Command_Deploy, *request.Command_Upgrade, *request.Command_Delete, *request.Command_AwaitTable, *request.Command_SetAudience:
 		r.beginPending(p)
 	default:
 		r.answer(p, request.NewResponse(r.carryOut(c)))
@@ -97,6 +97,12 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 		return nil, r.revokeToken(c, kind.RevokeToken)
 	case *request.Command_Rollout:
 		return r.rollout(c, kind.Rollout)
+	case *request.Command_CreateTenant:
+		return r.createTenant(c, kind.CreateTenant)
+	case *request.Command_SetTenant:
+		return r.setTenant(c, kind.SetTenant)
+	case *request.Command_DeleteTenant:
+		return nil, r.deleteTenant(c, kind.DeleteTenant.Name)
 	case *request.Command_Note:
 		r.audit(c, 0, kind.Note.Action, "%s", kind.Note.Detail)
 		return nil, nil
@@ -200,8 +206,9 @@ func (r *Registry) addPending(p *record.Pending) {
 
 // needsEveryGroup is true of a command after which a new address may be called. A group that lacked its row would
 // tell a service that there is no such address. One that is being imported waits for that when it has been opened.
+// So does a new audience, since a call between services is checked in the caller's group.
 func needsEveryGroup(c *request.Command) bool {
-	return c.GetAwaitTable() || slices.ContainsFunc(c.GetDeploy().GetServices(), func(s *apiv1.NewService) bool { return !s.Importing })
+	return c.GetAwaitTable() || c.GetSetAudience() != nil || slices.ContainsFunc(c.GetDeploy().GetServices(), func(s *apiv1.NewService) bool { return !s.Importing })
 }
 
 // attempt tries to carry out a pending command.
@@ -236,6 +243,8 @@ func (r *Registry) changeRows(c *request.Command) (body proto.Message, owners []
 		return r.deploy(c, kind.Deploy)
 	case *request.Command_Upgrade:
 		return r.upgrade(c, kind.Upgrade)
+	case *request.Command_SetAudience:
+		return r.setAudience(c, kind.SetAudience)
 	case *request.Command_AwaitTable:
 		return nil, nil, nil
 	}

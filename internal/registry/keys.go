@@ -32,6 +32,9 @@ func identify(p *record.Pending) error {
 	}
 	asked := proto.Message(&request.Command{Kind: c.Kind})
 	whose := wire.Bytes([]byte{1}, []byte(c.Subject))
+	if c.Tenant != "" {
+		whose = wire.Bytes(wire.Bytes([]byte{2}, c.Tenant), c.Subject)
+	}
 	switch kind := c.Kind.(type) { // leave out what each gateway adds for itself
 	case *request.Command_Order:
 		if asked = askedOf(kind.Order); kind.Order.GetRequest().GetKey() != "" {
@@ -41,7 +44,7 @@ func identify(p *record.Pending) error {
 		asked = &apiv1.SetReplicaRequest{Replica: kind.SetReplica.GetReplica()}
 	case *request.Command_IssueToken:
 		t := kind.IssueToken
-		asked = &apiv1.Token{Subject: t.Subject, Role: t.Role, Rate: t.Rate, InFlight: t.InFlight}
+		asked = &apiv1.Token{Subject: t.Subject, Role: t.Role, Rate: t.Rate, InFlight: t.InFlight, Tenant: t.Tenant, Service: t.Service, Parent: t.Parent}
 	}
 	p.Key, p.Fingerprint = named(commandKeys, append(whose, name...)), fingerprint(asked)
 	return nil

@@ -129,7 +129,7 @@ func (r *Registry) keepOrForget(order *record.Order) {
 	r.shelf.delete(named(orderKeyKeys, order.Key))
 }
 
-func (r *Registry) listMoves(q *apiv1.ListMovesRequest) (*apiv1.ListMovesResponse, error) {
+func (r *Registry) listMoves(q *apiv1.ListMovesRequest, in scope) (*apiv1.ListMovesResponse, error) {
 	limit := r.limits.MaxBatch.Get()
 	switch {
 	case q.Limit > 0:
@@ -137,7 +137,7 @@ func (r *Registry) listMoves(q *apiv1.ListMovesRequest) (*apiv1.ListMovesRespons
 	case len(q.Ids) == 0 && q.Order == 0 && !q.Active && q.ChangedSince == nil:
 		limit = defaultMoveLimit
 	}
-	moves, err := r.findMoves(q, limit)
+	moves, err := r.findMoves(q, limit, in)
 	if err != nil {
 		return nil, err
 	}
@@ -166,10 +166,11 @@ func (r *Registry) listMoves(q *apiv1.ListMovesRequest) (*apiv1.ListMovesRespons
 func byID(a, b *record.Move) int { return cmp.Compare(a.View.Id, b.View.Id) }
 
 // findMoves returns the moves that match, or at least more than limit of those that would be listed first.
-func (r *Registry) findMoves(q *apiv1.ListMovesRequest, limit int) (moves []*record.Move, err error) {
+func (r *Registry) findMoves(q *apiv1.ListMovesRequest, limit int, in scope) (moves []*record.Move, err error) {
+	hidden := func(m *record.Move) bool { return !in.has(r.services[m.Service-1].Tenant) }
 	unwanted := func(m *record.Move) bool {
 		v := m.View
-		return q.Order != 0 && v.Order != q.Order || q.Active && v.Phase.Ended() || v.Sequence <= q.GetChangedSince()
+		return q.Order != 0 && v.Order != q.Order || q.Active && v.Phase.Ended() || v.Sequence <= q.GetChangedSince() || hidden(m)
 	}
 	switch {
 	case len(q.Ids) > 0:
@@ -196,7 +197,7 @@ func (r *Registry) findMoves(q *apiv1.ListMovesRequest, limit int) (moves []*rec
 	default:
 		kept := r.state.EndedMoves + uint64(r.moves.Len())
 		for id := r.state.LastMove; id > 0 && r.state.LastMove-id < kept && len(moves) <= limit; id-- {
-			if m := r.move(id); m != nil {
+			if m := r.move(id); m != nil && !hidden(m) {
 				moves = append(moves, m)
 			}
 		}

@@ -29,10 +29,8 @@ func (r *Registry) storeModule(c *request.Command) error {
 	}
 	code := m.GetCode()
 	if len(code) == 0 {
-		if !r.hasModule(m.GetHash()) {
+		if !r.hasModule(m.GetHash()) || !r.knowsCode(c, m.Hash) { // one answer for both, or it would tell what code others run
 			return notFound("the grid has no module %.32x: send its code", m.GetHash())
-		} else if !r.knowsCode(c, m.Hash) {
-			return notFound("%q has never sent the module %x: send its code", c.Subject, m.Hash)
 		}
 		return nil
 	}
@@ -57,7 +55,8 @@ func (r *Registry) storeModule(c *request.Command) error {
 	r.state.LastModule++
 	stored := &record.Module{Number: r.state.LastModule, Hash: m.Hash, Bytes: size}
 	r.shelf.put(key(moduleQueueKeys, stored.Number), stored)
-	stored.Senders = []string{c.Subject}
+	senders, name := sendersLike(c, stored)
+	*senders = []string{name}
 	r.shelf.put(named(moduleKeys, m.Hash), stored)
 	r.audit(c, 0, "store-module", "%x, %d bytes", m.Hash, len(code))
 	r.shelf.putLong(named(moduleKeys, m.Hash), code)
@@ -67,21 +66,31 @@ func (r *Registry) storeModule(c *request.Command) error {
 // knowsCode reports whether a subject may name a module by its hash. Any token can learn a hash, and whoever has
 // a service can export its code. So that is only for one who has sent the code, or could export it already.
 func (r *Registry) knowsCode(c *request.Command, hash []byte) bool {
-	return c.Operator || slices.Contains(r.storedModule(hash).Senders, c.Subject) || slices.ContainsFunc(r.services, func(s *record.Service) bool {
-		return s.Creator == c.Subject && !s.Deleted && bytes.Equal(s.Module, hash)
+	senders, name := sendersLike(c, r.storedModule(hash))
+	return c.Operator || slices.Contains(*senders, name) || slices.ContainsFunc(r.services, func(s *record.Service) bool {
+		return owns(c, s) && !s.Deleted && bytes.Equal(s.Module, hash)
 	})
 }
 
-// addSender needs no bound of its own: only an operator can make a subject.
+// sendersLike returns the list of a module's senders that a command's giver belongs in, and its name there.
+func sendersLike(c *request.Command, m *record.Module) (*[]string, string) {
+	if c.Tenant != "" {
+		return &m.Tenants, c.Tenant
+	}
+	return &m.Senders, c.Subject
+}
+
+// addSender needs no bound of its own: only an operator can make a tenant, or a subject that has none.
 func (r *Registry) addSender(c *request.Command, hash []byte) error {
 	stored := r.storedModule(hash)
-	if slices.Contains(stored.Senders, c.Subject) {
+	senders, name := sendersLike(c, stored)
+	if slices.Contains(*senders, name) {
 		return nil
 	}
 	if err := r.vetDisks(diskspace.ClientCall, 0); err != nil {
 		return err
 	}
-	stored.Senders = append(stored.Senders, c.Subject)
+	*senders = append(*senders, name)
 	r.shelf.put(named(moduleKeys, hash), stored)
 	return nil
 }

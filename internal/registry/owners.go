@@ -9,6 +9,7 @@ import (
 )
 
 // A service belongs to a subject, which may upgrade, export and delete it. Its record names that subject as the creator.
+// One at a tenant's address belongs to all of that tenant: see owns.
 
 // ownerOf returns the subject that a new service will belong to.
 func ownerOf(c *request.Command, s *apiv1.NewService) string { return cmp.Or(s.Owner, c.Subject) }
@@ -40,8 +41,8 @@ func (r *Registry) whereToChange(c *request.Command, q *apiv1.WhereRequest) (*ap
 	if err := r.mayChange(c, q.Address); err != nil {
 		return nil, err
 	}
-	where, err := r.where(q)
-	if s, ok := r.addresses.Get(q.Address); ok && err == nil {
+	where, err := r.whereFor(c, q)
+	if s, ok := r.addresses.Get(q.Address); ok && err == nil && s.Tenant == "" { // elsewhere, a tenant's subject would be someone else
 		where.Service.Owner = s.Creator
 	}
 	return where, err

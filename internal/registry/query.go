@@ -37,11 +37,12 @@ func (r *Registry) Answer(q *control.Question) *control.Report {
 }
 
 func (r *Registry) query(q *request.Query) (proto.Message, error) {
+	in := scope{q.Tenant == nil, q.GetTenant()}
 	switch kind := q.Kind.(type) {
 	case *request.Query_Services:
-		return r.listServices(kind.Services), nil
+		return r.listServices(kind.Services, in), nil
 	case *request.Query_Moves:
-		return r.listMoves(kind.Moves)
+		return r.listMoves(kind.Moves, in)
 	case *request.Query_DryRun:
 		return r.dryRun(kind.DryRun)
 	case *request.Query_Rollout:
@@ -49,7 +50,9 @@ func (r *Registry) query(q *request.Query) (proto.Message, error) {
 	case *request.Query_Directory:
 		return r.directory(), nil
 	case *request.Query_Tokens:
-		return r.listTokens(), nil
+		return r.listTokens(in), nil
+	case *request.Query_Tenants:
+		return r.listTenants(kind.Tenants, in)
 	case *request.Query_Revocations:
 		return r.revocations(), nil
 	case *request.Query_Audit:
@@ -72,7 +75,7 @@ func (r *Registry) resolve(addresses []string) *control.Rows {
 	return rows
 }
 
-func (r *Registry) listServices(q *apiv1.ListServicesRequest) *apiv1.ListServicesResponse {
+func (r *Registry) listServices(q *apiv1.ListServicesRequest, in scope) *apiv1.ListServicesResponse {
 	limit := max(defaultServiceLimit, len(q.Addresses))
 	if q.Limit > 0 {
 		limit = int(q.Limit)
@@ -80,7 +83,7 @@ func (r *Registry) listServices(q *apiv1.ListServicesRequest) *apiv1.ListService
 	limit = r.limits.MaxBatch.Clamp(limit)
 	response := &apiv1.ListServicesResponse{Version: r.state.Version}
 	consider := func(address string, s *record.Service) bool {
-		if s.Deleted || q.Pinned && !s.Pinned || q.Group != nil && q.GetGroup() != s.Owner || !strings.Contains(address, q.Search) {
+		if s.Deleted || !in.has(s.Tenant) || q.Pinned && !s.Pinned || q.Group != nil && q.GetGroup() != s.Owner || !strings.Contains(address, q.Search) {
 			return true
 		}
 		response.Total++

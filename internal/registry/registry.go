@@ -55,6 +55,9 @@ type Registry struct {
 	moving    map[uint32]*record.Move         // the same, by service
 	pending   []*record.Pending
 
+	tenants    btree.Map[string, *record.Tenant]
+	announcing btree.Map[string, *record.Tenant] // those that have an AnnounceAt
+
 	// These are empty between entries.
 	unsent   []change // rows that this entry has changed
 	untidied []uint32 // groups that may have modules which they no longer need
@@ -83,6 +86,11 @@ func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
 	}
 	for p := range each[record.Pending](r.shelf, key(pendingKeys), nil) {
 		r.pending = append(r.pending, p)
+	}
+	for t := range each[record.Tenant](r.shelf, key(tenantKeys), nil) {
+		if r.tenants.Set(t.View.Name, t); t.AnnounceAt != 0 {
+			r.announcing.Set(t.View.Name, t)
+		}
 	}
 	return r, nil
 }
@@ -116,6 +124,8 @@ func (r *Registry) Control(from grid.GroupID, m *control.Message) {
 		r.failed(group, kind.Failed)
 	case *control.Message_Flush:
 		r.flush(group)
+	case *control.Message_QuotaUse:
+		r.noteQuotaUse(group, kind.QuotaUse)
 	}
 }
 
@@ -131,10 +141,11 @@ func (r *Registry) Advance(facts *control.Facts) grid.Time {
 	r.admit()
 	r.forgetOldMoves()
 	r.dropUnusedModules()
+	wake := r.announceQuotas()
 	if r.noteOwing() || len(r.pending) > 0 || slices.ContainsFunc(r.moves.Values(), r.timed) {
-		return r.env.Now.Add(r.limits.TickEvery.Use())
+		return min(wake, r.env.Now.Add(r.limits.TickEvery.Use()))
 	}
-	return grid.Never
+	return wake
 }
 
 // tick moves the registry's own clock on. It believes little of any one step between stamps, so that an

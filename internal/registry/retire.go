@@ -76,6 +76,7 @@ func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error
 	}
 	g.Retired, g.Draining, g.Modules, g.MissedFrom = true, true, nil, 0
 	g.LostServices = notice.LostServices
+	r.forgetQuotaUse(g.Id)
 	r.env.Streams.Close(grid.GroupID(g.Id))
 	for _, other := range r.state.Groups {
 		if !other.Retired {

@@ -5,17 +5,19 @@ import (
 	"maps"
 	"slices"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/registry/record"
 	"meridian/internal/registry/request"
 )
 
-// Addresses never come back, and modules don't while they are in use. So a subject that is no operator may have only a
-// part of what the others have left of each, and no number of such subjects can take it all.
+// Addresses never come back, and modules don't while they are in use. So a tenant, or a subject that is no operator, may have only a
+// part of what the others have left of each, and no number of them can take it all.
 
 // These are those parts: one in so many. That of the addresses is also too little to fill a group.
 const (
 	addressShare = 16
 	moduleShare  = 4
+	tokenShare   = 4
 )
 
 // vetAddressShare counts deleted services too.
@@ -25,12 +27,12 @@ func (r *Registry) vetAddressShare(c *request.Command, more int) error {
 	}
 	held := 0
 	for _, s := range r.services {
-		if s.Creator == c.Subject {
+		if owns(c, s) {
 			held++
 		}
 	}
 	if share := (r.limits.MaxServices.Get() - len(r.services) + held) / addressShare; held+more > share {
-		return request.Refuse(request.Response_FULL, "%q has used %d addresses, and may use %d: ask an operator", c.Subject, held, share)
+		return request.Refuse(request.Response_FULL, "%s has used %d addresses, and may use %d: ask an operator", holderOf(c), held, share)
 	}
 	return nil
 }
@@ -42,7 +44,7 @@ func (r *Registry) vetModuleShare(c *request.Command, hash []byte, upgraded *rec
 	}
 	own := map[string]bool{} // by each module in use
 	for _, s := range r.services {
-		mine := s.Creator == c.Subject
+		mine := owns(c, s)
 		if mine && !s.Deleted && bytes.Equal(s.Module, hash) {
 			return nil
 		}
@@ -59,8 +61,24 @@ func (r *Registry) vetModuleShare(c *request.Command, hash []byte, upgraded *rec
 		}
 	}
 	if held > left/moduleShare {
-		return request.Refuse(request.Response_FULL, "the services of %q would use %d MiB of modules, and may use %d: delete some, or have them share their code",
-			c.Subject, held>>20, left/moduleShare>>20)
+		return request.Refuse(request.Response_FULL, "the services of %s would use %d MiB of modules, and may use %d: delete some, or have them share their code",
+			holderOf(c), held>>20, left/moduleShare>>20)
+	}
+	return nil
+}
+
+// vetTokenShare is for a token that a tenant makes itself. Revoked ones count until they expire.
+func (r *Registry) vetTokenShare(tenant string) error {
+	held, left := 0, r.limits.MaxTokens.Get()/2
+	for _, t := range r.findTokens(func(t *apiv1.Token) bool { return !expiredBy(t, r.env.SettledWall()) }) {
+		if t.Tenant == tenant {
+			held++
+		} else {
+			left--
+		}
+	}
+	if held >= left/tokenShare {
+		return request.Refuse(request.Response_FULL, "the tenant %q has %d tokens that have not expired, and may make no more: give tokens shorter lives", tenant, held)
 	}
 	return nil
 }

@@ -33,6 +33,7 @@ const (
 	tokenKeys                  // id: apiv1.Token
 	revokedKeys                // id: the same
 	moduleQueueKeys            // number: record.Module
+	tenantKeys                 // name: record.Tenant
 )
 
 // key makes a key that sorts as its numbers do.

@@ -18,7 +18,7 @@ type change struct {
 }
 
 func rowOf(s *record.Service) *control.Row {
-	return &control.Row{Service: s.Id, Address: s.Address, Owner: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted}
+	return &control.Row{Service: s.Id, Address: s.Address, Owner: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted, Access: accessOf(s)}
 }
 
 // publish makes a changed service part of the current version, and returns the row that will be sent.
@@ -68,7 +68,7 @@ func (r *Registry) sendMissedRows(g *record.Group) {
 	}
 }
 
-// sendTable tells a group the rows of others' services that have changed since a version.
+// sendTable tells a group the rows of others' services that have changed since a version, and the quotas.
 func (r *Registry) sendTable(group uint32, from uint64) {
 	var rows []*control.Row
 	for _, s := range r.services {
@@ -77,13 +77,14 @@ func (r *Registry) sendTable(group uint32, from uint64) {
 		}
 	}
 	r.tellRows(group, rows)
+	r.sendQuotas(group)
 }
 
 func (r *Registry) tellRows(group uint32, rows []*control.Row) {
 	for chunk := range slices.Chunk(rows, max(1, r.limits.RowsPerMessage.Clamp(len(rows)))) {
 		for i, row := range chunk {
 			if row.Owner != group { // the hash would be most of the row
-				chunk[i] = &control.Row{Service: row.Service, Address: row.Address, Owner: row.Owner, Epoch: row.Epoch, Deleted: row.Deleted, Move: row.Move}
+				chunk[i] = &control.Row{Service: row.Service, Address: row.Address, Owner: row.Owner, Epoch: row.Epoch, Deleted: row.Deleted, Move: row.Move, Access: row.Access}
 			}
 		}
 		r.tell(group, &control.Message{Kind: &control.Message_Rows{Rows: &control.Rows{Version: r.state.Version, Rows: chunk}}})
@@ -92,9 +93,14 @@ func (r *Registry) tellRows(group uint32, rows []*control.Row) {
 
 // live returns the service at an address, unless it has been deleted.
 func (r *Registry) live(address string) (*record.Service, error) {
-	s, ok := r.addresses.Get(address)
+	s, _ := r.addresses.Get(address)
+	return ifLive(s, address)
+}
+
+// ifLive takes nil for an address that has no service.
+func ifLive(s *record.Service, address string) (*record.Service, error) {
 	switch {
-	case !ok:
+	case s == nil:
 		return nil, notFound("there is no service at %.*q", grid.MaxAddressBytes, address)
 	case s.Deleted:
 		return nil, notFound("%q has been deleted", address)
@@ -117,16 +123,17 @@ func (r *Registry) still(address string) (*record.Service, error) {
 func (r *Registry) describe(s *record.Service) *apiv1.Service {
 	return &apiv1.Service{
 		Address: s.Address, Id: s.Id, Group: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted,
-		Pinned: r.services[s.Id-1].Pinned, Move: r.moving[s.Id].GetView().GetId(),
+		Pinned: r.services[s.Id-1].Pinned, Move: r.moving[s.Id].GetView().GetId(), Tenant: s.Tenant, Audience: s.Audience,
 	}
 }
 
-func (r *Registry) where(q *apiv1.WhereRequest) (*apiv1.WhereResponse, error) {
-	s, err := r.live(q.Address)
+// where is given the service that has the address now, or nil.
+func (r *Registry) where(q *apiv1.WhereRequest, now *record.Service) (*apiv1.WhereResponse, error) {
+	s, err := ifLive(now, q.Address)
 	version := r.state.Version
 	if q.AtVersion != nil {
 		version = q.GetAtVersion()
-		s, err = r.asOf(q.Address, version)
+		s, err = r.asOf(now, q.Address, version)
 	}
 	if err != nil {
 		return nil, err
@@ -134,11 +141,11 @@ func (r *Registry) where(q *apiv1.WhereRequest) (*apiv1.WhereResponse, error) {
 	return &apiv1.WhereResponse{Group: s.Owner, Epoch: s.Epoch, Version: version, Service: r.describe(s)}, nil
 }
 
-func (r *Registry) asOf(address string, version uint64) (*record.Service, error) {
+func (r *Registry) asOf(now *record.Service, address string, version uint64) (*record.Service, error) {
 	if version > r.state.Version {
 		return nil, invalid("there is no version %d yet: the table is at %d", version, r.state.Version)
 	}
-	if now, ok := r.addresses.Get(address); ok {
+	if now != nil {
 		for then := range each[record.Service](r.shelf, key(historyKeys, uint64(now.Id)), historyKey(now.Id, version)) {
 			if !then.Deleted {
 				return then, nil

@@ -17,6 +17,7 @@ type Call struct {
 	Address   []byte
 	Method    []byte
 	Body      []byte
+	Caller    grid.Caller // is kept, and must never change
 	Session   grid.SessionID
 	Number    uint64 // from 1, for each session and service
 	Received  uint64 // the client has the outcomes up to this number; if that is Number, this is no call but only an acknowledgement
@@ -86,6 +87,7 @@ const (
 type call struct {
 	*flow
 	number    uint64
+	caller    grid.Caller
 	firstSent grid.Time
 	era       grid.Era
 	deadline  grid.Time
@@ -131,8 +133,12 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	s := r.service(in.Address)
 	id := flowID{s, in.Session}
 	f := r.flows[id]
-	s.noteSubject(in.Session.Subject())
 	c := f.call(in.Number)
+	if s.id != 0 && !s.admits(in.Caller) {
+		r.holdStranger(s, in, done)
+		return
+	}
+	s.noteSubject(in.Session.Subject())
 	if c == nil {
 		r.balance.come()
 		if o, refused := r.turnAway(id, f, in); refused {
@@ -179,7 +185,7 @@ func (r *Router) newCall(f *flow, in *Call) *call {
 	} else {
 		c = new(call)
 	}
-	c.flow, c.number, c.firstSent, c.deadline = f, in.Number, in.FirstSent, in.Deadline
+	c.flow, c.caller, c.number, c.firstSent, c.deadline = f, in.Caller, in.Number, in.FirstSent, in.Deadline
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, r.limits.FirstResend.Get()
 	c.ack, c.eras, c.era = in.Received == in.Number, in.Eras, f.service.eraFor(in)
@@ -215,7 +221,7 @@ func (r *Router) send(c *call) {
 		g.frame = append(g.frame, byte(grid.FrameCalls))
 	}
 	attempt := grid.ClientCall{
-		To: s.id, Epoch: s.route.Epoch, Gateway: r.cfg.Gateway, Attempt: r.openAttempt(c),
+		To: s.id, Epoch: s.route.Epoch, Gateway: r.cfg.Gateway, Attempt: r.openAttempt(c), Caller: c.caller,
 		Session: c.session, Number: c.number, Received: min(c.received, c.number-1), FirstSent: c.firstSent,
 		Era: c.era, Deadline: c.deadline, Method: method,
 	}
@@ -226,7 +232,7 @@ func (r *Router) send(c *call) {
 		attempt.Waited = r.now - c.takenAt
 	}
 	// The body ends the encoding, so only the head has to be encoded aside to learn the length.
-	var buffer [128 + grid.MaxMethodBytes]byte
+	var buffer [128 + grid.MaxMethodBytes + grid.MaxCallerBytes]byte
 	head := attempt.Append(buffer[:0])
 	g.frame = append(append(binary.AppendUvarint(g.frame, uint64(len(head)+len(body))), head...), body...)
 	if r.limits.FrameBytes.Reached(len(g.frame)) {
@@ -328,6 +334,11 @@ func (r *Router) turnedAway(c *call, a *grid.Answer) {
 		}
 	case grid.NoRoomToReply:
 		r.refuse(c, outcome.Busy)
+	case grid.Private:
+		r.lookUpAgain(c.service)
+		r.refuse(c, outcome.UnknownAddress)
+	case grid.OverQuota:
+		r.refuseForQuota(c, a)
 	case grid.Gap:
 		r.gap(c, outcome.Gap)
 	case grid.UnknownSession:
@@ -404,6 +415,8 @@ func (r *Router) giveUp(c *call) {
 	switch s := c.service; {
 	case c.mayRun():
 		r.finish(c, Outcome{Code: outcome.Timeout})
+	case c.refusal == outcome.Overloaded:
+		r.finish(c, s.overQuota)
 	case c.refusal == outcome.Busy, c.refusal == outcome.Unavailable && s.window.Limited() && !r.down(s.group):
 		r.finish(c, r.refusal(s, outcome.Busy, s.pause))
 	default:

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/outcome"
@@ -83,11 +85,13 @@ func (r *Router) startLookups() {
 
 func (r *Router) takeRow(row *control.Row) {
 	s := r.byAddress[row.Address]
-	if s.lookingUp = false; s.id == 0 {
+	if s.lookingUp, s.access = false, row.Access; s.id == 0 {
 		s.id = grid.ServiceID(row.Service)
 		r.byID[s.id], r.found = s, append(r.found, s)
+		r.dismissStrangers(s)
 	}
 	r.learnRoute(s, routeOf(row))
+	r.judgeStrangers(s, true)
 }
 
 func routeOf(row *control.Row) grid.Route {
@@ -127,6 +131,7 @@ func (r *Router) checkRoutes(from int) {
 
 func (r *Router) notFound(s *service, certain bool) {
 	s.lookingUp = false
+	r.judgeStrangers(s, false)
 	if certain && s.id == 0 {
 		// A call that came after the question may have come after the service's creation too.
 		for s.calls.first != nil && s.calls.first.sentAt <= s.lookedUp {
@@ -261,7 +266,7 @@ func (s *search) take(from *group, believed bool, rows []*control.Row) {
 // seconds reports whether another group has given the same row, and otherwise keeps it.
 func (s *search) seconds(from *group, row *control.Row) bool {
 	for _, c := range s.claims[row.Address] {
-		if c.by != from && c.row.Service == row.Service && c.row.Owner == row.Owner && c.row.Epoch == row.Epoch {
+		if c.by != from && c.row.Service == row.Service && c.row.Owner == row.Owner && c.row.Epoch == row.Epoch && proto.Equal(c.row.Access, row.Access) {
 			return true
 		}
 	}

@@ -26,6 +26,7 @@ type service struct {
 	answeredAt time.Duration // when it last acknowledged a call
 	reached    time.Duration // its acknowledgements show that it has come to what was sent at this time
 
+	gate
 	load
 	awaits      *largeCalls // the window for which it has a place in the queue, or nil
 	refused     secondCount

@@ -107,6 +107,9 @@ func (g *group) committing(e *entry) rule {
 	}
 }
 
+// HandlerOf begins the only detail that names a service. The address is the rest of it.
+const HandlerOf = "running a handler of "
+
 // applying charges a wait for the leader's machine lane to whatever that lane was doing.
 func (g *group) applying(leader *node) rule {
 	working := blame(Apply, leader, "waiting to be applied").exceptLeader(g, Apply).
@@ -115,7 +118,7 @@ func (g *group) applying(leader *node) rule {
 		exceptBusy(g.leader[timeline.MachineBusy], Apply).
 		except(g.leader[timeline.Applied], func(s span) rule {
 			if g.mostlyHandler(s) {
-				return blame(Apply, s.node, "running a handler of "+s.Note)
+				return blame(Apply, s.node, HandlerOf+s.Note)
 			}
 			return blame(Apply, s.node, "applying entries")
 		}).

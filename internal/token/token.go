@@ -62,6 +62,8 @@ func (r Role) Allows(needed Role) bool {
 type Claims struct {
 	ID       string // names the token in revocations; Sign draws one if it is empty
 	Subject  string // who bears it: the owner of its sessions, and the name in the audit trail
+	Tenant   string `json:",omitempty"` // whose it is, or empty. Each tenant names its own subjects
+	Service  string `json:",omitempty"` // the only address that it may call, or empty
 	Role     Role
 	Expires  time.Time
 	Rate     int // calls and requests a second; 0 is no limit
@@ -74,7 +76,7 @@ const (
 	// DefaultInFlight carries a million calls a second through a wait of half a second.
 	DefaultInFlight = 1 << 19
 	// MaxSubjectBytes bounds Claims.Subject.
-	MaxSubjectBytes = 128
+	MaxSubjectBytes = grid.MaxSubjectBytes
 
 	maxTokenBytes = 4 << 10
 	keyBytes      = 32
@@ -93,14 +95,29 @@ var (
 // NewID draws a token's id.
 func NewID() string { return strings.ToLower(rand.Text()[:16]) }
 
-// Session returns the grid's name for one of the bearer's sessions. It depends on the subject and not on
+// Session returns the grid's name for one of the bearer's sessions. It depends on the tenant and the subject, and not on
 // the token, so a session outlives the token that began it.
 func (c *Claims) Session(name []byte) grid.SessionID {
 	var buffer [256]byte
-	sum := sha256.Sum256(append(wire.Bytes(buffer[:0], c.Subject), name...))
-	subject := sha256.Sum256(wire.Bytes(buffer[:0], c.Subject))
+	who := buffer[:0]
+	if c.Tenant != "" {
+		who = wire.Bytes(append(who, 0), c.Tenant) // no subject has the length 0
+	}
+	who = wire.Bytes(who, c.Subject)
+	sum, subject := sha256.Sum256(append(who, name...)), sha256.Sum256(who)
 	copy(sum[4:8], subject[:]) // see grid.SessionID.Subject
 	return grid.SessionID{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+}
+
+// Caller returns what the bearer's calls say of it.
+func (c *Claims) Caller() grid.Caller { return grid.NewCaller(c.Tenant, c.Subject, c.Role == Operate) }
+
+// CheckService returns an error if the token is for one service, and that has another address.
+func (c *Claims) CheckService(address []byte) error {
+	if c.Service != "" && c.Service != string(address) {
+		return fmt.Errorf("this token may call only %q", c.Service)
+	}
+	return nil
 }
 
 func (c *Claims) check() error {
@@ -113,17 +130,33 @@ func (c *Claims) check() error {
 		return errors.New("a token needs an expiry")
 	case c.Rate < 0 || c.InFlight < 0:
 		return errors.New("a token's limits can't be negative")
+	case c.Tenant != "" && c.Role == Operate:
+		return errors.New("a tenant's token can't have the role operate: deploy may do all that a tenant can")
+	case c.Tenant != "" && grid.CheckTenant(c.Tenant) != nil:
+		return grid.CheckTenant(c.Tenant)
+	case c.Service != "" && (c.Role != Call || len(c.Service) > grid.MaxAddressBytes):
+		return fmt.Errorf("a token for one service has the role call, and an address of at most %d bytes", grid.MaxAddressBytes)
 	}
 	_, err := ParseRole(string(c.Role))
 	return err
 }
 
+// issuer sets narrow tokens apart. A gateway of a build without tenants then refuses one, where it would ignore what narrows it.
+func (c *Claims) issuer() string {
+	if c.Tenant != "" || c.Service != "" {
+		return issuer + "/narrow"
+	}
+	return issuer
+}
+
 type payload struct {
 	jwt.RegisteredClaims
-	Role     Role `json:"role"`
-	Rate     int  `json:"rate,omitempty"`
-	InFlight int  `json:"in_flight,omitempty"`
-	Pass     bool `json:"pass,omitempty"`
+	Role     Role   `json:"role"`
+	Rate     int    `json:"rate,omitempty"`
+	InFlight int    `json:"in_flight,omitempty"`
+	Pass     bool   `json:"pass,omitempty"`
+	Tenant   string `json:"tenant,omitempty"`
+	Service  string `json:"service,omitempty"`
 }
 
 // A Key signs and checks a grid's tokens. Whoever holds it can make any token.
@@ -203,8 +236,8 @@ func (k Key) Sign(c Claims) (string, error) {
 	if err := errors.Join(k.Check(), c.check()); err != nil {
 		return "", err
 	}
-	registered := jwt.RegisteredClaims{Issuer: issuer, ID: c.ID, Subject: c.Subject, ExpiresAt: jwt.NewNumericDate(c.Expires)}
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{registered, c.Role, c.Rate, c.InFlight, c.Pass}).SignedString([]byte(k))
+	registered := jwt.RegisteredClaims{Issuer: c.issuer(), ID: c.ID, Subject: c.Subject, ExpiresAt: jwt.NewNumericDate(c.Expires)}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{registered, c.Role, c.Rate, c.InFlight, c.Pass, c.Tenant, c.Service}).SignedString([]byte(k))
 }
 
 // Verify returns the claims of a token that k has signed, and that has not expired by now.
@@ -214,7 +247,7 @@ func (k Key) Verify(token string, now time.Time) (Claims, error) {
 	}
 	var p payload
 	_, err := jwt.ParseWithClaims(token, &p, func(*jwt.Token) (any, error) { return []byte(k), nil },
-		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithIssuer(issuer), jwt.WithStrictDecoding(),
+		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithStrictDecoding(),
 		jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
 	if errors.Is(err, jwt.ErrTokenExpired) {
 		return Claims{}, ErrExpired
@@ -222,7 +255,7 @@ func (k Key) Verify(token string, now time.Time) (Claims, error) {
 		return Claims{}, ErrInvalid
 	}
 	c := Claims{ID: p.ID, Subject: p.Subject, Role: p.Role, Expires: p.ExpiresAt.Time, Rate: p.Rate, InFlight: p.InFlight, Pass: p.Pass}
-	if c.check() != nil {
+	if c.Tenant, c.Service = p.Tenant, p.Service; c.check() != nil || p.Issuer != c.issuer() {
 		return Claims{}, ErrInvalid
 	}
 	return c, nil

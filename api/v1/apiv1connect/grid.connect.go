@@ -91,6 +91,18 @@ const (
 	GridTrustDisksProcedure = "/meridian.v1.Grid/TrustDisks"
 	// GridRolloutProcedure is the fully-qualified name of the Grid's Rollout RPC.
 	GridRolloutProcedure = "/meridian.v1.Grid/Rollout"
+	// GridCreateTenantProcedure is the fully-qualified name of the Grid's CreateTenant RPC.
+	GridCreateTenantProcedure = "/meridian.v1.Grid/CreateTenant"
+	// GridSetTenantProcedure is the fully-qualified name of the Grid's SetTenant RPC.
+	GridSetTenantProcedure = "/meridian.v1.Grid/SetTenant"
+	// GridDeleteTenantProcedure is the fully-qualified name of the Grid's DeleteTenant RPC.
+	GridDeleteTenantProcedure = "/meridian.v1.Grid/DeleteTenant"
+	// GridListTenantsProcedure is the fully-qualified name of the Grid's ListTenants RPC.
+	GridListTenantsProcedure = "/meridian.v1.Grid/ListTenants"
+	// GridSetAudienceProcedure is the fully-qualified name of the Grid's SetAudience RPC.
+	GridSetAudienceProcedure = "/meridian.v1.Grid/SetAudience"
+	// GridUsageProcedure is the fully-qualified name of the Grid's Usage RPC.
+	GridUsageProcedure = "/meridian.v1.Grid/Usage"
 	// GridIssueTokenProcedure is the fully-qualified name of the Grid's IssueToken RPC.
 	GridIssueTokenProcedure = "/meridian.v1.Grid/IssueToken"
 	// GridRevokeTokenProcedure is the fully-qualified name of the Grid's RevokeToken RPC.
@@ -165,11 +177,23 @@ type GridClient interface {
 	// Rollout says which build each node runs, or takes one step toward another: see `meridian rollout`. Role: operate.
 	// Nodes run a program only on the signature of the grid's authority.
 	Rollout(context.Context, *connect.Request[v1.RolloutRequest]) (*connect.Response[v1.RolloutResponse], error)
-	// IssueToken makes a token. Role: operate.
+	// CreateTenant gives a prefix of addresses to a new tenant, unless a service has such an address. Role: operate.
+	CreateTenant(context.Context, *connect.Request[v1.CreateTenantRequest]) (*connect.Response[v1.Tenant], error)
+	// SetTenant changes the settings that the request names. Role: operate, or for its origins the tenant's deploy.
+	SetTenant(context.Context, *connect.Request[v1.SetTenantRequest]) (*connect.Response[v1.Tenant], error)
+	// DeleteTenant ends a tenant that has no services, and all its tokens. Its name is never used again. Role: operate.
+	DeleteTenant(context.Context, *connect.Request[v1.DeleteTenantRequest]) (*connect.Response[v1.DeleteTenantResponse], error)
+	// ListTenants describes the token's own tenant, or to an operator all. Role: view.
+	ListTenants(context.Context, *connect.Request[v1.ListTenantsRequest]) (*connect.Response[v1.ListTenantsResponse], error)
+	// SetAudience says which other tenants may call a service, and returns when every group knows. Role: deploy.
+	SetAudience(context.Context, *connect.Request[v1.SetAudienceRequest]) (*connect.Response[v1.SetAudienceResponse], error)
+	// Usage gives the calls, CPU and bytes of the token's own tenant, or to an operator of all. Role: view.
+	Usage(context.Context, *connect.Request[v1.UsageRequest]) (*connect.Response[v1.UsageResponse], error)
+	// IssueToken makes a token. Role: operate, or a tenant's deploy, for tokens that are no wider than its own.
 	IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error)
-	// RevokeToken ends a token, at every gateway within a few seconds. Role: operate.
+	// RevokeToken ends a token, at every gateway within a few seconds. Role: operate, or its tenant's deploy.
 	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
-	// ListTokens lists the issued and revoked tokens that have not expired. Role: operate.
+	// ListTokens lists the issued and revoked tokens that have not expired. Role: operate, or their tenant's deploy.
 	ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error)
 	// Audit lists the changes that have been made, newest first, with who asked for each. Role: operate.
 	Audit(context.Context, *connect.Request[v1.AuditRequest]) (*connect.Response[v1.AuditResponse], error)
@@ -360,6 +384,42 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(gridMethods.ByName("Rollout")),
 			connect.WithClientOptions(opts...),
 		),
+		createTenant: connect.NewClient[v1.CreateTenantRequest, v1.Tenant](
+			httpClient,
+			baseURL+GridCreateTenantProcedure,
+			connect.WithSchema(gridMethods.ByName("CreateTenant")),
+			connect.WithClientOptions(opts...),
+		),
+		setTenant: connect.NewClient[v1.SetTenantRequest, v1.Tenant](
+			httpClient,
+			baseURL+GridSetTenantProcedure,
+			connect.WithSchema(gridMethods.ByName("SetTenant")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteTenant: connect.NewClient[v1.DeleteTenantRequest, v1.DeleteTenantResponse](
+			httpClient,
+			baseURL+GridDeleteTenantProcedure,
+			connect.WithSchema(gridMethods.ByName("DeleteTenant")),
+			connect.WithClientOptions(opts...),
+		),
+		listTenants: connect.NewClient[v1.ListTenantsRequest, v1.ListTenantsResponse](
+			httpClient,
+			baseURL+GridListTenantsProcedure,
+			connect.WithSchema(gridMethods.ByName("ListTenants")),
+			connect.WithClientOptions(opts...),
+		),
+		setAudience: connect.NewClient[v1.SetAudienceRequest, v1.SetAudienceResponse](
+			httpClient,
+			baseURL+GridSetAudienceProcedure,
+			connect.WithSchema(gridMethods.ByName("SetAudience")),
+			connect.WithClientOptions(opts...),
+		),
+		usage: connect.NewClient[v1.UsageRequest, v1.UsageResponse](
+			httpClient,
+			baseURL+GridUsageProcedure,
+			connect.WithSchema(gridMethods.ByName("Usage")),
+			connect.WithClientOptions(opts...),
+		),
 		issueToken: connect.NewClient[v1.IssueTokenRequest, v1.IssueTokenResponse](
 			httpClient,
 			baseURL+GridIssueTokenProcedure,
@@ -418,6 +478,12 @@ type gridClient struct {
 	setReplica   *connect.Client[v1.SetReplicaRequest, v1.SetReplicaResponse]
 	trustDisks   *connect.Client[v1.TrustDisksRequest, v1.TrustDisksResponse]
 	rollout      *connect.Client[v1.RolloutRequest, v1.RolloutResponse]
+	createTenant *connect.Client[v1.CreateTenantRequest, v1.Tenant]
+	setTenant    *connect.Client[v1.SetTenantRequest, v1.Tenant]
+	deleteTenant *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
+	listTenants  *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
+	setAudience  *connect.Client[v1.SetAudienceRequest, v1.SetAudienceResponse]
+	usage        *connect.Client[v1.UsageRequest, v1.UsageResponse]
 	issueToken   *connect.Client[v1.IssueTokenRequest, v1.IssueTokenResponse]
 	revokeToken  *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
 	listTokens   *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
@@ -569,6 +635,36 @@ func (c *gridClient) Rollout(ctx context.Context, req *connect.Request[v1.Rollou
 	return c.rollout.CallUnary(ctx, req)
 }
 
+// CreateTenant calls meridian.v1.Grid.CreateTenant.
+func (c *gridClient) CreateTenant(ctx context.Context, req *connect.Request[v1.CreateTenantRequest]) (*connect.Response[v1.Tenant], error) {
+	return c.createTenant.CallUnary(ctx, req)
+}
+
+// SetTenant calls meridian.v1.Grid.SetTenant.
+func (c *gridClient) SetTenant(ctx context.Context, req *connect.Request[v1.SetTenantRequest]) (*connect.Response[v1.Tenant], error) {
+	return c.setTenant.CallUnary(ctx, req)
+}
+
+// DeleteTenant calls meridian.v1.Grid.DeleteTenant.
+func (c *gridClient) DeleteTenant(ctx context.Context, req *connect.Request[v1.DeleteTenantRequest]) (*connect.Response[v1.DeleteTenantResponse], error) {
+	return c.deleteTenant.CallUnary(ctx, req)
+}
+
+// ListTenants calls meridian.v1.Grid.ListTenants.
+func (c *gridClient) ListTenants(ctx context.Context, req *connect.Request[v1.ListTenantsRequest]) (*connect.Response[v1.ListTenantsResponse], error) {
+	return c.listTenants.CallUnary(ctx, req)
+}
+
+// SetAudience calls meridian.v1.Grid.SetAudience.
+func (c *gridClient) SetAudience(ctx context.Context, req *connect.Request[v1.SetAudienceRequest]) (*connect.Response[v1.SetAudienceResponse], error) {
+	return c.setAudience.CallUnary(ctx, req)
+}
+
+// Usage calls meridian.v1.Grid.Usage.
+func (c *gridClient) Usage(ctx context.Context, req *connect.Request[v1.UsageRequest]) (*connect.Response[v1.UsageResponse], error) {
+	return c.usage.CallUnary(ctx, req)
+}
+
 // IssueToken calls meridian.v1.Grid.IssueToken.
 func (c *gridClient) IssueToken(ctx context.Context, req *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error) {
 	return c.issueToken.CallUnary(ctx, req)
@@ -653,11 +749,23 @@ type GridHandler interface {
 	// Rollout says which build each node runs, or takes one step toward another: see `meridian rollout`. Role: operate.
 	// Nodes run a program only on the signature of the grid's authority.
 	Rollout(context.Context, *connect.Request[v1.RolloutRequest]) (*connect.Response[v1.RolloutResponse], error)
-	// IssueToken makes a token. Role: operate.
+	// CreateTenant gives a prefix of addresses to a new tenant, unless a service has such an address. Role: operate.
+	CreateTenant(context.Context, *connect.Request[v1.CreateTenantRequest]) (*connect.Response[v1.Tenant], error)
+	// SetTenant changes the settings that the request names. Role: operate, or for its origins the tenant's deploy.
+	SetTenant(context.Context, *connect.Request[v1.SetTenantRequest]) (*connect.Response[v1.Tenant], error)
+	// DeleteTenant ends a tenant that has no services, and all its tokens. Its name is never used again. Role: operate.
+	DeleteTenant(context.Context, *connect.Request[v1.DeleteTenantRequest]) (*connect.Response[v1.DeleteTenantResponse], error)
+	// ListTenants describes the token's own tenant, or to an operator all. Role: view.
+	ListTenants(context.Context, *connect.Request[v1.ListTenantsRequest]) (*connect.Response[v1.ListTenantsResponse], error)
+	// SetAudience says which other tenants may call a service, and returns when every group knows. Role: deploy.
+	SetAudience(context.Context, *connect.Request[v1.SetAudienceRequest]) (*connect.Response[v1.SetAudienceResponse], error)
+	// Usage gives the calls, CPU and bytes of the token's own tenant, or to an operator of all. Role: view.
+	Usage(context.Context, *connect.Request[v1.UsageRequest]) (*connect.Response[v1.UsageResponse], error)
+	// IssueToken makes a token. Role: operate, or a tenant's deploy, for tokens that are no wider than its own.
 	IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error)
-	// RevokeToken ends a token, at every gateway within a few seconds. Role: operate.
+	// RevokeToken ends a token, at every gateway within a few seconds. Role: operate, or its tenant's deploy.
 	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
-	// ListTokens lists the issued and revoked tokens that have not expired. Role: operate.
+	// ListTokens lists the issued and revoked tokens that have not expired. Role: operate, or their tenant's deploy.
 	ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error)
 	// Audit lists the changes that have been made, newest first, with who asked for each. Role: operate.
 	Audit(context.Context, *connect.Request[v1.AuditRequest]) (*connect.Response[v1.AuditResponse], error)
@@ -844,6 +952,42 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(gridMethods.ByName("Rollout")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gridCreateTenantHandler := connect.NewUnaryHandler(
+		GridCreateTenantProcedure,
+		svc.CreateTenant,
+		connect.WithSchema(gridMethods.ByName("CreateTenant")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridSetTenantHandler := connect.NewUnaryHandler(
+		GridSetTenantProcedure,
+		svc.SetTenant,
+		connect.WithSchema(gridMethods.ByName("SetTenant")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridDeleteTenantHandler := connect.NewUnaryHandler(
+		GridDeleteTenantProcedure,
+		svc.DeleteTenant,
+		connect.WithSchema(gridMethods.ByName("DeleteTenant")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridListTenantsHandler := connect.NewUnaryHandler(
+		GridListTenantsProcedure,
+		svc.ListTenants,
+		connect.WithSchema(gridMethods.ByName("ListTenants")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridSetAudienceHandler := connect.NewUnaryHandler(
+		GridSetAudienceProcedure,
+		svc.SetAudience,
+		connect.WithSchema(gridMethods.ByName("SetAudience")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridUsageHandler := connect.NewUnaryHandler(
+		GridUsageProcedure,
+		svc.Usage,
+		connect.WithSchema(gridMethods.ByName("Usage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gridIssueTokenHandler := connect.NewUnaryHandler(
 		GridIssueTokenProcedure,
 		svc.IssueToken,
@@ -928,6 +1072,18 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridTrustDisksHandler.ServeHTTP(w, r)
 		case GridRolloutProcedure:
 			gridRolloutHandler.ServeHTTP(w, r)
+		case GridCreateTenantProcedure:
+			gridCreateTenantHandler.ServeHTTP(w, r)
+		case GridSetTenantProcedure:
+			gridSetTenantHandler.ServeHTTP(w, r)
+		case GridDeleteTenantProcedure:
+			gridDeleteTenantHandler.ServeHTTP(w, r)
+		case GridListTenantsProcedure:
+			gridListTenantsHandler.ServeHTTP(w, r)
+		case GridSetAudienceProcedure:
+			gridSetAudienceHandler.ServeHTTP(w, r)
+		case GridUsageProcedure:
+			gridUsageHandler.ServeHTTP(w, r)
 		case GridIssueTokenProcedure:
 			gridIssueTokenHandler.ServeHTTP(w, r)
 		case GridRevokeTokenProcedure:
@@ -1059,6 +1215,30 @@ func (UnimplementedGridHandler) TrustDisks(context.Context, *connect.Request[v1.
 
 func (UnimplementedGridHandler) Rollout(context.Context, *connect.Request[v1.RolloutRequest]) (*connect.Response[v1.RolloutResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Rollout is not implemented"))
+}
+
+func (UnimplementedGridHandler) CreateTenant(context.Context, *connect.Request[v1.CreateTenantRequest]) (*connect.Response[v1.Tenant], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.CreateTenant is not implemented"))
+}
+
+func (UnimplementedGridHandler) SetTenant(context.Context, *connect.Request[v1.SetTenantRequest]) (*connect.Response[v1.Tenant], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.SetTenant is not implemented"))
+}
+
+func (UnimplementedGridHandler) DeleteTenant(context.Context, *connect.Request[v1.DeleteTenantRequest]) (*connect.Response[v1.DeleteTenantResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.DeleteTenant is not implemented"))
+}
+
+func (UnimplementedGridHandler) ListTenants(context.Context, *connect.Request[v1.ListTenantsRequest]) (*connect.Response[v1.ListTenantsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.ListTenants is not implemented"))
+}
+
+func (UnimplementedGridHandler) SetAudience(context.Context, *connect.Request[v1.SetAudienceRequest]) (*connect.Response[v1.SetAudienceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.SetAudience is not implemented"))
+}
+
+func (UnimplementedGridHandler) Usage(context.Context, *connect.Request[v1.UsageRequest]) (*connect.Response[v1.UsageResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Usage is not implemented"))
 }
 
 func (UnimplementedGridHandler) IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error) {

@@ -735,6 +735,7 @@ type Tenant struct {
 	Bytes         map[uint32]int64       `protobuf:"bytes,3,rep,name=bytes,proto3" json:"bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"zigzag64,2,opt,name=value"` // by group: see control.QuotaUse
 	PaidAt        int64                  `protobuf:"varint,4,opt,name=paid_at,json=paidAt,proto3" json:"paid_at,omitempty"`                                                              // the stamp by which its quota has paid for the CPU that it has used
 	AnnounceAt    int64                  `protobuf:"varint,5,opt,name=announce_at,json=announceAt,proto3" json:"announce_at,omitempty"`                                                  // the stamp at which the groups are told of those two, or 0
+	SetAsOf       uint64                 `protobuf:"varint,6,opt,name=set_as_of,json=setAsOf,proto3" json:"set_as_of,omitempty"`                                                         // by an operator: see registry/overtaking.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +801,13 @@ func (x *Tenant) GetPaidAt() int64 {
 func (x *Tenant) GetAnnounceAt() int64 {
 	if x != nil {
 		return x.AnnounceAt
+	}
+	return 0
+}
+
+func (x *Tenant) GetSetAsOf() uint64 {
+	if x != nil {
+		return x.SetAsOf
 	}
 	return 0
 }
@@ -1637,14 +1645,15 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\rordered_as_of\x18\" \x01(\x04R\vorderedAsOf\x12\x16\n" +
 	"\x06tenant\x18F \x01(\tR\x06tenant\x121\n" +
 	"\baudience\x18G \x01(\v2\x15.meridian.v1.AudienceR\baudience\x12$\n" +
-	"\x0eaudience_as_of\x18H \x01(\x04R\faudienceAsOf\"\xf9\x01\n" +
+	"\x0eaudience_as_of\x18H \x01(\x04R\faudienceAsOf\"\x95\x02\n" +
 	"\x06Tenant\x12'\n" +
 	"\x04view\x18\x01 \x01(\v2\x13.meridian.v1.TenantR\x04view\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x128\n" +
 	"\x05bytes\x18\x03 \x03(\v2\".meridian.record.Tenant.BytesEntryR\x05bytes\x12\x17\n" +
 	"\apaid_at\x18\x04 \x01(\x03R\x06paidAt\x12\x1f\n" +
 	"\vannounce_at\x18\x05 \x01(\x03R\n" +
-	"announceAt\x1a8\n" +
+	"announceAt\x12\x1a\n" +
+	"\tset_as_of\x18\x06 \x01(\x04R\asetAsOf\x1a8\n" +
 	"\n" +
 	"BytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
