@@ -32,7 +32,10 @@ reached.
 
 A wide seed also has troubles that last: long outages and pauses, links that
 stay cut, disks that stay full, old disks, and groups that are retired. Its
-handlers may trap or take long.`,
+handlers may trap or take long.
+
+In a rollout seed the grid also switches to other builds, and faults strike at
+the steps of that.`,
 		Example: `  meridian sim --seeds 1000 --coverage
   meridian sim --seed 42 --log`,
 		Args: cobra.NoArgs,
@@ -60,6 +63,10 @@ handlers may trap or take long.`,
 	// so that an ordinary seed keeps its faults and workload; a wide one takes about 2 s. Turn it on, beside the ordinary ones,
 	// after any change to recovery, moves or disks. See journal/wide-seeds.md.
 	f.BoolVar(&sweep.Wide, "wide", false, "run wide seeds, whose troubles last")
+	// Gains rollouts under faults. Off, so that an ordinary seed stays the run that it was. Turn it on, beside the ordinary ones,
+	// after any change to rollouts, checkpoints or recovery. See journal/upgrades-across-formats.md.
+	f.BoolVar(&sweep.Rollouts, "rollouts", false, "run seeds in which the grid switches to other builds")
+	cmd.MarkFlagsMutuallyExclusive("wide", "rollouts")
 	f.BoolVar(&coverage, "coverage", false, "say how often each rare state was reached")
 	f.Uint64Var(&seed, "seed", 0, "replay this one seed")
 	f.BoolVar(&log, "log", false, "with --seed, tell its story on standard error")
@@ -119,6 +126,8 @@ func sweepSeeds(cmd *cobra.Command, sweep sim.Sweep, coverage bool) error {
 		kind := ""
 		if sweep.Wide {
 			kind = " --wide"
+		} else if sweep.Rollouts {
+			kind = " --rollouts"
 		}
 		return fmt.Errorf("%d seeds failed: replay one with meridian sim%s --seed %d --log", len(summary.Failures), kind, summary.Failures[0].Seed)
 	}

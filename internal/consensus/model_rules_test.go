@@ -18,7 +18,7 @@ type rules struct {
 	admissible                 func(p *peer, proven, match uint64) bool
 	commitsWith                func(*trust, standing) bool
 
-	// The real code has these seven rules in the order of its statements, so the model restates them.
+	// The real code has these eight rules in the order of its statements, so the model restates them.
 	// election_test.go holds a real node to the first two.
 	repeatsVotes      bool // a voter grants its vote again to the replica that already has it
 	misaddressesVotes bool // a vote goes to the candidate's newest life, and not to the one that asked
@@ -27,6 +27,7 @@ type rules struct {
 	remembersAnyLife  bool // a replica that is opened again is steady, though its last life was not
 	resumesAnyLog     bool // the same, though its log has been rolled back meanwhile
 
+	dropsMemory          bool // the next build is not handed what its process remembers
 	vouchesForLaterLives bool // an operator's word holds for whatever disk the replica starts on next
 }
 
@@ -149,6 +150,8 @@ var missingClauses = []mutant{
 		r.precedes = func(s, known standing) bool { return s.precedes(known) && !known.recovering }
 	}},
 	{"a life that wasn't steady is remembered", of(3, budget{campaigns: 1, badDisks: 1, reopens: 1}), func(r *rules) { r.remembersAnyLife = true }},
+	{"the next build trusts a life that wasn't steady", of(3, budget{campaigns: 1, badDisks: 1, switches: 1}), func(r *rules) { r.remembersAnyLife = true }},
+	{"the memory is handed over on the disk, and rolls back with it", of(3, budget{campaigns: 1, switches: 1}), func(r *rules) { r.resumesAnyLog = true }},
 	{"a log is remembered though it is old", of(3, budget{campaigns: 1, reopens: 1}), func(r *rules) { r.resumesAnyLog = true }},
 	{"a life is admitted by a fence that is older than it", of(3, budget{campaigns: 1, appends: 1, badDisks: 1}), func(r *rules) { r.anyFence = true }},
 }

@@ -143,6 +143,7 @@ type budget struct {
 	powerCuts uint8 // restarts of every replica
 	rebuilds  uint8 // losses of a state, by a replica that stays up
 	reopens   uint8 // of one replica, by a process that remembers its log
+	switches  uint8 // of builds, in which every replica is opened again by a program that is handed its memory
 	words     uint8 // of an operator, each for one life whose disk is current
 }
 
@@ -200,6 +201,7 @@ const (
 	isVouchedFor
 	fails
 	losesPower
+	switches
 )
 
 // A step is what one replica does. Its words are worked out only if it is part of a trace.
@@ -235,6 +237,8 @@ func (s step) String() string {
 			lostState: "loses its state", reopened: "is opened again", currentDisk: "restarts",
 			oldDisk: "restarts with an old disk", emptyDisk: "restarts with an empty or damaged disk",
 		}[s.fault]
+	case switches:
+		text = "every replica starts the next build"
 	case losesPower:
 		text = "the power is cut, and every replica restarts"
 	}

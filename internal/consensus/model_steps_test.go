@@ -97,6 +97,7 @@ func (m *groupModel) Next(w *groupState, yield func(step, *groupState)) {
 		t.fail()
 	}
 	t.cutPower()
+	t.switchBuilds()
 }
 
 func (w *groupState) nextCampaign() campaignID {
@@ -339,6 +340,24 @@ func (t *turn) cutPower() {
 	if t.tolerated(t.to) {
 		t.end(step{action: losesPower})
 	}
+}
+
+// switchBuilds has all processes start another program. A life that doesn't count has no memory to hand over, so for it that is a
+// restart. That builds don't hear each other is only a loss of messages, and one replica's switch by itself is a reopening.
+func (t *turn) switchBuilds() {
+	if t.from.left.switches == 0 {
+		return
+	}
+	t.begin()
+	t.to.left.switches--
+	for i := range t.replicas {
+		if r := &t.to.replicas[i]; !t.rules.dropsMemory && (standings[r.class].counts() || t.rules.remembersAnyLife) {
+			t.restart(r, reopened)
+		} else {
+			t.restart(r, currentDisk)
+		}
+	}
+	t.end(step{action: switches})
 }
 
 func (m *groupModel) restart(r *modelReplica, f fault) {

@@ -24,8 +24,8 @@ func (b bounds) tolerating(disks int) bounds { b.oldDisks = disks; return b }
 
 func (b bounds) String() string {
 	s := fmt.Sprintf("replicas=%d,oldDisks=%d", b.replicas, b.oldDisks)
-	names := []string{"campaigns", "appends", "restarts", "badDisks", "powerCuts", "rebuilds", "reopens", "words"}
-	for i, n := range []uint8{b.budget.campaigns, b.budget.appends, b.budget.restarts, b.budget.badDisks, b.budget.powerCuts, b.budget.rebuilds, b.budget.reopens, b.budget.words} {
+	names := []string{"campaigns", "appends", "restarts", "badDisks", "powerCuts", "rebuilds", "reopens", "words", "switches"}
+	for i, n := range []uint8{b.budget.campaigns, b.budget.appends, b.budget.restarts, b.budget.badDisks, b.budget.powerCuts, b.budget.rebuilds, b.budget.reopens, b.budget.words, b.budget.switches} {
 		if n > 0 {
 			s += fmt.Sprintf(",%s=%d", names[i], n)
 		}
@@ -44,6 +44,9 @@ var smallBounds = []bounds{
 	of(3, budget{campaigns: 2, appends: 1, badDisks: 1, rebuilds: 1}),
 	of(3, budget{campaigns: 2, badDisks: 1, restarts: 2}).tolerating(0),
 	of(3, budget{campaigns: 2, appends: 1, badDisks: 1, reopens: 1}),
+	of(3, budget{campaigns: 2, appends: 1, badDisks: 1, switches: 1}),
+	of(5, budget{campaigns: 1, badDisks: 2, switches: 1}),
+	of(7, budget{campaigns: 1, badDisks: 2, switches: 1}),
 	of(3, budget{campaigns: 2, badDisks: 1, restarts: 1, words: 1}),
 	of(3, budget{campaigns: 1, appends: 1, badDisks: 1, powerCuts: 1, words: 2}),
 	of(5, budget{campaigns: 1, badDisks: 2, powerCuts: 1, words: 3}).tolerating(2),
@@ -133,7 +136,7 @@ func (b bounds) within(wider bounds) bool {
 	b.budget = budget{
 		max(b.budget.campaigns, w.campaigns), max(b.budget.appends, w.appends), max(b.budget.restarts, w.restarts),
 		max(b.budget.badDisks, w.badDisks), max(b.budget.powerCuts, w.powerCuts), max(b.budget.rebuilds, w.rebuilds),
-		max(b.budget.reopens, w.reopens), max(b.budget.words, w.words),
+		max(b.budget.reopens, w.reopens), max(b.budget.switches, w.switches), max(b.budget.words, w.words),
 	}
 	return b == wider
 }
@@ -162,5 +165,17 @@ func TestTheModelCommitsAfterEachKindOfRecovery(t *testing.T) {
 				t.Error("nothing is committed with the help of the replica that has recovered")
 			}
 		})
+	}
+}
+
+// Without their memory, four of seven would wait for the dead or for an operator.
+func TestAMajorityElectsAfterASwitchOnlyWithItsMemory(t *testing.T) {
+	m := &groupModel{bounds: of(7, budget{campaigns: 1, switches: 1}).tolerating(3).countingAtOnce(), rules: realRules(), goal: &goal{reopened, byMajority}}
+	if search(t, m) != goalReached {
+		t.Error("nothing is committed after the switch")
+	}
+	m.rules.dropsMemory, m.goal.after = true, currentDisk
+	if search(t, m) != noFinding {
+		t.Error("a majority has no need of its memory")
 	}
 }

@@ -25,6 +25,9 @@ func (r *Registry) rollout(c *request.Command, step *request.RolloutStep) (*requ
 	case *request.RolloutStep_Order:
 		err = r.orderRollout(c, kind.Order)
 	}
+	if err == nil {
+		r.state.Rollout.AsOf = max(r.state.Rollout.AsOf, c.AsOf)
+	}
 	return r.rolloutState(), err
 }
 
@@ -34,13 +37,15 @@ func (r *Registry) prepareRollout(c *request.Command, wanted *upgrade.Order, abo
 	}
 	last := r.state.Rollout
 	order := &upgrade.Order{Id: last.GetOrder().GetId(), Program: wanted.Program, From: wanted.From, To: wanted.To, Extra: wanted.Extra}
-	switch {
+	switch overtaken := checkAsOf(c, last.GetAsOf(), "the grid's rollout"); {
 	case last.GetHoldsMoves() && bytes.Equal(order.Signed(), last.Order.Signed()):
 	case last.GetHoldsMoves() && last.Ordered:
 		return conflict("the rollout of program %x has been ordered, and must finish first", last.Order.Program)
+	case overtaken != nil: // or it would hold the moves, with nobody left to withdraw it
+		return overtaken
 	default:
 		order.Id++
-		r.state.Rollout = &request.RolloutState{Order: order, HoldsMoves: true}
+		r.state.Rollout = &request.RolloutState{Order: order, HoldsMoves: true, AsOf: last.GetAsOf()}
 		r.audit(c, 0, "prepare-rollout", "%d: program %x", order.Id, order.Program)
 	}
 	for _, m := range r.moves.Values() {

@@ -102,6 +102,13 @@ func (s *simulation) call(from *session, method string, body []byte, done func(*
 }
 
 func (s *simulation) attempt(c *call) {
+	if c.attempts > 0 || s.Chance(s.setup.wandering) {
+		c.session.gateway = pick(s.Rand, s.gateways...)
+	}
+	s.attemptThrough(c.session.gateway, c)
+}
+
+func (s *simulation) attemptThrough(g *gateway, c *call) {
 	c.attempts++
 	attempt, from, madeAt := c.attempts, c.session, s.Now()
 	again := func() {
@@ -110,12 +117,9 @@ func (s *simulation) attempt(c *call) {
 			s.attempt(c)
 		}
 	}
-	if attempt > 1 || s.Chance(s.setup.wandering) {
-		from.gateway = pick(s.Rand, s.gateways...)
-	}
 	timeout := s.Between(500*time.Millisecond, 8*time.Second)
 	body, hear := s.numberAttempt(c)
-	from.gateway.router.Call([]router.Call{{
+	g.router.Call([]router.Call{{
 		Address: []byte(from.service.address), Method: []byte(c.method), Body: body, Timeout: timeout,
 		Session: from.id, Number: c.number, Received: min(from.received(), c.number-1), FirstSent: c.firstSent,
 		Deadline: s.deadlines.of[callID{from.name, c.number}],

@@ -49,6 +49,7 @@ func (s *simulation) conclude() {
 
 // settle waits for all replicas that are not lost to be ready, and for all commands, moves and calls to end.
 func (s *simulation) settle() {
+	s.await(2*patience, s.unfinishedRollout)
 	s.await(patience, s.unreadyReplicas)
 	s.finishWork()
 }

@@ -359,7 +359,14 @@ func (s *simulation) spoil(m *member, change func()) func() {
 	return m.start
 }
 
-func (s *simulation) wipe(m *member) func() { return s.spoil(m, m.disk.Wipe) }
+func (s *simulation) wipe(m *member) func() {
+	return s.spoil(m, func() {
+		m.disk.Wipe()
+		if m.installed.saved = nil; m.installed.build != m.group.founded && s.Chance(0.5) {
+			m.installed.build = m.group.founded
+		}
+	})
+}
 
 // killSender wipes a replica, and kills the first peer that is seen to be sending it a state.
 func (s *simulation) killSender(m *member) func() {
@@ -389,13 +396,13 @@ func (s *simulation) rewind(m *member) func() {
 	if m.backup == nil {
 		return nil
 	}
-	return s.spoil(m, func() { m.disk.Rewind(m.backup) })
+	return s.spoil(m, func() { m.disk.Rewind(m.backup); m.installed = m.backedUp })
 }
 
 func (s *simulation) takeBackups(of []*member) {
 	for _, m := range of {
 		if m.agrees() && (m.backup == nil || s.Chance(0.5)) {
-			m.backup = m.disk.Image()
+			m.backup, m.backedUp = m.disk.Image(), m.installed
 		}
 	}
 }

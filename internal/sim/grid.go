@@ -10,11 +10,13 @@ import (
 	"meridian/internal/router"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/simworld"
+	"meridian/internal/upgrade"
 )
 
 type group struct {
 	id        grid.GroupID
-	oldDisks  int // that it is told to tolerate in a power cut
+	oldDisks  int   // that it is told to tolerate in a power cut
+	founded   build // by which
 	members   []*member
 	traces    map[uint64]uint64 // by index
 	committed committed
@@ -60,12 +62,15 @@ func (g *group) leader() (leader *member) {
 	return leader
 }
 
-// A gateway is a router. From one life to the next it keeps only which groups are retired.
+// A gateway is a router. From one life to the next it keeps only which groups are retired, and its installation.
 type gateway struct {
 	id       grid.NodeID
 	hardware simworld.Hardware
 	life     *simworld.Life
 	router   *router.Router
+	agent    *upgrade.Agent
+
+	installed installation
 
 	saved, backup []grid.GroupID // the retired groups on its disk, and on an old copy of that
 	remote        bool           // the operator doesn't use it
@@ -85,7 +90,8 @@ func (s *simulation) startGateway(g *gateway) {
 		for _, id := range g.saved {
 			g.router.Retire(id)
 		}
-		g.life.Listen(g.router)
+		g.agent = s.newAgent(g.id, g.life, &g.installed, func(next build) { s.execGateway(g, next) })
+		g.life.Listen(process{g.router, g.agent})
 	}
 }
 
@@ -112,11 +118,15 @@ func (s *simulation) boot() {
 
 func (s *simulation) found(id grid.GroupID) *group {
 	g := &group{id: id, oldDisks: grid.Minority(s.setup.replicas), traces: map[uint64]uint64{}}
+	if len(s.gateways) > 0 {
+		g.founded = s.gateways[0].installed.build
+	}
 	if s.setup.oneOldDisk {
 		g.oldDisks = 1
 	}
 	for i := range s.setup.replicas {
 		m := &member{s: s, group: g, id: grid.NodeID{Group: id, Index: uint16(i)}, disk: simdisk.New(), tuning: s.setup.tuning()}
+		m.installed.build = g.founded
 		if err := replica.Format(m.config()); err != nil {
 			s.fail("formatting %v: %w", m.id, err)
 		}
@@ -153,16 +163,19 @@ func (s *simulation) members() (all []*member) {
 	return all
 }
 
-// hangUp tells most other nodes that their connections to one have broken.
-func (s *simulation) hangUp(dead grid.NodeID) {
-	var peers []grid.NodeID
+func (s *simulation) nodes() (peers []grid.NodeID) {
 	for _, m := range s.members() {
 		peers = append(peers, m.id)
 	}
 	for _, g := range s.gateways {
 		peers = append(peers, g.id)
 	}
-	for _, peer := range peers {
+	return peers
+}
+
+// hangUp tells most other nodes that their connections to one have broken.
+func (s *simulation) hangUp(dead grid.NodeID) {
+	for _, peer := range s.nodes() {
 		if peer != dead && s.Chance(0.9) {
 			s.Hangup(peer, dead)
 		}

@@ -48,6 +48,7 @@ type held struct {
 	log           *wal.Log // to look up terms
 	base, flushed uint64
 	checkpoint    uint64 // 0 if it has no state
+	newest        uint64 // the latest checkpoint that it has ever had
 	copies        map[grid.MoveID]store.SpaceID
 	faulty        bool
 
@@ -113,6 +114,7 @@ func (h *held) readDisk(disk *store.Store) {
 		return
 	}
 	h.checkpoint = max(index, machine.FirstIndex)
+	h.newest = max(h.newest, index)
 	for i, move := range moves {
 		if !complete[i] {
 			delete(h.copies, move)

@@ -18,6 +18,7 @@ import (
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/simworld"
 	"meridian/internal/sim/witness"
+	"meridian/internal/upgrade"
 )
 
 // A member is the machine of one replica. It outlasts the replica's lives.
@@ -30,6 +31,10 @@ type member struct {
 	tuning   replica.Tuning
 	backup   *simdisk.Image // an old copy of the disk
 	cpu      cpuTimes
+
+	installed, backedUp installation   // on the disk, and on the backup
+	agent               *upgrade.Agent // of its last life
+	convertsWrongly     bool           // the next time
 
 	memory  replica.Memory // of its process
 	life    *simworld.Life // nil while it is down
@@ -80,6 +85,7 @@ func (m *member) config() replica.Config {
 		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: m.group.oldDisks,
 		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,
+		Upgrade: m.agent, Formats: m.installed.build.set(), Convert: m.convert,
 		Applied: func(index, trace uint64, wall grid.Time) {
 			m.checkDeadlines(wall)
 			m.checkTrace(index, trace)
@@ -145,6 +151,7 @@ func (m *member) start() {
 	m.stop.Store(nil)
 	m.everSpoiled = m.everSpoiled || m.spoiled
 	life := m.s.NewLife(m.id, &m.hardware)
+	m.agent = m.s.newAgent(m.id, life, &m.installed, m.exec)
 	r, err := replica.Open(m.config(), life)
 	if err != nil {
 		life.End()
@@ -157,7 +164,7 @@ func (m *member) start() {
 	}
 	m.life, m.replica, m.wasReady, m.applied, m.closedSound = life, r, false, 0, false
 	life.AfterStep, m.held.diskRead = m.observe, false
-	life.Listen(r)
+	life.Listen(process{r, m.agent})
 	m.awaitReady(life)
 }
 
@@ -300,7 +307,7 @@ func (m *member) mayBeScribeOf(index uint64) bool {
 	if err != nil {
 		return true
 	}
-	entry, err := machine.OpenEntry(entries[0].Data)
+	entry, err := (&machine.Build{EntryFormat: byte(m.installed.build.set()[0])}).OpenEntry(entries[0].Data)
 	return err != nil || entry.Facts != nil && entry.Facts.Scribe != nil && entry.Facts.GetScribe() == uint32(m.id.Index)
 }
 
@@ -319,6 +326,7 @@ func (m *member) event(name string) {
 		if name == "wrong state refused" && !m.group.wrongState {
 			m.s.fail("replica %v has refused a peer's state, though nothing has changed one behind its checksums", m.id)
 		}
+		m.s.aimAtRollout(m, name)
 		m.s.loseAt(m.group, name)
 		m.s.offerEvent(m.group, m.s.reached["event: "+name])
 	}

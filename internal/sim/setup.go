@@ -45,7 +45,8 @@ type setup struct {
 	laggards bool   // the run begins with a move whose holders are left behind
 	misled   bool   // or else with one in which some replicas fetch a wrong copy
 
-	wide *widening // nil in an ordinary seed
+	rollouts rollouts  // zero in an ordinary seed
+	wide     *widening // nil in an ordinary seed
 }
 
 func (s setup) String() string {

@@ -13,7 +13,7 @@
 //  4. The grid must come to rest: every call answered, move ended, stream drained and old copy freed.
 //  5. The services' diaries are read through a gateway, and held against what the callers saw.
 //
-// A wide seed first has one or two troubles that last: see wide.go.
+// A wide seed first has one or two troubles that last: see wide.go. A rollout seed also changes builds: see rollouts.go.
 //
 // Faults stay within what a group tolerates, and no further: see group.tolerates.
 package sim
@@ -83,7 +83,9 @@ func (s *simulation) runSetup() Result {
 		} else if s.setup.misled {
 			s.misleadFetchers()
 		}
+		s.planRollouts(s.setup.rollouts.count, s.setup.duration/2)
 		s.unleash(s.setup.duration)
+		s.prolongFaults()
 		if s.setup.losses {
 			s.outliveLosses()
 		}
@@ -116,6 +118,10 @@ type simulation struct {
 	watch    watch
 	triggers []*trigger
 
+	builds        map[string]build             // by program
+	ordered       build                        // the last
+	atRolloutStep func(m *member, step string) // may be nil
+
 	hostile   bool          // faults may strike
 	lively    bool          // clients call and machines may be lost, until a second after that
 	repairs   []*repair     // undo the faults that have
@@ -139,7 +145,7 @@ func newSimulation(seed uint64, log io.Writer) *simulation {
 	s := &simulation{
 		Universe: simworld.New(seed), seed: seed, log: log, coverage: limits.NewCoverage(),
 		deadlines: deadlines{of: map[callID]grid.Time{}}, lines: map[lineID]authorship{}, reached: map[string]int{}, handled: map[callID]bool{},
-		stale: map[lineID]bool{}, watch: watch{moves: map[uint64]*sighting{}}, operator: operator{aborted: map[uint64]bool{}},
+		builds: map[string]build{}, stale: map[lineID]bool{}, watch: watch{moves: map[uint64]*sighting{}}, operator: operator{aborted: map[uint64]bool{}},
 	}
 	s.Tap = s.overhear
 	return s

@@ -21,10 +21,11 @@ import (
 
 // A Sweep is a range of seeds.
 type Sweep struct {
-	First   uint64
-	Seeds   int
-	Wide    bool // see RunWide
-	Workers int  // how many run at once
+	First    uint64
+	Seeds    int
+	Wide     bool // see RunWide
+	Rollouts bool // see RunRollouts
+	Workers  int  // how many run at once
 	// MaxFailures ends the sweep early. The lowest seeds that fail are still the ones reported.
 	MaxFailures int
 	// Done, if set, is called after each seed, one call at a time.
@@ -94,6 +95,8 @@ func (w Sweep) runLabelled(ctx context.Context, seed uint64) (result Result) {
 func (w Sweep) RunSeed(ctx context.Context, seed uint64, log io.Writer) Result {
 	if w.Wide {
 		return RunWide(ctx, seed, log)
+	} else if w.Rollouts {
+		return RunRollouts(ctx, seed, log)
 	}
 	return Run(ctx, seed, log)
 }

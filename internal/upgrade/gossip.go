@@ -26,7 +26,7 @@ const (
 type gossip struct {
 	*Agent
 	due        reach
-	ticking    bool
+	tickAt     time.Duration // when the next tick is due, or 0
 	remindedAt time.Duration
 	turn       int // of the hub that is asked next
 }
@@ -62,10 +62,24 @@ func (g *gossip) flush() {
 		g.due = toNobody
 		g.send(false, g.peers(due)...)
 	}
-	if !g.ticking && (g.busy() || g.last().Phase < Phase_DONE || g.saver.dirty) {
-		g.ticking = true
-		g.lane.After(g.cfg.Timing.Resend, g.tick)
+	if g.busy() {
+		g.tickWithin(g.cfg.Timing.Resend)
+	} else if g.last().Phase < Phase_DONE || g.saver.dirty {
+		g.tickWithin(g.cfg.Timing.Remind)
 	}
+}
+
+func (g *gossip) tickWithin(wait time.Duration) {
+	at := g.cfg.World.Elapsed() + wait
+	if g.tickAt != 0 && g.tickAt <= at {
+		return
+	}
+	g.tickAt = at
+	g.lane.After(wait, func() {
+		if g.tickAt == at {
+			g.tick()
+		}
+	})
 }
 
 // busy reports whether this node may be waiting for news.
@@ -94,6 +108,6 @@ func (g *gossip) tick() {
 		g.remindedAt = now
 		g.saver.save()
 	}
-	g.ticking = false
+	g.tickAt = 0
 	g.advance()
 }

@@ -9,7 +9,7 @@ import (
 	"meridian/internal/world"
 )
 
-// A saver keeps what an agent knows on disk. Only a switch waits for that: the next build can't learn from its log where the
+// A saver keeps what an agent knows on disk. Only a replica's switch needs that: the next build can't learn from its log where the
 // group halted, and has to tell the replicas that are left behind. All else could be learned again.
 type saver struct {
 	*Agent
@@ -57,11 +57,13 @@ func (s *saver) save() {
 
 func (s *saver) saved(err error, then func()) {
 	s.writing, s.dirty = false, s.dirty || err != nil
+	if err != nil {
+		s.cfg.Log.Error("can't save the record of rollouts", "error", err)
+	}
 	switch {
 	case s.then != nil:
 		s.save()
-	case err != nil:
-		s.cfg.Log.Error("can't save the record of rollouts", "error", err)
+	case err != nil && !s.isGateway():
 		s.then = then
 	case then != nil:
 		then()

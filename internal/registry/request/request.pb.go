@@ -874,6 +874,7 @@ type RolloutState struct {
 	Ordered       bool                   `protobuf:"varint,2,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	HoldsMoves    bool                   `protobuf:"varint,3,opt,name=holds_moves,json=holdsMoves,proto3" json:"holds_moves,omitempty"` // from prepare until it is withdrawn, or the registry has halted for it
 	Moves         uint32                 `protobuf:"varint,4,opt,name=moves,proto3" json:"moves,omitempty"`                             // in a response: how many have started, and not ended
+	AsOf          uint64                 `protobuf:"varint,5,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`                   // see registry/overtaking.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +933,13 @@ func (x *RolloutState) GetHoldsMoves() bool {
 func (x *RolloutState) GetMoves() uint32 {
 	if x != nil {
 		return x.Moves
+	}
+	return 0
+}
+
+func (x *RolloutState) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
 	}
 	return 0
 }
@@ -1722,13 +1730,14 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x05order\x18\x03 \x01(\v2\x17.meridian.upgrade.OrderH\x00R\x05order\x12\x1f\n" +
 	"\vabort_moves\x18\x04 \x01(\bR\n" +
 	"abortMovesB\x06\n" +
-	"\x04kind\"\x8e\x01\n" +
+	"\x04kind\"\xa3\x01\n" +
 	"\fRolloutState\x12-\n" +
 	"\x05order\x18\x01 \x01(\v2\x17.meridian.upgrade.OrderR\x05order\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12\x1f\n" +
 	"\vholds_moves\x18\x03 \x01(\bR\n" +
 	"holdsMoves\x12\x14\n" +
-	"\x05moves\x18\x04 \x01(\rR\x05moves\"6\n" +
+	"\x05moves\x18\x04 \x01(\rR\x05moves\x12\x13\n" +
+	"\x05as_of\x18\x05 \x01(\x04R\x04asOf\"6\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"\x96\x04\n" +

@@ -39,6 +39,10 @@ var serviceTimes = [...]struct{ least, most time.Duration }{
 type Life struct {
 	// AfterStep, if set, is called after each function that a lane has run.
 	AfterStep func()
+	// Formats stands for those of its build. Between lives that differ in it, only a grid.FrameUpgrade passes. For any other
+	// frame, the receiver's MeetStranger is called if it is set.
+	Formats      int
+	MeetStranger func(grid.NodeID)
 
 	u        *Universe
 	id       grid.NodeID
@@ -103,7 +107,7 @@ func (l *Life) Random() uint64 { return l.u.Rand.Uint64() }
 // Send implements world.World.
 func (l *Life) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
 	if !l.ended {
-		l.u.send(link{l.id, to, channel}, frame)
+		l.u.send(link{l.id, to, channel}, l.Formats, frame)
 	}
 }
 

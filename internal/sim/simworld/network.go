@@ -56,7 +56,7 @@ func (u *Universe) isCut(from, to grid.NodeID) bool {
 	return slices.ContainsFunc(u.cuts, func(c *Cut) bool { return c.loses(from, to) })
 }
 
-func (u *Universe) send(l link, frame []byte) {
+func (u *Universe) send(l link, formats int, frame []byte) {
 	if u.Forge != nil {
 		frame = u.Forge(l.from, l.to, frame)
 	}
@@ -72,8 +72,12 @@ func (u *Universe) send(l link, frame []byte) {
 		if xxh3.Hash(frame) != digest {
 			panic("a frame from " + l.from.String() + " was written to after it was sent")
 		}
-		if life := u.lives[l.to]; life != nil {
+		switch life := u.lives[l.to]; {
+		case life == nil:
+		case life.Formats == formats || grid.FrameKind(frame[0]) == grid.FrameUpgrade:
 			life.inbox.Do(func() { life.node.Receive(l.from, frame) })
+		case life.MeetStranger != nil:
+			life.MeetStranger(l.from)
 		}
 	}
 	delay := u.Weather.Delay/4 + time.Duration(u.Rand.Int64N(int64(u.Weather.Delay*3/4)+1))
