@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"context"
 	"os"
 	"slices"
 	"testing"
@@ -45,19 +46,16 @@ func TestCounterAsAModule(t *testing.T) {
 	}
 }
 
-// Package rewrite makes this comparison for random programs. This is a large, real one.
-func TestGoGuestComputesWhatTheUnmodifiedModuleDoes(t *testing.T) {
-	ctx, m := t.Context(), callOf("compute", "a seed")
+// interpreted returns a function that gives a message to a module which is not rewritten, in the engine's interpreter.
+func interpreted(t *testing.T, code []byte) func(*Message) (reply []byte) {
+	ctx := t.Context()
 	r := wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfigInterpreter())
-	defer r.Close(ctx)
+	t.Cleanup(func() { r.Close(context.Background()) })
 	if err := provideImports(ctx, r); err != nil {
 		t.Fatal(err)
 	}
 	r.Module(wasi_snapshot_preview1.ModuleName).Close(ctx)
 	wasi_snapshot_preview1.MustInstantiate(ctx, r)
-	want := []byte(runOn(probe(t), newRecorder(), m).reply)
-
-	code, _ := probeCode()
 	plain, err := r.InstantiateWithConfig(ctx, code, wazero.NewModuleConfig().WithStartFunctions(exportInitialize))
 	if err != nil {
 		t.Fatal(err)
@@ -70,8 +68,18 @@ func TestGoGuestComputesWhatTheUnmodifiedModuleDoes(t *testing.T) {
 		b, _ := plain.Memory().Read(unpack(results[0]))
 		return b
 	}
-	encode(memoryAt(exportInbox), m)
-	got := memoryAt(exportHandle, uint64(encodedSize(m)))
+	return func(m *Message) []byte {
+		encode(memoryAt(exportInbox), m)
+		return memoryAt(exportHandle, uint64(encodedSize(m)))
+	}
+}
+
+// Package rewrite makes this comparison for random programs. This is a large, real one.
+func TestGoGuestComputesWhatTheUnmodifiedModuleDoes(t *testing.T) {
+	m := callOf("compute", "a seed")
+	want := []byte(runOn(probe(t), newRecorder(), m).reply)
+	code, _ := probeCode()
+	got := interpreted(t, code)(m)
 	slices.Sort(got) // the two runtimes have seeded their maps differently
 	slices.Sort(want)
 	if len(got) == 0 || !slices.Equal(got, want) {
