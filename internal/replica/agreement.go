@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -40,6 +41,9 @@ type witnessing struct {
 	asked         uint64 // the last index that the peers were asked about
 	told          uint64 // the last witnessed one of which a leader has told its followers
 	stalledTicks  int    // for which something has waited, and nothing has been witnessed
+
+	lastRecorded *mark     // by the log, when peers first vouched for this state: see takeFromPeers
+	mismatch     *mismatch // nil unless the state has been dropped, and waits for a peer's
 
 	cut    uint64 // the index of a checkpoint that waits to be written, or 0
 	needed uint64 // the highest of which a checkpoint has been asked for from outside
@@ -124,6 +128,9 @@ func (r *Replica) tellPeers(f traceFrame) {
 
 // hear takes any trace frame of a peer's.
 func (r *Replica) hear(from uint16, f traceFrame) {
+	if m := r.state.agreement.mismatch; m != nil {
+		r.weighPeer(m, f)
+	}
 	if r.state.restoring {
 		return
 	}
@@ -152,9 +159,9 @@ func (r *Replica) compare(m mark) (same, differs bool) {
 func (r *Replica) learn(m mark) {
 	switch same, differs := r.compare(m); {
 	case differs:
-		r.onDiverged(m.index)
+		r.onMismatch(m)
 	case same:
-		r.state.agreement.advance(m)
+		r.takeFromPeers(m)
 	}
 }
 
@@ -193,7 +200,7 @@ func (r *Replica) countWitnesses() {
 	slices.Sort(agreed)
 	index := agreed[len(agreed)-majority]
 	if trace, known := r.traces.at(index); known && !r.state.restoring {
-		g.advance(mark{index, trace})
+		r.takeFromPeers(mark{index, trace})
 	}
 	r.release()
 }
@@ -226,6 +233,9 @@ func (r *Replica) release() {
 // seekWitnesses is called at each tick. It makes up for lost frames, and for peers that are slow or gone.
 func (r *Replica) seekWitnesses() {
 	s, g, now := &r.state, &r.state.agreement, r.world.Elapsed()
+	if g.mismatch != nil {
+		r.seekSoundPeer(g.mismatch)
+	}
 	if s.restoring {
 		return
 	}
@@ -280,15 +290,8 @@ func (g *witnessing) stalled() bool { return g.stalledTicks > 1 }
 
 // readAhead learns what the entries that aren't known to be committed say is witnessed, which is true whether or not they are.
 func (r *Replica) readAhead() {
-	for index := r.log.Last(); index > r.node.Commit() && !r.state.restoring; index-- {
-		entries, err := r.log.Entries(index, index+1, 0)
-		if err != nil {
-			r.fail(err)
-			return
-		}
-		if entry, err := r.build.OpenEntry(entries[0].Data); err == nil {
-			r.learn(loggedIn(entry.Facts))
-		}
+	for _, recorded := range r.recordedIn(r.node.Commit(), r.log.Last()) {
+		r.learn(recorded)
 	}
 	r.release()
 }
@@ -297,14 +300,25 @@ func (r *Replica) readAhead() {
 // them, and followers with full logs may take no other entry until its leader has made those stable.
 func (r *Replica) readBack(index uint64) {
 	g := &r.state.agreement
-	for index = min(index, r.log.Last()); index > max(g.logged, r.node.Stable()); index-- {
-		entries, err := r.log.Entries(index, index+1, 0)
-		if err != nil {
-			r.fail(err)
+	for at, recorded := range r.recordedIn(max(g.logged, r.node.Stable()), min(index, r.log.Last())) {
+		if g.logged = max(g.logged, recorded.index); at <= g.logged+1 {
 			return
 		}
-		if entry, err := r.build.OpenEntry(entries[0].Data); err == nil {
-			g.logged = max(g.logged, loggedIn(entry.Facts).index)
+	}
+}
+
+// recordedIn yields the index of each entry from the last back to the one after another, with what it says is witnessed.
+func (r *Replica) recordedIn(after, last uint64) iter.Seq2[uint64, mark] {
+	return func(yield func(uint64, mark) bool) {
+		for index := last; index > after; index-- {
+			entries, err := r.log.Entries(index, index+1, 0)
+			if err != nil {
+				r.fail(err)
+				return
+			}
+			if entry, err := r.build.OpenEntry(entries[0].Data); err == nil && !yield(index, loggedIn(entry.Facts)) {
+				return
+			}
 		}
 	}
 }
@@ -351,9 +365,10 @@ func (a *applier) checkRerun(now mark) {
 	if now == a.rerun.target {
 		a.witnessed = now
 	} else if now.index == a.rerun.target.index {
+		recorded := a.rerun.target
 		a.rerun.target = mark{}
 		a.report(nil, nil)
-		a.tellControl(func() { r.onDiverged(now.index) })
+		a.tellControl(func() { r.onMismatch(recorded) })
 	}
 }
 

@@ -39,6 +39,8 @@ func (r *Replica) publishHealth() {
 		h.Role = "candidate"
 	}
 	switch {
+	case r.state.agreement.mismatch != nil:
+		h.WaitingFor = r.state.agreement.mismatch.waitingFor()
 	case r.state.restoring && r.known.Known:
 		h.WaitingFor = "the state of a peer, which it is fetching"
 	case r.state.inquiry.dispute != "":
