@@ -24,7 +24,7 @@ var File_api_v1_grid_proto protoreflect.FileDescriptor
 
 const file_api_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\xd3\x15\n" +
+	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\xb1\x16\n" +
 	"\x04Grid\x12;\n" +
 	"\x04Call\x12\x18.meridian.v1.CallRequest\x1a\x19.meridian.v1.CallResponse\x12>\n" +
 	"\x05Where\x12\x19.meridian.v1.WhereRequest\x1a\x1a.meridian.v1.WhereResponse\x12A\n" +
@@ -49,7 +49,8 @@ const file_api_v1_grid_proto_rawDesc = "" +
 	"\x06Status\x12\x1a.meridian.v1.StatusRequest\x1a\x1b.meridian.v1.StatusResponse\x128\n" +
 	"\x03Top\x12\x17.meridian.v1.TopRequest\x1a\x18.meridian.v1.TopResponse\x12J\n" +
 	"\tDirectory\x12\x1d.meridian.v1.DirectoryRequest\x1a\x1e.meridian.v1.DirectoryResponse\x12G\n" +
-	"\bAddGroup\x12\x1c.meridian.v1.AddGroupRequest\x1a\x1d.meridian.v1.AddGroupResponse\x12>\n" +
+	"\bAddGroup\x12\x1c.meridian.v1.AddGroupRequest\x1a\x1d.meridian.v1.AddGroupResponse\x12\\\n" +
+	"\x0fSetModuleBudget\x12#.meridian.v1.SetModuleBudgetRequest\x1a$.meridian.v1.SetModuleBudgetResponse\x12>\n" +
 	"\x05Drain\x12\x19.meridian.v1.DrainRequest\x1a\x1a.meridian.v1.DrainResponse\x12P\n" +
 	"\vRetireGroup\x12\x1f.meridian.v1.RetireGroupRequest\x1a .meridian.v1.RetireGroupResponse\x12M\n" +
 	"\n" +
@@ -71,81 +72,83 @@ const file_api_v1_grid_proto_rawDesc = "" +
 	"\x05Audit\x12\x19.meridian.v1.AuditRequest\x1a\x1a.meridian.v1.AuditResponseB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
 
 var file_api_v1_grid_proto_goTypes = []any{
-	(*CallRequest)(nil),          // 0: meridian.v1.CallRequest
-	(*WhereRequest)(nil),         // 1: meridian.v1.WhereRequest
-	(*DeployRequest)(nil),        // 2: meridian.v1.DeployRequest
-	(*UpgradeRequest)(nil),       // 3: meridian.v1.UpgradeRequest
-	(*DeleteRequest)(nil),        // 4: meridian.v1.DeleteRequest
-	(*ListServicesRequest)(nil),  // 5: meridian.v1.ListServicesRequest
-	(*ExportRequest)(nil),        // 6: meridian.v1.ExportRequest
-	(*ImportRequest)(nil),        // 7: meridian.v1.ImportRequest
-	(*OrderRequest)(nil),         // 8: meridian.v1.OrderRequest
-	(*MoveBackRequest)(nil),      // 9: meridian.v1.MoveBackRequest
-	(*ListMovesRequest)(nil),     // 10: meridian.v1.ListMovesRequest
-	(*WaitsRequest)(nil),         // 11: meridian.v1.WaitsRequest
-	(*SlowCallsRequest)(nil),     // 12: meridian.v1.SlowCallsRequest
-	(*ExplainRequest)(nil),       // 13: meridian.v1.ExplainRequest
-	(*CancelRequest)(nil),        // 14: meridian.v1.CancelRequest
-	(*SteerRequest)(nil),         // 15: meridian.v1.SteerRequest
-	(*PlanRequest)(nil),          // 16: meridian.v1.PlanRequest
-	(*PinRequest)(nil),           // 17: meridian.v1.PinRequest
-	(*GetAutopilotRequest)(nil),  // 18: meridian.v1.GetAutopilotRequest
-	(*SetAutopilotRequest)(nil),  // 19: meridian.v1.SetAutopilotRequest
-	(*StatusRequest)(nil),        // 20: meridian.v1.StatusRequest
-	(*TopRequest)(nil),           // 21: meridian.v1.TopRequest
-	(*DirectoryRequest)(nil),     // 22: meridian.v1.DirectoryRequest
-	(*AddGroupRequest)(nil),      // 23: meridian.v1.AddGroupRequest
-	(*DrainRequest)(nil),         // 24: meridian.v1.DrainRequest
-	(*RetireGroupRequest)(nil),   // 25: meridian.v1.RetireGroupRequest
-	(*SetReplicaRequest)(nil),    // 26: meridian.v1.SetReplicaRequest
-	(*TrustDisksRequest)(nil),    // 27: meridian.v1.TrustDisksRequest
-	(*RolloutRequest)(nil),       // 28: meridian.v1.RolloutRequest
-	(*CreateTenantRequest)(nil),  // 29: meridian.v1.CreateTenantRequest
-	(*SetTenantRequest)(nil),     // 30: meridian.v1.SetTenantRequest
-	(*DeleteTenantRequest)(nil),  // 31: meridian.v1.DeleteTenantRequest
-	(*ListTenantsRequest)(nil),   // 32: meridian.v1.ListTenantsRequest
-	(*SetAudienceRequest)(nil),   // 33: meridian.v1.SetAudienceRequest
-	(*UsageRequest)(nil),         // 34: meridian.v1.UsageRequest
-	(*IssueTokenRequest)(nil),    // 35: meridian.v1.IssueTokenRequest
-	(*RevokeTokenRequest)(nil),   // 36: meridian.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),    // 37: meridian.v1.ListTokensRequest
-	(*AuditRequest)(nil),         // 38: meridian.v1.AuditRequest
-	(*CallResponse)(nil),         // 39: meridian.v1.CallResponse
-	(*WhereResponse)(nil),        // 40: meridian.v1.WhereResponse
-	(*DeployResponse)(nil),       // 41: meridian.v1.DeployResponse
-	(*UpgradeResponse)(nil),      // 42: meridian.v1.UpgradeResponse
-	(*DeleteResponse)(nil),       // 43: meridian.v1.DeleteResponse
-	(*ListServicesResponse)(nil), // 44: meridian.v1.ListServicesResponse
-	(*ExportResponse)(nil),       // 45: meridian.v1.ExportResponse
-	(*ImportResponse)(nil),       // 46: meridian.v1.ImportResponse
-	(*OrderResponse)(nil),        // 47: meridian.v1.OrderResponse
-	(*ListMovesResponse)(nil),    // 48: meridian.v1.ListMovesResponse
-	(*WaitsResponse)(nil),        // 49: meridian.v1.WaitsResponse
-	(*SlowCallsResponse)(nil),    // 50: meridian.v1.SlowCallsResponse
-	(*Explanation)(nil),          // 51: meridian.v1.Explanation
-	(*CancelResponse)(nil),       // 52: meridian.v1.CancelResponse
-	(*SteerResponse)(nil),        // 53: meridian.v1.SteerResponse
-	(*PlanResponse)(nil),         // 54: meridian.v1.PlanResponse
-	(*PinResponse)(nil),          // 55: meridian.v1.PinResponse
-	(*Autopilot)(nil),            // 56: meridian.v1.Autopilot
-	(*StatusResponse)(nil),       // 57: meridian.v1.StatusResponse
-	(*TopResponse)(nil),          // 58: meridian.v1.TopResponse
-	(*DirectoryResponse)(nil),    // 59: meridian.v1.DirectoryResponse
-	(*AddGroupResponse)(nil),     // 60: meridian.v1.AddGroupResponse
-	(*DrainResponse)(nil),        // 61: meridian.v1.DrainResponse
-	(*RetireGroupResponse)(nil),  // 62: meridian.v1.RetireGroupResponse
-	(*SetReplicaResponse)(nil),   // 63: meridian.v1.SetReplicaResponse
-	(*TrustDisksResponse)(nil),   // 64: meridian.v1.TrustDisksResponse
-	(*RolloutResponse)(nil),      // 65: meridian.v1.RolloutResponse
-	(*Tenant)(nil),               // 66: meridian.v1.Tenant
-	(*DeleteTenantResponse)(nil), // 67: meridian.v1.DeleteTenantResponse
-	(*ListTenantsResponse)(nil),  // 68: meridian.v1.ListTenantsResponse
-	(*SetAudienceResponse)(nil),  // 69: meridian.v1.SetAudienceResponse
-	(*UsageResponse)(nil),        // 70: meridian.v1.UsageResponse
-	(*IssueTokenResponse)(nil),   // 71: meridian.v1.IssueTokenResponse
-	(*RevokeTokenResponse)(nil),  // 72: meridian.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),   // 73: meridian.v1.ListTokensResponse
-	(*AuditResponse)(nil),        // 74: meridian.v1.AuditResponse
+	(*CallRequest)(nil),             // 0: meridian.v1.CallRequest
+	(*WhereRequest)(nil),            // 1: meridian.v1.WhereRequest
+	(*DeployRequest)(nil),           // 2: meridian.v1.DeployRequest
+	(*UpgradeRequest)(nil),          // 3: meridian.v1.UpgradeRequest
+	(*DeleteRequest)(nil),           // 4: meridian.v1.DeleteRequest
+	(*ListServicesRequest)(nil),     // 5: meridian.v1.ListServicesRequest
+	(*ExportRequest)(nil),           // 6: meridian.v1.ExportRequest
+	(*ImportRequest)(nil),           // 7: meridian.v1.ImportRequest
+	(*OrderRequest)(nil),            // 8: meridian.v1.OrderRequest
+	(*MoveBackRequest)(nil),         // 9: meridian.v1.MoveBackRequest
+	(*ListMovesRequest)(nil),        // 10: meridian.v1.ListMovesRequest
+	(*WaitsRequest)(nil),            // 11: meridian.v1.WaitsRequest
+	(*SlowCallsRequest)(nil),        // 12: meridian.v1.SlowCallsRequest
+	(*ExplainRequest)(nil),          // 13: meridian.v1.ExplainRequest
+	(*CancelRequest)(nil),           // 14: meridian.v1.CancelRequest
+	(*SteerRequest)(nil),            // 15: meridian.v1.SteerRequest
+	(*PlanRequest)(nil),             // 16: meridian.v1.PlanRequest
+	(*PinRequest)(nil),              // 17: meridian.v1.PinRequest
+	(*GetAutopilotRequest)(nil),     // 18: meridian.v1.GetAutopilotRequest
+	(*SetAutopilotRequest)(nil),     // 19: meridian.v1.SetAutopilotRequest
+	(*StatusRequest)(nil),           // 20: meridian.v1.StatusRequest
+	(*TopRequest)(nil),              // 21: meridian.v1.TopRequest
+	(*DirectoryRequest)(nil),        // 22: meridian.v1.DirectoryRequest
+	(*AddGroupRequest)(nil),         // 23: meridian.v1.AddGroupRequest
+	(*SetModuleBudgetRequest)(nil),  // 24: meridian.v1.SetModuleBudgetRequest
+	(*DrainRequest)(nil),            // 25: meridian.v1.DrainRequest
+	(*RetireGroupRequest)(nil),      // 26: meridian.v1.RetireGroupRequest
+	(*SetReplicaRequest)(nil),       // 27: meridian.v1.SetReplicaRequest
+	(*TrustDisksRequest)(nil),       // 28: meridian.v1.TrustDisksRequest
+	(*RolloutRequest)(nil),          // 29: meridian.v1.RolloutRequest
+	(*CreateTenantRequest)(nil),     // 30: meridian.v1.CreateTenantRequest
+	(*SetTenantRequest)(nil),        // 31: meridian.v1.SetTenantRequest
+	(*DeleteTenantRequest)(nil),     // 32: meridian.v1.DeleteTenantRequest
+	(*ListTenantsRequest)(nil),      // 33: meridian.v1.ListTenantsRequest
+	(*SetAudienceRequest)(nil),      // 34: meridian.v1.SetAudienceRequest
+	(*UsageRequest)(nil),            // 35: meridian.v1.UsageRequest
+	(*IssueTokenRequest)(nil),       // 36: meridian.v1.IssueTokenRequest
+	(*RevokeTokenRequest)(nil),      // 37: meridian.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),       // 38: meridian.v1.ListTokensRequest
+	(*AuditRequest)(nil),            // 39: meridian.v1.AuditRequest
+	(*CallResponse)(nil),            // 40: meridian.v1.CallResponse
+	(*WhereResponse)(nil),           // 41: meridian.v1.WhereResponse
+	(*DeployResponse)(nil),          // 42: meridian.v1.DeployResponse
+	(*UpgradeResponse)(nil),         // 43: meridian.v1.UpgradeResponse
+	(*DeleteResponse)(nil),          // 44: meridian.v1.DeleteResponse
+	(*ListServicesResponse)(nil),    // 45: meridian.v1.ListServicesResponse
+	(*ExportResponse)(nil),          // 46: meridian.v1.ExportResponse
+	(*ImportResponse)(nil),          // 47: meridian.v1.ImportResponse
+	(*OrderResponse)(nil),           // 48: meridian.v1.OrderResponse
+	(*ListMovesResponse)(nil),       // 49: meridian.v1.ListMovesResponse
+	(*WaitsResponse)(nil),           // 50: meridian.v1.WaitsResponse
+	(*SlowCallsResponse)(nil),       // 51: meridian.v1.SlowCallsResponse
+	(*Explanation)(nil),             // 52: meridian.v1.Explanation
+	(*CancelResponse)(nil),          // 53: meridian.v1.CancelResponse
+	(*SteerResponse)(nil),           // 54: meridian.v1.SteerResponse
+	(*PlanResponse)(nil),            // 55: meridian.v1.PlanResponse
+	(*PinResponse)(nil),             // 56: meridian.v1.PinResponse
+	(*Autopilot)(nil),               // 57: meridian.v1.Autopilot
+	(*StatusResponse)(nil),          // 58: meridian.v1.StatusResponse
+	(*TopResponse)(nil),             // 59: meridian.v1.TopResponse
+	(*DirectoryResponse)(nil),       // 60: meridian.v1.DirectoryResponse
+	(*AddGroupResponse)(nil),        // 61: meridian.v1.AddGroupResponse
+	(*SetModuleBudgetResponse)(nil), // 62: meridian.v1.SetModuleBudgetResponse
+	(*DrainResponse)(nil),           // 63: meridian.v1.DrainResponse
+	(*RetireGroupResponse)(nil),     // 64: meridian.v1.RetireGroupResponse
+	(*SetReplicaResponse)(nil),      // 65: meridian.v1.SetReplicaResponse
+	(*TrustDisksResponse)(nil),      // 66: meridian.v1.TrustDisksResponse
+	(*RolloutResponse)(nil),         // 67: meridian.v1.RolloutResponse
+	(*Tenant)(nil),                  // 68: meridian.v1.Tenant
+	(*DeleteTenantResponse)(nil),    // 69: meridian.v1.DeleteTenantResponse
+	(*ListTenantsResponse)(nil),     // 70: meridian.v1.ListTenantsResponse
+	(*SetAudienceResponse)(nil),     // 71: meridian.v1.SetAudienceResponse
+	(*UsageResponse)(nil),           // 72: meridian.v1.UsageResponse
+	(*IssueTokenResponse)(nil),      // 73: meridian.v1.IssueTokenResponse
+	(*RevokeTokenResponse)(nil),     // 74: meridian.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),      // 75: meridian.v1.ListTokensResponse
+	(*AuditResponse)(nil),           // 76: meridian.v1.AuditResponse
 }
 var file_api_v1_grid_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Grid.Call:input_type -> meridian.v1.CallRequest
@@ -172,62 +175,64 @@ var file_api_v1_grid_proto_depIdxs = []int32{
 	21, // 21: meridian.v1.Grid.Top:input_type -> meridian.v1.TopRequest
 	22, // 22: meridian.v1.Grid.Directory:input_type -> meridian.v1.DirectoryRequest
 	23, // 23: meridian.v1.Grid.AddGroup:input_type -> meridian.v1.AddGroupRequest
-	24, // 24: meridian.v1.Grid.Drain:input_type -> meridian.v1.DrainRequest
-	25, // 25: meridian.v1.Grid.RetireGroup:input_type -> meridian.v1.RetireGroupRequest
-	26, // 26: meridian.v1.Grid.SetReplica:input_type -> meridian.v1.SetReplicaRequest
-	27, // 27: meridian.v1.Grid.TrustDisks:input_type -> meridian.v1.TrustDisksRequest
-	28, // 28: meridian.v1.Grid.Rollout:input_type -> meridian.v1.RolloutRequest
-	29, // 29: meridian.v1.Grid.CreateTenant:input_type -> meridian.v1.CreateTenantRequest
-	30, // 30: meridian.v1.Grid.SetTenant:input_type -> meridian.v1.SetTenantRequest
-	31, // 31: meridian.v1.Grid.DeleteTenant:input_type -> meridian.v1.DeleteTenantRequest
-	32, // 32: meridian.v1.Grid.ListTenants:input_type -> meridian.v1.ListTenantsRequest
-	33, // 33: meridian.v1.Grid.SetAudience:input_type -> meridian.v1.SetAudienceRequest
-	34, // 34: meridian.v1.Grid.Usage:input_type -> meridian.v1.UsageRequest
-	35, // 35: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	36, // 36: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	37, // 37: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	38, // 38: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
-	39, // 39: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
-	40, // 40: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
-	41, // 41: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
-	42, // 42: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
-	43, // 43: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
-	44, // 44: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
-	45, // 45: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
-	46, // 46: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
-	47, // 47: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
-	47, // 48: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
-	48, // 49: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
-	49, // 50: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
-	50, // 51: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
-	51, // 52: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
-	52, // 53: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
-	53, // 54: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
-	54, // 55: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
-	55, // 56: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
-	56, // 57: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
-	56, // 58: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
-	57, // 59: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
-	58, // 60: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
-	59, // 61: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
-	60, // 62: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
-	61, // 63: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
-	62, // 64: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
-	63, // 65: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
-	64, // 66: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
-	65, // 67: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
-	66, // 68: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
-	66, // 69: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
-	67, // 70: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
-	68, // 71: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
-	69, // 72: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
-	70, // 73: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
-	71, // 74: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	72, // 75: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
-	73, // 76: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	74, // 77: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
-	39, // [39:78] is the sub-list for method output_type
-	0,  // [0:39] is the sub-list for method input_type
+	24, // 24: meridian.v1.Grid.SetModuleBudget:input_type -> meridian.v1.SetModuleBudgetRequest
+	25, // 25: meridian.v1.Grid.Drain:input_type -> meridian.v1.DrainRequest
+	26, // 26: meridian.v1.Grid.RetireGroup:input_type -> meridian.v1.RetireGroupRequest
+	27, // 27: meridian.v1.Grid.SetReplica:input_type -> meridian.v1.SetReplicaRequest
+	28, // 28: meridian.v1.Grid.TrustDisks:input_type -> meridian.v1.TrustDisksRequest
+	29, // 29: meridian.v1.Grid.Rollout:input_type -> meridian.v1.RolloutRequest
+	30, // 30: meridian.v1.Grid.CreateTenant:input_type -> meridian.v1.CreateTenantRequest
+	31, // 31: meridian.v1.Grid.SetTenant:input_type -> meridian.v1.SetTenantRequest
+	32, // 32: meridian.v1.Grid.DeleteTenant:input_type -> meridian.v1.DeleteTenantRequest
+	33, // 33: meridian.v1.Grid.ListTenants:input_type -> meridian.v1.ListTenantsRequest
+	34, // 34: meridian.v1.Grid.SetAudience:input_type -> meridian.v1.SetAudienceRequest
+	35, // 35: meridian.v1.Grid.Usage:input_type -> meridian.v1.UsageRequest
+	36, // 36: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	37, // 37: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	38, // 38: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	39, // 39: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
+	40, // 40: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
+	41, // 41: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
+	42, // 42: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
+	43, // 43: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
+	44, // 44: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
+	45, // 45: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
+	46, // 46: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
+	47, // 47: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
+	48, // 48: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
+	48, // 49: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
+	49, // 50: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
+	50, // 51: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
+	51, // 52: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
+	52, // 53: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
+	53, // 54: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
+	54, // 55: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
+	55, // 56: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
+	56, // 57: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
+	57, // 58: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
+	57, // 59: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
+	58, // 60: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
+	59, // 61: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
+	60, // 62: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
+	61, // 63: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
+	62, // 64: meridian.v1.Grid.SetModuleBudget:output_type -> meridian.v1.SetModuleBudgetResponse
+	63, // 65: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
+	64, // 66: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
+	65, // 67: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
+	66, // 68: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
+	67, // 69: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
+	68, // 70: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
+	68, // 71: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
+	69, // 72: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
+	70, // 73: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
+	71, // 74: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
+	72, // 75: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
+	73, // 76: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	74, // 77: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
+	75, // 78: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	76, // 79: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
+	40, // [40:80] is the sub-list for method output_type
+	0,  // [0:40] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

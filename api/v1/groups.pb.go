@@ -83,15 +83,16 @@ func (Condition) EnumDescriptor() ([]byte, []int) {
 type Problem int32
 
 const (
-	Problem_PROBLEM_UNSPECIFIED      Problem = 0
-	Problem_PROBLEM_NO_QUORUM        Problem = 1  // down: fewer than a majority of its replicas are ready
-	Problem_PROBLEM_CALLS_STALLED    Problem = 2  // stalled: its log doesn't advance, or a service has calls that it can't run
-	Problem_PROBLEM_STREAM_STALLED   Problem = 3  // stalled: a stream between it and another live group delivers nothing
-	Problem_PROBLEM_MOVE_STALLED     Problem = 4  // stalled: a move between it and another live group makes no progress
-	Problem_PROBLEM_REPLICAS_MISSING Problem = 5  // degraded: some of its replicas are not ready, or don't answer
-	Problem_PROBLEM_PEER_DOWN        Problem = 6  // degraded: a stream or a move of its waits for a group that is down
-	Problem_PROBLEM_CALLS_SLOW       Problem = 7  // degraded: calls to its services wait long at a gateway, in a mailbox or in a stream
-	Problem_PROBLEM_WRONG_CLOCK      Problem = 30 // degraded: its time, a service's, or a replica's clock is wrong; for the registry, also a gateway's
+	Problem_PROBLEM_UNSPECIFIED         Problem = 0
+	Problem_PROBLEM_NO_QUORUM           Problem = 1  // down: fewer than a majority of its replicas are ready
+	Problem_PROBLEM_CALLS_STALLED       Problem = 2  // stalled: its log doesn't advance, or a service has calls that it can't run
+	Problem_PROBLEM_STREAM_STALLED      Problem = 3  // stalled: a stream between it and another live group delivers nothing
+	Problem_PROBLEM_MOVE_STALLED        Problem = 4  // stalled: a move between it and another live group makes no progress
+	Problem_PROBLEM_REPLICAS_MISSING    Problem = 5  // degraded: some of its replicas are not ready, or don't answer
+	Problem_PROBLEM_PEER_DOWN           Problem = 6  // degraded: a stream or a move of its waits for a group that is down
+	Problem_PROBLEM_CALLS_SLOW          Problem = 7  // degraded: calls to its services wait long at a gateway, in a mailbox or in a stream
+	Problem_PROBLEM_MODULES_OVER_BUDGET Problem = 50 // degraded: its services' modules take turns in memory
+	Problem_PROBLEM_WRONG_CLOCK         Problem = 30 // degraded: its time, a service's, or a replica's clock is wrong; for the registry, also a gateway's
 )
 
 // Enum value maps for Problem.
@@ -105,18 +106,20 @@ var (
 		5:  "PROBLEM_REPLICAS_MISSING",
 		6:  "PROBLEM_PEER_DOWN",
 		7:  "PROBLEM_CALLS_SLOW",
+		50: "PROBLEM_MODULES_OVER_BUDGET",
 		30: "PROBLEM_WRONG_CLOCK",
 	}
 	Problem_value = map[string]int32{
-		"PROBLEM_UNSPECIFIED":      0,
-		"PROBLEM_NO_QUORUM":        1,
-		"PROBLEM_CALLS_STALLED":    2,
-		"PROBLEM_STREAM_STALLED":   3,
-		"PROBLEM_MOVE_STALLED":     4,
-		"PROBLEM_REPLICAS_MISSING": 5,
-		"PROBLEM_PEER_DOWN":        6,
-		"PROBLEM_CALLS_SLOW":       7,
-		"PROBLEM_WRONG_CLOCK":      30,
+		"PROBLEM_UNSPECIFIED":         0,
+		"PROBLEM_NO_QUORUM":           1,
+		"PROBLEM_CALLS_STALLED":       2,
+		"PROBLEM_STREAM_STALLED":      3,
+		"PROBLEM_MOVE_STALLED":        4,
+		"PROBLEM_REPLICAS_MISSING":    5,
+		"PROBLEM_PEER_DOWN":           6,
+		"PROBLEM_CALLS_SLOW":          7,
+		"PROBLEM_MODULES_OVER_BUDGET": 50,
+		"PROBLEM_WRONG_CLOCK":         30,
 	}
 )
 
@@ -640,6 +643,9 @@ type GroupLoad struct {
 	UnansweredCalls *Usage               `protobuf:"bytes,15,opt,name=unanswered_calls,json=unansweredCalls,proto3" json:"unanswered_calls,omitempty"` // that they have made
 	LongestWait     *durationpb.Duration `protobuf:"bytes,16,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`             // that a further call to any of them may expect in the group
 	Refused         *Refusals            `protobuf:"bytes,17,opt,name=refused,proto3" json:"refused,omitempty"`                                        // on account of its services
+	Modules         uint32               `protobuf:"varint,50,opt,name=modules,proto3" json:"modules,omitempty"`                                       // different ones that its services have
+	LoadedModules   uint32               `protobuf:"varint,51,opt,name=loaded_modules,json=loadedModules,proto3" json:"loaded_modules,omitempty"`      // those of them that are in memory
+	ModuleMemory    *Usage               `protobuf:"bytes,52,opt,name=module_memory,json=moduleMemory,proto3" json:"module_memory,omitempty"`          // what they all count for, and its budget
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -789,6 +795,27 @@ func (x *GroupLoad) GetLongestWait() *durationpb.Duration {
 func (x *GroupLoad) GetRefused() *Refusals {
 	if x != nil {
 		return x.Refused
+	}
+	return nil
+}
+
+func (x *GroupLoad) GetModules() uint32 {
+	if x != nil {
+		return x.Modules
+	}
+	return 0
+}
+
+func (x *GroupLoad) GetLoadedModules() uint32 {
+	if x != nil {
+		return x.LoadedModules
+	}
+	return 0
+}
+
+func (x *GroupLoad) GetModuleMemory() *Usage {
+	if x != nil {
+		return x.ModuleMemory
 	}
 	return nil
 }
@@ -1975,6 +2002,94 @@ func (x *TrustDisksResponse) GetLives() []uint64 {
 	return nil
 }
 
+type SetModuleBudgetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         *uint32                `protobuf:"varint,1,opt,name=group,proto3,oneof" json:"group,omitempty"` // unset for every group, and for those that are added later
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`       // 0 for the default: for one group, the grid's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetModuleBudgetRequest) Reset() {
+	*x = SetModuleBudgetRequest{}
+	mi := &file_api_v1_groups_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetModuleBudgetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetModuleBudgetRequest) ProtoMessage() {}
+
+func (x *SetModuleBudgetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_groups_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetModuleBudgetRequest.ProtoReflect.Descriptor instead.
+func (*SetModuleBudgetRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SetModuleBudgetRequest) GetGroup() uint32 {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return 0
+}
+
+func (x *SetModuleBudgetRequest) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type SetModuleBudgetResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetModuleBudgetResponse) Reset() {
+	*x = SetModuleBudgetResponse{}
+	mi := &file_api_v1_groups_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetModuleBudgetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetModuleBudgetResponse) ProtoMessage() {}
+
+func (x *SetModuleBudgetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_groups_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetModuleBudgetResponse.ProtoReflect.Descriptor instead.
+func (*SetModuleBudgetResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{26}
+}
+
 var File_api_v1_groups_proto protoreflect.FileDescriptor
 
 const file_api_v1_groups_proto_rawDesc = "" +
@@ -2024,7 +2139,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"free_bytes\x18\n" +
 	" \x01(\x03R\tfreeBytes\x12\x1f\n" +
 	"\vlast_repair\x18\v \x01(\tR\n" +
-	"lastRepair\"\xf4\x04\n" +
+	"lastRepair\"\xee\x05\n" +
 	"\tGroupLoad\x12\x12\n" +
 	"\x04busy\x18\x01 \x01(\x01R\x04busy\x12(\n" +
 	"\x10calls_per_second\x18\x02 \x01(\x01R\x0ecallsPerSecond\x12\x1a\n" +
@@ -2044,7 +2159,10 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\rrecord_memory\x18\x0e \x01(\v2\x12.meridian.v1.UsageR\frecordMemory\x12=\n" +
 	"\x10unanswered_calls\x18\x0f \x01(\v2\x12.meridian.v1.UsageR\x0funansweredCalls\x12<\n" +
 	"\flongest_wait\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\vlongestWait\x12/\n" +
-	"\arefused\x18\x11 \x01(\v2\x15.meridian.v1.RefusalsR\arefused\"1\n" +
+	"\arefused\x18\x11 \x01(\v2\x15.meridian.v1.RefusalsR\arefused\x12\x18\n" +
+	"\amodules\x182 \x01(\rR\amodules\x12%\n" +
+	"\x0eloaded_modules\x183 \x01(\rR\rloadedModules\x127\n" +
+	"\rmodule_memory\x184 \x01(\v2\x12.meridian.v1.UsageR\fmoduleMemory\"1\n" +
 	"\x05Usage\x12\x12\n" +
 	"\x04held\x18\x01 \x01(\x03R\x04held\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xa4\x01\n" +
@@ -2137,13 +2255,18 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x05lives\x18\x02 \x03(\x06R\x05lives\"F\n" +
 	"\x12TrustDisksResponse\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05lives\x18\x02 \x03(\x06R\x05lives*\x80\x01\n" +
+	"\x05lives\x18\x02 \x03(\x06R\x05lives\"S\n" +
+	"\x16SetModuleBudgetRequest\x12\x19\n" +
+	"\x05group\x18\x01 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytesB\b\n" +
+	"\x06_group\"\x19\n" +
+	"\x17SetModuleBudgetResponse*\x80\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x16\n" +
 	"\x12CONDITION_DEGRADED\x10\x02\x12\x12\n" +
 	"\x0eCONDITION_DOWN\x10\x03\x12\x15\n" +
-	"\x11CONDITION_STALLED\x10(*\xf0\x01\n" +
+	"\x11CONDITION_STALLED\x10(*\x91\x02\n" +
 	"\aProblem\x12\x17\n" +
 	"\x13PROBLEM_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PROBLEM_NO_QUORUM\x10\x01\x12\x19\n" +
@@ -2152,7 +2275,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x14PROBLEM_MOVE_STALLED\x10\x04\x12\x1c\n" +
 	"\x18PROBLEM_REPLICAS_MISSING\x10\x05\x12\x15\n" +
 	"\x11PROBLEM_PEER_DOWN\x10\x06\x12\x16\n" +
-	"\x12PROBLEM_CALLS_SLOW\x10\a\x12\x17\n" +
+	"\x12PROBLEM_CALLS_SLOW\x10\a\x12\x1f\n" +
+	"\x1bPROBLEM_MODULES_OVER_BUDGET\x102\x12\x17\n" +
 	"\x13PROBLEM_WRONG_CLOCK\x10\x1eB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
 
 var (
@@ -2168,43 +2292,45 @@ func file_api_v1_groups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_v1_groups_proto_goTypes = []any{
-	(Condition)(0),                // 0: meridian.v1.Condition
-	(Problem)(0),                  // 1: meridian.v1.Problem
-	(TopRequest_By)(0),            // 2: meridian.v1.TopRequest.By
-	(*StatusRequest)(nil),         // 3: meridian.v1.StatusRequest
-	(*StatusResponse)(nil),        // 4: meridian.v1.StatusResponse
-	(*GroupStatus)(nil),           // 5: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),         // 6: meridian.v1.ReplicaStatus
-	(*GroupLoad)(nil),             // 7: meridian.v1.GroupLoad
-	(*Usage)(nil),                 // 8: meridian.v1.Usage
-	(*Refusals)(nil),              // 9: meridian.v1.Refusals
-	(*Backlog)(nil),               // 10: meridian.v1.Backlog
-	(*TopRequest)(nil),            // 11: meridian.v1.TopRequest
-	(*TopResponse)(nil),           // 12: meridian.v1.TopResponse
-	(*ServiceLoad)(nil),           // 13: meridian.v1.ServiceLoad
-	(*DirectoryRequest)(nil),      // 14: meridian.v1.DirectoryRequest
-	(*DirectoryResponse)(nil),     // 15: meridian.v1.DirectoryResponse
-	(*Group)(nil),                 // 16: meridian.v1.Group
-	(*Replica)(nil),               // 17: meridian.v1.Replica
-	(*AddGroupRequest)(nil),       // 18: meridian.v1.AddGroupRequest
-	(*AddGroupResponse)(nil),      // 19: meridian.v1.AddGroupResponse
-	(*DrainRequest)(nil),          // 20: meridian.v1.DrainRequest
-	(*DrainResponse)(nil),         // 21: meridian.v1.DrainResponse
-	(*RetireGroupRequest)(nil),    // 22: meridian.v1.RetireGroupRequest
-	(*RetireGroupResponse)(nil),   // 23: meridian.v1.RetireGroupResponse
-	(*SetReplicaRequest)(nil),     // 24: meridian.v1.SetReplicaRequest
-	(*SetReplicaResponse)(nil),    // 25: meridian.v1.SetReplicaResponse
-	(*TrustDisksRequest)(nil),     // 26: meridian.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),    // 27: meridian.v1.TrustDisksResponse
-	nil,                           // 28: meridian.v1.Refusals.ByCauseEntry
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
-	(*PlanResponse)(nil),          // 31: meridian.v1.PlanResponse
+	(Condition)(0),                  // 0: meridian.v1.Condition
+	(Problem)(0),                    // 1: meridian.v1.Problem
+	(TopRequest_By)(0),              // 2: meridian.v1.TopRequest.By
+	(*StatusRequest)(nil),           // 3: meridian.v1.StatusRequest
+	(*StatusResponse)(nil),          // 4: meridian.v1.StatusResponse
+	(*GroupStatus)(nil),             // 5: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),           // 6: meridian.v1.ReplicaStatus
+	(*GroupLoad)(nil),               // 7: meridian.v1.GroupLoad
+	(*Usage)(nil),                   // 8: meridian.v1.Usage
+	(*Refusals)(nil),                // 9: meridian.v1.Refusals
+	(*Backlog)(nil),                 // 10: meridian.v1.Backlog
+	(*TopRequest)(nil),              // 11: meridian.v1.TopRequest
+	(*TopResponse)(nil),             // 12: meridian.v1.TopResponse
+	(*ServiceLoad)(nil),             // 13: meridian.v1.ServiceLoad
+	(*DirectoryRequest)(nil),        // 14: meridian.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),       // 15: meridian.v1.DirectoryResponse
+	(*Group)(nil),                   // 16: meridian.v1.Group
+	(*Replica)(nil),                 // 17: meridian.v1.Replica
+	(*AddGroupRequest)(nil),         // 18: meridian.v1.AddGroupRequest
+	(*AddGroupResponse)(nil),        // 19: meridian.v1.AddGroupResponse
+	(*DrainRequest)(nil),            // 20: meridian.v1.DrainRequest
+	(*DrainResponse)(nil),           // 21: meridian.v1.DrainResponse
+	(*RetireGroupRequest)(nil),      // 22: meridian.v1.RetireGroupRequest
+	(*RetireGroupResponse)(nil),     // 23: meridian.v1.RetireGroupResponse
+	(*SetReplicaRequest)(nil),       // 24: meridian.v1.SetReplicaRequest
+	(*SetReplicaResponse)(nil),      // 25: meridian.v1.SetReplicaResponse
+	(*TrustDisksRequest)(nil),       // 26: meridian.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 27: meridian.v1.TrustDisksResponse
+	(*SetModuleBudgetRequest)(nil),  // 28: meridian.v1.SetModuleBudgetRequest
+	(*SetModuleBudgetResponse)(nil), // 29: meridian.v1.SetModuleBudgetResponse
+	nil,                             // 30: meridian.v1.Refusals.ByCauseEntry
+	(*timestamppb.Timestamp)(nil),   // 31: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),     // 32: google.protobuf.Duration
+	(*PlanResponse)(nil),            // 33: meridian.v1.PlanResponse
 }
 var file_api_v1_groups_proto_depIdxs = []int32{
-	29, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
+	31, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
 	5,  // 1: meridian.v1.StatusResponse.groups:type_name -> meridian.v1.GroupStatus
 	0,  // 2: meridian.v1.StatusResponse.condition:type_name -> meridian.v1.Condition
 	0,  // 3: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
@@ -2215,25 +2341,26 @@ var file_api_v1_groups_proto_depIdxs = []int32{
 	8,  // 8: meridian.v1.GroupLoad.waiting_memory:type_name -> meridian.v1.Usage
 	8,  // 9: meridian.v1.GroupLoad.record_memory:type_name -> meridian.v1.Usage
 	8,  // 10: meridian.v1.GroupLoad.unanswered_calls:type_name -> meridian.v1.Usage
-	30, // 11: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
+	32, // 11: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
 	9,  // 12: meridian.v1.GroupLoad.refused:type_name -> meridian.v1.Refusals
-	28, // 13: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry
-	30, // 14: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
-	2,  // 15: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
-	13, // 16: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
-	8,  // 17: meridian.v1.ServiceLoad.waiting_memory:type_name -> meridian.v1.Usage
-	8,  // 18: meridian.v1.ServiceLoad.record_memory:type_name -> meridian.v1.Usage
-	30, // 19: meridian.v1.ServiceLoad.wait:type_name -> google.protobuf.Duration
-	9,  // 20: meridian.v1.ServiceLoad.refused:type_name -> meridian.v1.Refusals
-	16, // 21: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
-	17, // 22: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
-	31, // 23: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
-	17, // 24: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	8,  // 13: meridian.v1.GroupLoad.module_memory:type_name -> meridian.v1.Usage
+	30, // 14: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry
+	32, // 15: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
+	2,  // 16: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
+	13, // 17: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
+	8,  // 18: meridian.v1.ServiceLoad.waiting_memory:type_name -> meridian.v1.Usage
+	8,  // 19: meridian.v1.ServiceLoad.record_memory:type_name -> meridian.v1.Usage
+	32, // 20: meridian.v1.ServiceLoad.wait:type_name -> google.protobuf.Duration
+	9,  // 21: meridian.v1.ServiceLoad.refused:type_name -> meridian.v1.Refusals
+	16, // 22: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
+	17, // 23: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
+	33, // 24: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
+	17, // 25: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_groups_proto_init() }
@@ -2244,13 +2371,14 @@ func file_api_v1_groups_proto_init() {
 	file_api_v1_moves_proto_init()
 	file_api_v1_groups_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_v1_groups_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_v1_groups_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_groups_proto_rawDesc), len(file_api_v1_groups_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

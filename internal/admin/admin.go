@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -58,25 +59,26 @@ var Roles = map[string]token.Role{
 	apiv1connect.GridExportProcedure:      token.Deploy,
 	apiv1connect.GridImportProcedure:      token.Deploy,
 
-	apiv1connect.GridOrderProcedure:        token.Operate,
-	apiv1connect.GridMoveBackProcedure:     token.Operate,
-	apiv1connect.GridCancelProcedure:       token.Operate,
-	apiv1connect.GridSteerProcedure:        token.Operate,
-	apiv1connect.GridPinProcedure:          token.Operate,
-	apiv1connect.GridSetAutopilotProcedure: token.Operate,
-	apiv1connect.GridAddGroupProcedure:     token.Operate,
-	apiv1connect.GridDrainProcedure:        token.Operate,
-	apiv1connect.GridRetireGroupProcedure:  token.Operate,
-	apiv1connect.GridSetReplicaProcedure:   token.Operate,
-	apiv1connect.GridTrustDisksProcedure:   token.Operate,
-	apiv1connect.GridRolloutProcedure:      token.Operate,
-	apiv1connect.GridCreateTenantProcedure: token.Operate,
-	apiv1connect.GridSetTenantProcedure:    token.Operate,
-	apiv1connect.GridDeleteTenantProcedure: token.Operate,
-	apiv1connect.GridIssueTokenProcedure:   token.Operate,
-	apiv1connect.GridRevokeTokenProcedure:  token.Operate,
-	apiv1connect.GridListTokensProcedure:   token.Operate,
-	apiv1connect.GridAuditProcedure:        token.Operate,
+	apiv1connect.GridOrderProcedure:           token.Operate,
+	apiv1connect.GridMoveBackProcedure:        token.Operate,
+	apiv1connect.GridCancelProcedure:          token.Operate,
+	apiv1connect.GridSteerProcedure:           token.Operate,
+	apiv1connect.GridPinProcedure:             token.Operate,
+	apiv1connect.GridSetAutopilotProcedure:    token.Operate,
+	apiv1connect.GridSetModuleBudgetProcedure: token.Operate,
+	apiv1connect.GridAddGroupProcedure:        token.Operate,
+	apiv1connect.GridDrainProcedure:           token.Operate,
+	apiv1connect.GridRetireGroupProcedure:     token.Operate,
+	apiv1connect.GridSetReplicaProcedure:      token.Operate,
+	apiv1connect.GridTrustDisksProcedure:      token.Operate,
+	apiv1connect.GridRolloutProcedure:         token.Operate,
+	apiv1connect.GridCreateTenantProcedure:    token.Operate,
+	apiv1connect.GridSetTenantProcedure:       token.Operate,
+	apiv1connect.GridDeleteTenantProcedure:    token.Operate,
+	apiv1connect.GridIssueTokenProcedure:      token.Operate,
+	apiv1connect.GridRevokeTokenProcedure:     token.Operate,
+	apiv1connect.GridListTokensProcedure:      token.Operate,
+	apiv1connect.GridAuditProcedure:           token.Operate,
 }
 
 // MaxRequestBytes is the size of the largest request that makes sense: a module, in JSON.
@@ -137,7 +139,7 @@ func New(cfg Config) *Server {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{cfg: cfg, checks: make(chan struct{}, 2), explaining: make(chan struct{}, maxExplainers), lateNotes: make(chan note, maxLateNotes)}
+	s := &Server{cfg: cfg, checks: make(chan struct{}, max(2, runtime.NumCPU()/4)), explaining: make(chan struct{}, maxExplainers), lateNotes: make(chan note, maxLateNotes)}
 	var groups []*apiv1.Group
 	for _, g := range cfg.Groups {
 		groups = append(groups, &apiv1.Group{Group: uint32(g)})
@@ -231,7 +233,7 @@ func mayUndo(c *request.Command) bool {
 	case *request.Command_Order:
 		return kind.Order.AutopilotAfter == nil
 	case *request.Command_Pin, *request.Command_Upgrade, *request.Command_Delete, *request.Command_Cancel, *request.Command_Steer,
-		*request.Command_SetAutopilot, *request.Command_Drain, *request.Command_CondemnGroup, *request.Command_SetAudience, *request.Command_SetTenant:
+		*request.Command_SetAutopilot, *request.Command_SetModuleBudget, *request.Command_Drain, *request.Command_CondemnGroup, *request.Command_SetAudience, *request.Command_SetTenant:
 		return true
 	}
 	return false

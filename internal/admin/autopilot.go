@@ -56,7 +56,7 @@ func (s *Server) fly(ctx context.Context) {
 func (s *Server) glance(ctx context.Context, groups []*apiv1.Group) balance.Grid {
 	return inParallel(groups, func(g *apiv1.Group) balance.Group {
 		load := s.load(ctx, g.Group, new(control.LoadQuestion), queryTimeout)
-		return balance.Group{ID: g.Group, Busy: load.GetBusy(), Waiting: load.GetWaiting()}
+		return balance.Group{ID: g.Group, Busy: load.GetBusy(), Waiting: load.GetWaiting(), Modules: modulesOf(load.GetModules())}
 	})
 }
 

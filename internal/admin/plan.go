@@ -81,12 +81,12 @@ func (s *Server) landscape(ctx context.Context, ofInterest func(group uint32) bo
 			land.silent = append(land.silent, g.Group)
 			continue
 		}
-		group := balance.Group{ID: g.Group, Count: int(loads[i].Services), Bytes: loads[i].Bytes, Closed: g.Draining}
+		group := balance.Group{ID: g.Group, Count: int(loads[i].Services), Bytes: loads[i].Bytes, Closed: g.Draining, Modules: modulesOf(loads[i].Modules)}
 		demand, scale := believe(loads[i])
 		for _, load := range loads[i].Top {
 			m := moving[load.Service]
 			_, pinned := slices.BinarySearch(survey.Pinned, load.Service)
-			service := balance.Service{Address: load.Address, Busy: load.Busy * scale, Bytes: load.Bytes, Pinned: pinned, Fixed: m != nil}
+			service := balance.Service{Address: load.Address, Busy: load.Busy * scale, Bytes: load.Bytes, Pinned: pinned, Fixed: m != nil, Module: moduleOf(loads[i].Modules, load.Module)}
 			if m != nil && m.Source == g.Group {
 				underWay = append(underWay, balance.Move{Service: service, From: m.Source, To: m.Destination})
 			}

@@ -16,6 +16,7 @@ type Service struct {
 	Address string
 	Busy    float64
 	Bytes   int64
+	Module  Module
 	Pinned  bool // only a drain moves it
 	Fixed   bool // no plan moves it: it is moving already, or has to rest
 }
@@ -28,6 +29,7 @@ type Group struct {
 	Bytes    int64
 	Waiting  int64 // calls that have not run yet
 	Closed   bool  // it takes no services
+	Modules  Modules
 	Services []Service
 }
 
@@ -60,7 +62,7 @@ func (g Grid) Find(id uint32) *Group {
 
 // After returns the grid with the totals that it would have after the moves.
 func (g Grid) After(moves []Move) Grid {
-	after := slices.Clone(g)
+	after := g.clone()
 	for _, m := range moves {
 		after.shift(m)
 	}
@@ -70,9 +72,11 @@ func (g Grid) After(moves []Move) Grid {
 func (g Grid) shift(m Move) {
 	if from := g.Find(m.From); from != nil {
 		from.Busy, from.Count, from.Bytes = max(from.Busy-m.Busy, 0), from.Count-1, from.Bytes-m.Bytes
+		from.Modules.remove(m.Module)
 	}
 	if to := g.Find(m.To); to != nil {
 		to.Busy, to.Count, to.Bytes = to.Busy+m.Busy, to.Count+1, to.Bytes+m.Bytes
+		to.Modules.add(m.Module)
 	}
 }
 
@@ -81,10 +85,10 @@ func (g *Group) pressure() float64 {
 	return g.Busy + float64(g.Count)/10_000 + float64(g.Bytes)/(32<<30)
 }
 
-// coolest returns the open group, other than from, that is least pressed; or nil.
-func (g Grid) coolest(from uint32) (best *Group) {
+// coolest returns the open group, other than from, that has room for a module and is least pressed; or nil.
+func (g Grid) coolest(from uint32, m Module) (best *Group) {
 	for i := range g {
-		if group := &g[i]; !group.Closed && group.ID != from && (best == nil || group.pressure() < best.pressure()) {
+		if group := &g[i]; !group.Closed && group.ID != from && group.Modules.fit(m) && (best == nil || group.pressure() < best.pressure()) {
 			best = group
 		}
 	}
@@ -104,15 +108,21 @@ func free(s Service) bool { return !s.Pinned && !s.Fixed }
 
 // spread gives each service in turn to the group that is then coolest.
 func (g Grid) spread(from uint32, services []Service) (p Plan) {
-	g = slices.Clone(g)
+	g = g.clone()
+	homeless := 0
 	for _, s := range services {
-		to := g.coolest(from)
+		to := g.coolest(from, s.Module)
 		if to == nil {
-			p.note("no other group can take services: add one")
-			break
+			homeless++
+			continue
 		}
 		p.Moves = append(p.Moves, Move{s, from, to.ID})
 		g.shift(p.Moves[len(p.Moves)-1])
+	}
+	if open := slices.ContainsFunc(g, func(to Group) bool { return !to.Closed && to.ID != from }); homeless > 0 && open {
+		p.note("no other group has room for the modules of %d services: raise the budget, or add a group", homeless)
+	} else if homeless > 0 {
+		p.note("no other group can take services: add one")
 	}
 	return p
 }

@@ -38,9 +38,15 @@ const (
 	minRelief = 1e-4
 )
 
-// Rebalance cools the hot groups, hottest first, with the services that take away most load for their bytes.
+// Rebalance first brings groups within their budgets for modules. Then it cools the hot groups, hottest first,
+// with the services that take away most load for their bytes.
 func (g Grid) Rebalance(limits Limits) Plan {
-	r := rebalancing{grid: slices.Clone(g), left: limits}
+	r := rebalancing{grid: g.clone(), left: limits, moved: map[string]bool{}}
+	for i := range r.grid {
+		if r.grid[i].Modules.Crowded() {
+			r.thin(&r.grid[i])
+		}
+	}
 	var hot []*Group
 	total, open := 0.0, 0
 	for i := range r.grid {
@@ -62,20 +68,28 @@ func (g Grid) Rebalance(limits Limits) Plan {
 		}
 		r.cool(group, min(max(limits.Hot*cooledTo, mean), ceiling), ceiling)
 	}
-	if len(hot) == 0 {
+	if len(hot) == 0 && len(r.plan.Moves) == 0 {
 		r.plan.note("no group is busier than %.0f%%", 100*limits.Hot)
 	}
 	return r.plan
 }
 
 type rebalancing struct {
-	grid Grid
-	left Limits
-	plan Plan
+	grid  Grid
+	left  Limits
+	plan  Plan
+	moved map[string]bool // by address
+}
+
+func (r *rebalancing) move(m Move) {
+	r.plan.Moves, r.moved[m.Address] = append(r.plan.Moves, m), true
+	r.grid.shift(m)
+	r.left.Moves--
+	r.left.Bytes -= m.Bytes
 }
 
 func (r *rebalancing) cool(from *Group, target, ceiling float64) {
-	services := from.busiestFirst(func(s Service) bool { return free(s) && s.Busy >= minRelief })
+	services := from.busiestFirst(func(s Service) bool { return free(s) && !r.moved[s.Address] && s.Busy >= minRelief })
 	// Load beyond what has to go is no relief, so it doesn't make a large service a bargain.
 	excess := from.Busy - target
 	worth := func(s Service) float64 { return min(s.Busy, excess) / float64(s.Bytes+moveCostBytes) }
@@ -85,7 +99,7 @@ func (r *rebalancing) cool(from *Group, target, ceiling float64) {
 	// When room runs out, what is left of it isn't worth a crowd of moves of next to nothing.
 	crumb := 0.0
 	for _, s := range services {
-		switch to := r.grid.coolest(from.ID); {
+		switch to := r.grid.coolest(from.ID, s.Module); {
 		case from.Busy <= target:
 			why = "the grid as a whole is that busy: add a group"
 		case s.Busy < crumb:
@@ -97,11 +111,7 @@ func (r *rebalancing) cool(from *Group, target, ceiling float64) {
 				crumb = s.Busy / 10
 			}
 		default:
-			m := Move{s, from.ID, to.ID}
-			r.plan.Moves = append(r.plan.Moves, m)
-			r.grid.shift(m)
-			r.left.Moves--
-			r.left.Bytes -= s.Bytes
+			r.move(Move{s, from.ID, to.ID})
 		}
 	}
 	if from.Busy > r.left.Hot {

@@ -26,7 +26,7 @@ func (w *Watch) Look(g Grid, hot float64) (overloaded []uint32) {
 		// A backlog shows an overload seconds before the average of the load does.
 		backlogged, step := max(last.waiting, now.waiting) >= minBacklog, last.waiting/20
 		piling, recovering := backlogged && now.waiting > last.waiting+step, backlogged && now.waiting < last.waiting-step
-		if piling || group.Busy > hot && !recovering {
+		if piling || group.Modules.Crowded() || group.Busy > hot && !recovering {
 			now.streak = last.streak + 1
 		}
 		if looks[group.ID] = now; now.streak >= patience {

@@ -34,6 +34,7 @@ type Options struct {
 	SpareCPU  bool   // calibrate work to the CPU time that the machine has to spare: for showing, not for measuring
 	Gateways  int    // 0 chooses by the load
 	Dir       string // where the grids' folder is made; default: with temporary files
+	Cache     string // a folder that keeps compiled modules from one run to the next
 	Keep      bool   // keep the grids' logs, which a failed run does anyway
 	Profiling Profiling
 	Binary    string // the meridian program that the nodes run; default: this one
@@ -73,6 +74,11 @@ func Run(ctx context.Context, plan *workload.Plan, o Options) (r *Report, err er
 	if err != nil {
 		return nil, err
 	}
+	if o.Cache != "" {
+		if o.Cache, err = filepath.Abs(o.Cache); err != nil {
+			return nil, err
+		}
+	}
 	if o.Dir != "" {
 		if err := os.MkdirAll(o.Dir, 0o700); err != nil {
 			return nil, err
@@ -93,7 +99,7 @@ func Run(ctx context.Context, plan *workload.Plan, o Options) (r *Report, err er
 		o.Gateways = min(gatewaysFor(plan), runtime.NumCPU())
 	}
 	return o.runTrials(ctx, plan, module, alone(), func(ctx context.Context, trial string, size localgrid.Options) (*localgrid.Grid, error) {
-		size.Dir = filepath.Join(dir, trial)
+		size.Dir, size.Cache = filepath.Join(dir, trial), o.Cache
 		return localgrid.Start(ctx, size)
 	})
 }

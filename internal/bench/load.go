@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	apiv1 "meridian/api/v1"
 	"meridian/client"
 	"meridian/internal/witness"
 	"meridian/internal/workload"
@@ -25,8 +23,6 @@ const (
 	pageKeys  = 1024
 	// A group is given this much at a time: enough to keep it busy, too little to hold it up for long.
 	groupWindow = 32 // pages
-	deployBatch = 10_000
-	deployTime  = 5 * time.Minute // every replica compiles the module, and they may share a few cores
 	// callTime bounds one call. A resend is safe for a little longer.
 	callTime = 4 * time.Minute
 )
@@ -46,7 +42,7 @@ func Load(ctx context.Context, plan *workload.Plan, target Target, module []byte
 		return err
 	}
 	defer c.Close()
-	if err := deploy(ctx, plan, c, module); err != nil {
+	if err := deploy(ctx, plan, c, module, say); err != nil {
 		return fmt.Errorf("creating the services: %w", err)
 	}
 	return eachPage(ctx, plan, plan.Placement().Owner, "filled", say, func(ctx context.Context, p page) error {
@@ -57,24 +53,6 @@ func Load(ctx context.Context, plan *workload.Plan, target Target, module []byte
 		}
 		return nil
 	})
-}
-
-func deploy(ctx context.Context, plan *workload.Plan, c *client.Client, code []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, deployTime)
-	defer cancel()
-	module := &apiv1.Module{Code: code}
-	for batch := range slices.Chunk(plan.Services, deployBatch) {
-		request := &apiv1.DeployRequest{Module: module, Key: "bench-" + rand.Text()}
-		for _, s := range batch {
-			request.Services = append(request.Services, &apiv1.NewService{Address: s.Address, Group: new(uint32(s.Group))})
-		}
-		response, err := insist(ctx, deployTime, c.Grid().Deploy, request)
-		if err != nil {
-			return err
-		}
-		module = &apiv1.Module{Hash: response.Module}
-	}
-	return nil
 }
 
 // A readBack is what the services hold at the end.

@@ -54,6 +54,7 @@ The grid lives in a new folder under --dir, or else with the temporary files.
 	addRunFlags(cmd, &o.Control, &o.Autopilot, &o.Gateways)
 	f := cmd.Flags()
 	f.StringVar(&reportFile, "report", "", "write the report to this file, as JSON")
+	f.StringVar(&o.Cache, "cache", "", "a folder that keeps compiled modules from one run to the next")
 	f.BoolVar(&o.Keep, "keep", false, "keep the nodes' logs, as is done anyway if the run fails")
 	f.StringVar(&o.Profiling.Dir, "profile", "", "write CPU and heap profiles of the nodes and the generator to this folder")
 	addNodeFlags(cmd, &o.Binary)

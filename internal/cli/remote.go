@@ -103,7 +103,7 @@ func (r *remote) readSequence(ctx context.Context) (string, error) {
 func mayUndo(request any) bool {
 	switch request.(type) {
 	case *apiv1.PinRequest, *apiv1.UpgradeRequest, *apiv1.DeleteRequest, *apiv1.OrderRequest, *apiv1.MoveBackRequest,
-		*apiv1.CancelRequest, *apiv1.SteerRequest, *apiv1.SetAutopilotRequest, *apiv1.DrainRequest, *apiv1.RetireGroupRequest,
+		*apiv1.CancelRequest, *apiv1.SteerRequest, *apiv1.SetAutopilotRequest, *apiv1.SetModuleBudgetRequest, *apiv1.DrainRequest, *apiv1.RetireGroupRequest,
 		*apiv1.SetAudienceRequest, *apiv1.SetTenantRequest:
 		return true
 	}

@@ -35,7 +35,7 @@ func sections() []section {
 			whereCommand(), servicesCommand(), exportCommand(), importCommand(), openCommand(), closeCommand(),
 		}},
 		{"Watch:", []*cobra.Command{
-			statusCommand(), topCommand(), slowCommand(), usageCommand(), consoleCommand(),
+			statusCommand(), topCommand(), slowCommand(), modulesCommand(), usageCommand(), consoleCommand(),
 		}},
 		{"Move:", []*cobra.Command{
 			moveCommand(), swapCommand(), movesCommand(),

@@ -220,6 +220,7 @@ func writePools(w io.Writer, l *apiv1.GroupLoad) {
 	}
 	row("waiting messages", l.WaitingMemory, sizeText)
 	row("records", l.RecordMemory, sizeText)
+	row("modules", l.ModuleMemory, sizeText)
 	row("unanswered calls", l.UnansweredCalls, func(n int64) string { return countText(float64(n)) })
 	t.flush()
 }

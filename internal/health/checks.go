@@ -22,6 +22,7 @@ var checks = []func(*view, *group){
 	checkMoves,
 	checkSlowServices,
 	checkSlowStreams,
+	checkModules,
 	checkClocks,
 	checkCalendars,
 	checkWaits,

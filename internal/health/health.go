@@ -36,14 +36,15 @@ const (
 
 // problems gives the condition that each problem puts its group in.
 var problems = map[apiv1.Problem]apiv1.Condition{
-	apiv1.Problem_PROBLEM_NO_QUORUM:        down,
-	apiv1.Problem_PROBLEM_CALLS_STALLED:    stalled,
-	apiv1.Problem_PROBLEM_STREAM_STALLED:   stalled,
-	apiv1.Problem_PROBLEM_MOVE_STALLED:     stalled,
-	apiv1.Problem_PROBLEM_REPLICAS_MISSING: degraded,
-	apiv1.Problem_PROBLEM_WRONG_CLOCK:      degraded,
-	apiv1.Problem_PROBLEM_PEER_DOWN:        degraded,
-	apiv1.Problem_PROBLEM_CALLS_SLOW:       degraded,
+	apiv1.Problem_PROBLEM_NO_QUORUM:           down,
+	apiv1.Problem_PROBLEM_CALLS_STALLED:       stalled,
+	apiv1.Problem_PROBLEM_STREAM_STALLED:      stalled,
+	apiv1.Problem_PROBLEM_MOVE_STALLED:        stalled,
+	apiv1.Problem_PROBLEM_REPLICAS_MISSING:    degraded,
+	apiv1.Problem_PROBLEM_WRONG_CLOCK:         degraded,
+	apiv1.Problem_PROBLEM_MODULES_OVER_BUDGET: degraded,
+	apiv1.Problem_PROBLEM_PEER_DOWN:           degraded,
+	apiv1.Problem_PROBLEM_CALLS_SLOW:          degraded,
 }
 
 // Problems lists every kind of problem.

@@ -112,6 +112,7 @@ func describeLoad(l *control.Load) *apiv1.GroupLoad {
 		Leaving: l.Leaving, Arriving: l.Arriving, OldCopies: l.OldCopies, Version: l.Version,
 		Calls: l.Calls, Rejects: l.Rejects, Forwarded: l.Forwarded,
 		WaitingMemory: describePool(l.WaitingMemory), RecordMemory: describePool(l.RecordMemory), UnansweredCalls: describePool(l.UnansweredCalls),
+		Modules: uint32(len(l.Modules.GetIds())), LoadedModules: l.Modules.GetLoaded(), ModuleMemory: &apiv1.Usage{Held: l.Modules.GetBytes(), Limit: l.Modules.GetBudget()},
 		LongestWait: durationpb.New(time.Duration(l.LongestWaitNanos)),
 	}
 }

@@ -2,7 +2,6 @@ package host
 
 import (
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -68,30 +67,25 @@ func (rs *residences) awaitedBy(move grid.MoveID) *residence {
 func moduleID(hash moduleHash) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
 
 func (h *Host) describeModules() *control.ModuleLoad {
-	used, waiting := map[uint64]*residence{}, 0
+	used, users, waiting := map[uint64]*residence{}, map[uint64]uint32{}, uint32(0)
 	for s := range h.services {
 		if r := h.residences.byHash[s.module]; r != nil && !s.deleted {
+			users[moduleID(r.hash)]++
 			if used[moduleID(r.hash)] = r; r.state != loaded && s.queued() > 0 {
 				waiting++
 			}
 		}
 	}
-	load := &control.ModuleLoad{Budget: int64(h.moduleBudget()), Unloads: h.meters.unloads, CompilerWaits: h.meters.compilerWaits}
+	load := &control.ModuleLoad{Budget: int64(h.moduleBudget()), Waiting: waiting, Unloads: h.meters.unloads, CompilerWaits: h.meters.compilerWaits}
 	h.programs.mu.Lock()
 	defer h.programs.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(used)) {
 		r := used[id]
-		load.Ids, load.Sizes, load.Bytes = append(load.Ids, id), append(load.Sizes, int64(r.memory())), load.Bytes+int64(r.memory())
+		load.Ids, load.Users = append(load.Ids, id), append(load.Users, users[id])
+		load.Sizes, load.Bytes = append(load.Sizes, int64(r.memory())), load.Bytes+int64(r.memory())
 		if r.state == loaded && h.programs.modules[r.hash] != nil {
 			load.Loaded++
 		}
-	}
-	switch {
-	case load.Bytes > load.Budget && len(used) > 1:
-		load.Trouble = fmt.Sprintf("its %d modules need %d MiB and its budget is %d, so they take turns in memory and their calls wait: "+
-			"run meridian rebalance, or raise it with meridian modules --budget", len(used), load.Bytes>>20, load.Budget>>20)
-	case waiting > 0:
-		load.Trouble = fmt.Sprintf("%d of its services wait for its replicas to compile or load their modules", waiting)
 	}
 	return load
 }

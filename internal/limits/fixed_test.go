@@ -29,7 +29,7 @@ var fixed = map[string]string{
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.longestRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.stepWork host.calleeWork
 		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
 		host.gapsBefore host.gapsAfter host.maxTrials host.hopsPerGap host.leastToAsk host.momentsPerGap host.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
-		registry.passingRelief registry.addressShare registry.moduleShare transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
+		registry.passingRelief registry.addressShare registry.moduleShare registry.budgetShare transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
 		replica.stealMemory replica.stealFloor replica.stealRatio replica.tenures replica.keptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.peerBytes host.sessionBytes host.ticketBytes
 		host.timerBytes host.callBytes host.keptReplyBytes replica.readBytes`,

@@ -55,7 +55,12 @@ type Registry struct {
 	// MaxTenants is how many tenants a grid has room for, deleted ones included.
 	MaxTenants Count `default:"10000" draw:"8.."`
 	// MaxModuleBytes is the size of all modules together.
-	MaxModuleBytes DiskBytes `default:"1GiB" draw:"32B.."`
+	MaxModuleBytes DiskBytes `default:"32GiB" draw:"32B.."`
+	// UnusedModuleBytes is how much of that is kept for modules that no service has any more.
+	UnusedModuleBytes DiskBytes `default:"1GiB" draw:"32B.."`
+	// MaxGroupModules is how many modules a group's services may have, whatever its budget: each takes a replica two
+	// files and a dozen mappings. The simulation's stories need a few.
+	MaxGroupModules Count `default:"4000" draw:"16.."`
 
 	// Room for moves at each group, for those that leave and those that arrive together.
 

@@ -34,6 +34,7 @@ type Options struct {
 	Dir    string // default DefaultDir; the caller removes it
 	Binary string // the meridian program; default: this one
 	Logs   string // a folder for the nodes' output; default: each node's own
+	Cache  string // the absolute path of a folder for compiled modules; default: one in Dir
 
 	// Host, if set, is this machine's name in the grid that Provision has put in Dir.
 	Host string

@@ -117,7 +117,7 @@ func (g *Grid) provision() (err error) {
 		Hosts: []string{host}, Gateways: slices.Repeat([]string{host}, cmp.Or(o.Gateways, 1)),
 		Settings: provision.Settings{
 			Port: port, PublicPort: firstPort, AdminHost: host,
-			Data: dataFolder, Cache: cacheFolder, FaultSwitch: true, Tuning: o.Tuning,
+			Data: dataFolder, Cache: cmp.Or(o.Cache, cacheFolder), FaultSwitch: true, Tuning: o.Tuning,
 		},
 	})
 	return err

@@ -88,6 +88,12 @@ func (s sheet) load(l *control.Load) {
 	s.counter("replica_refusals_total", "Calls that the replica has turned away for want of time or memory.", l.Refusals)
 	s.gauge("replica_waiting_bytes", "Memory that is charged for waiting messages.", float64(l.WaitingMemory.GetUsed()))
 	s.gauge("replica_record_bytes", "Memory that is charged for unanswered calls, deferred replies, sessions and timers.", float64(l.RecordMemory.GetUsed()))
+	s.gauge("replica_modules", "Different modules that the group's services have.", float64(len(l.Modules.GetIds())))
+	s.gauge("replica_loaded_modules", "Those of them that are in the replica's memory.", float64(l.Modules.GetLoaded()))
+	s.gauge("replica_module_bytes", "Memory that they all count for.", float64(l.Modules.GetBytes()))
+	s.gauge("replica_module_budget_bytes", "The group's budget for that.", float64(l.Modules.GetBudget()))
+	s.counter("replica_module_unloads_total", "Modules unloaded for lack of room in the budget.", l.Modules.GetUnloads())
+	s.counter("replica_compiler_waits_total", "Times that an entry needed a module which the replica had yet to compile.", l.Modules.GetCompilerWaits())
 	s.counter("replica_forwarded_total", "Messages sent on to a service's new owner.", l.Forwarded)
 }
 

@@ -81,6 +81,8 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 		return nil, r.pin(c, kind.Pin)
 	case *request.Command_SetAutopilot:
 		return r.setAutopilot(c, kind.SetAutopilot)
+	case *request.Command_SetModuleBudget:
+		return nil, r.setModuleBudget(c, kind.SetModuleBudget)
 	case *request.Command_AddGroup:
 		return r.addGroup(c, kind.AddGroup)
 	case *request.Command_Drain:

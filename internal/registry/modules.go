@@ -12,8 +12,8 @@ import (
 	"meridian/internal/registry/request"
 )
 
-// A module is in use while a living service, a move of one or a pending command names it. The registry keeps the others
-// until it needs their room, so that an upgrade can be undone by the old hash. A group gives up those that it doesn't
+// A module is in use while a living service, a move of one or a pending command names it. The registry keeps the latest
+// of the others, so that an upgrade can be undone by the old hash. A group gives up those that it doesn't
 // use whenever one of its services is upgraded or deleted, and when it has no space for another.
 
 // storeModule keeps the code that a command brings, and leaves only its hash in the command.
@@ -51,7 +51,10 @@ func (r *Registry) storeModule(c *request.Command) error {
 		return request.Refuse(request.Response_FULL, "services use %d MiB of modules, and the registry has no room for more: "+
 			"delete some, or upgrade them to modules that others use", r.state.ModuleBytes>>20)
 	}
-	r.state.ModuleBytes += size
+	if r.limits.UnusedModuleBytes.Exceeded(r.state.ModuleBytes) {
+		r.forgetUnusedModules()
+	}
+	r.state.ModuleBytes, r.use.codeBytes[string(m.Hash)] = r.state.ModuleBytes+size, size
 	r.state.LastModule++
 	stored := &record.Module{Number: r.state.LastModule, Hash: m.Hash, Bytes: size}
 	r.shelf.put(key(moduleQueueKeys, stored.Number), stored)
@@ -121,6 +124,17 @@ func (r *Registry) modulesInUse(by func(group uint32) bool) map[string]bool {
 	return used
 }
 
+// forgetUnusedModules keeps only so many bytes of those.
+func (r *Registry) forgetUnusedModules() {
+	excess := r.state.ModuleBytes - r.limits.UnusedModuleBytes.Get()
+	for hash := range r.modulesInUse(func(uint32) bool { return true }) {
+		excess -= r.use.codeBytes[hash]
+	}
+	if excess > 0 {
+		r.freeModules(excess)
+	}
+}
+
 // freeModules forgets unused modules, oldest first, and reports whether that has freed so many bytes.
 func (r *Registry) freeModules(bytes int64) bool {
 	used := r.modulesInUse(func(uint32) bool { return true })
@@ -134,6 +148,7 @@ func (r *Registry) freeModules(bytes int64) bool {
 		r.shelf.delete(named(moduleKeys, m.Hash))
 		r.shelf.delete(key(moduleQueueKeys, m.Number))
 		r.state.ModuleBytes -= m.Bytes
+		delete(r.use.codeBytes, string(m.Hash))
 		freed[string(m.Hash)] = true
 		if bytes -= m.Bytes; bytes <= 0 {
 			break

@@ -64,6 +64,7 @@ func (r *Registry) expect(m *record.Move) {
 	m.Expected, m.CopiedAt = true, r.state.Clock
 	r.tell(v.Destination, &control.Message{Kind: &control.Message_Expect{Expect: &control.Expect{
 		Move: v.Id, Service: m.Service, Source: v.Source, Bytes: v.Bytes, InRounds: m.InRounds, BytesPerSecond: v.RateLimit, Load: m.Load,
+		Module: r.services[m.Service-1].Module,
 	}}})
 	if !m.Admitted || v.RateLimit != 0 {
 		r.pace(m)

@@ -20,6 +20,7 @@ type draft struct {
 	sizes    map[uint32]*request.Size
 	named    map[string]bool
 	arriving map[uint32]int // by group, with this order's
+	modules  moduleRoom     // likewise
 	moves    []*record.Move
 	refusals []*apiv1.Refusal
 
@@ -111,7 +112,7 @@ func (r *Registry) draft(c *request.Command, o *request.Order) (*draft, error) {
 	if err := r.vetDisks(diskspace.ClientCall, 0); err != nil {
 		return nil, err
 	}
-	d := &draft{r: r, command: c, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[string]bool), arriving: r.arriving()}
+	d := &draft{r: r, command: c, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[string]bool), arriving: r.arriving(), modules: r.moduleRoom(nil, nil)}
 	for _, size := range o.Sizes {
 		d.sizes[size.Service] = size
 	}
@@ -154,7 +155,7 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 	}
 	size := d.sizes[s.Id]
 	view := &apiv1.Move{Address: address, Source: s.Owner, Destination: to, Bytes: max(0, size.GetBytes()), RateLimit: d.rate}
-	return &record.Move{Service: s.Id, View: view, Load: size.GetLoad()}, d.r.roomInGroup(to, d.arriving[to]+1)
+	return &record.Move{Service: s.Id, View: view, Load: size.GetLoad()}, cmp.Or(d.r.roomInGroup(to, d.arriving[to]+1), d.modules.vet(to, s.Module))
 }
 
 // inPlace reports whether a service that the order has yet to name is on the group that is asked for, or on its way there.
@@ -178,6 +179,7 @@ func (d *draft) claim(address string) {
 func (d *draft) accept(m *record.Move) {
 	d.claim(m.View.Address)
 	d.arriving[m.View.Destination]++
+	d.modules.of(m.View.Destination).add(string(d.r.services[m.Service-1].Module))
 	d.moves = append(d.moves, m)
 }
 

@@ -54,6 +54,7 @@ type Registry struct {
 	moves     btree.Map[uint64, *record.Move] // those that have not ended
 	moving    map[uint32]*record.Move         // the same, by service
 	pending   []*record.Pending
+	use       moduleUse
 
 	tenants    btree.Map[string, *record.Tenant]
 	announcing btree.Map[string, *record.Tenant] // those that have an AnnounceAt
@@ -80,6 +81,7 @@ func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
 		r.services = append(r.services, s)
 		r.addresses.Set(s.Address, s)
 	}
+	r.loadModuleUse()
 	for m := range each[record.Move](r.shelf, key(activeMoveKeys), nil) {
 		r.moves.Set(m.View.Id, m)
 		r.moving[m.Service] = m

@@ -26,6 +26,7 @@ func (r *Registry) publish(s *record.Service, former uint32) *control.Row {
 	s.Version, r.group(former).OwnedUntil = r.state.Version, r.state.Version
 	r.shelf.put(key(serviceKeys, uint64(s.Id)), s)
 	r.shelf.put(historyKey(s.Id, s.Version), s)
+	r.use.update(s)
 	row := rowOf(s)
 	r.unsent = append(r.unsent, change{row: row, version: s.Version, former: former})
 	return row

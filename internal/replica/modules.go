@@ -39,6 +39,7 @@ const (
 
 // A loadQueue is modules that wait for one step, and the lanes for that.
 type loadQueue struct {
+	name    string
 	waiting []moduleHash
 	idle    []world.Lane
 	busy    int
@@ -85,8 +86,8 @@ func (l *moduleLoader) dispatch() {
 	cfg, most := &l.a.r.cfg, &l.a.r.limits.ModuleLoaders
 	for q := &l.openers; len(q.waiting) > 0 && !most.Reached(q.busy); {
 		hash := l.next(q)
-		awaited := l.awaited(hash)
-		l.run(q, hash, func(h *host.Host) (bool, error) { return openModule(h, cfg, hash, awaited) })
+		needed := l.awaited(hash) && !l.a.replaying()
+		l.run(q, hash, func(h *host.Host) (bool, error) { return openModule(h, cfg, hash, needed) })
 	}
 	// Anybody can send new modules, and each may take the compiler 1 GiB. So only lost ones are compiled side by side.
 	for q := &l.compilers; len(q.waiting) > 0 && (q.busy == 0 || l.lost[l.next(q)] && !most.Reached(q.busy)); {
@@ -139,7 +140,7 @@ func (q *loadQueue) remove(hash moduleHash) {
 // run does a module's step on one of the queue's lanes. A module that is not done after that must be compiled.
 func (l *moduleLoader) run(q *loadQueue, hash moduleHash, step func(*host.Host) (done bool, err error)) {
 	if len(q.idle) == 0 {
-		q.idle = append(q.idle, l.a.r.world.NewLane("load", world.Background))
+		q.idle = append(q.idle, l.a.r.world.NewLane(q.name, world.Background))
 	}
 	lane, h := q.idle[0], l.a.host
 	q.idle, q.busy = q.idle[1:], q.busy+1

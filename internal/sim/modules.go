@@ -2,7 +2,11 @@ package sim
 
 import (
 	"crypto/sha256"
+	"time"
 
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/registry/request"
 	"meridian/internal/sandbox"
 )
 
@@ -31,3 +35,16 @@ type template struct {
 
 func (t template) NewInstance() (sandbox.Program, error) { return t.m.load(t.code) }
 func (template) Bytes() int                              { return 0 }
+
+// squeezeModules leaves a group room for one or two modules, for a while.
+func (s *simulation) squeezeModules(g *group) {
+	s.count("module budget lowered")
+	s.setModuleBudget(g, int64(pick(s.Rand, 1, 2)*grid.ModuleMemory(1<<10)), func(error) {
+		s.later(s.Between(time.Millisecond, 3*time.Second), func() { s.setModuleBudget(g, 0, func(error) {}) })
+	})
+}
+
+func (s *simulation) setModuleBudget(g *group, bytes int64, done func(error)) {
+	set := &apiv1.SetModuleBudgetRequest{Group: new(uint32(g.id)), Bytes: bytes}
+	s.command(&request.Command{Kind: &request.Command_SetModuleBudget{SetModuleBudget: set}}, nil, done)
+}

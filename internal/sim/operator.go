@@ -303,6 +303,8 @@ func (s *simulation) meddle() {
 		s.issueToken()
 	case n < 25:
 		s.export(c)
+	case n < 27:
+		s.squeezeModules(pick(s.Rand, s.groups...))
 	case n < 30:
 		s.survey()
 	case n < 40:

@@ -86,6 +86,7 @@ func (w *Workload) checkClass(f mistakes, c Class) {
 	f.unless(className.MatchString(c.Name), "name must be 1 to 64 letters, digits, dots, dashes and underscores")
 	f.unless(c.Name != Outside, "the name %q stands for outside clients", Outside)
 	f.unless(c.Count >= 1, "count must be at least 1")
+	f.unless(c.Modules >= 0, "modules is negative")
 	f.unless(c.Value <= maxValueBytes, "value must be at most 1MiB")
 	f.unless(c.State.Max/c.Value <= maxKeys, "state must be at most %d values", maxKeys)
 	for _, g := range c.On {

@@ -26,6 +26,7 @@ type Service struct {
 	Address    string
 	Class      string
 	Group      int // at the start
+	Module     int // which variant of the code it has
 	Keys       int // its values are numbered from 0
 	ValueBytes int
 	Seed       uint64 // of its values
@@ -37,6 +38,7 @@ func (s *Service) Bytes() int64 { return int64(s.Keys) * int64(s.ValueBytes) }
 // NewPlan makes the plan of w, which must not change afterwards.
 func NewPlan(w *Workload) *Plan {
 	p := &Plan{Workload: w, index: map[string]int{}}
+	modules := 1
 	for i, c := range w.Classes {
 		p.first = append(p.first, len(p.Services))
 		for n := range c.Count {
@@ -47,9 +49,13 @@ func NewPlan(w *Workload) *Plan {
 			if len(c.On) > 0 {
 				s.Group = c.On[n%len(c.On)]
 			}
+			if c.Modules > 0 {
+				s.Module = modules + n%c.Modules
+			}
 			p.index[s.Address] = len(p.Services)
 			p.Services = append(p.Services, s)
 		}
+		modules += min(c.Modules, c.Count)
 	}
 	for i := range w.Traffic {
 		p.flows = append(p.flows, p.newFlow(i))

@@ -41,6 +41,8 @@ type Class struct {
 	State Sizes  `toml:"state"`
 	Value Size   `toml:"value"`
 	On    []int  `toml:"on"`
+	// Modules is how many modules of its own the class is dealt. With 0, it has the one that such classes share.
+	Modules int `toml:"modules" json:",omitempty"`
 }
 
 // Traffic is a steady flow of calls from one class, or from outside, to another.

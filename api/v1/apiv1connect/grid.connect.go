@@ -81,6 +81,8 @@ const (
 	GridDirectoryProcedure = "/meridian.v1.Grid/Directory"
 	// GridAddGroupProcedure is the fully-qualified name of the Grid's AddGroup RPC.
 	GridAddGroupProcedure = "/meridian.v1.Grid/AddGroup"
+	// GridSetModuleBudgetProcedure is the fully-qualified name of the Grid's SetModuleBudget RPC.
+	GridSetModuleBudgetProcedure = "/meridian.v1.Grid/SetModuleBudget"
 	// GridDrainProcedure is the fully-qualified name of the Grid's Drain RPC.
 	GridDrainProcedure = "/meridian.v1.Grid/Drain"
 	// GridRetireGroupProcedure is the fully-qualified name of the Grid's RetireGroup RPC.
@@ -163,6 +165,8 @@ type GridClient interface {
 	Directory(context.Context, *connect.Request[v1.DirectoryRequest]) (*connect.Response[v1.DirectoryResponse], error)
 	// AddGroup makes a running group part of the grid. It may be repeated. Role: operate.
 	AddGroup(context.Context, *connect.Request[v1.AddGroupRequest]) (*connect.Response[v1.AddGroupResponse], error)
+	// SetModuleBudget sets the memory that each replica of a group has for modules. Role: operate.
+	SetModuleBudget(context.Context, *connect.Request[v1.SetModuleBudgetRequest]) (*connect.Response[v1.SetModuleBudgetResponse], error)
 	// Drain marks a group as taking no more services, and says what is left on it. Role: operate.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
 	// RetireGroup takes a drained group, or a dead one with no services, out of the grid for good. Role: operate.
@@ -354,6 +358,12 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(gridMethods.ByName("AddGroup")),
 			connect.WithClientOptions(opts...),
 		),
+		setModuleBudget: connect.NewClient[v1.SetModuleBudgetRequest, v1.SetModuleBudgetResponse](
+			httpClient,
+			baseURL+GridSetModuleBudgetProcedure,
+			connect.WithSchema(gridMethods.ByName("SetModuleBudget")),
+			connect.WithClientOptions(opts...),
+		),
 		drain: connect.NewClient[v1.DrainRequest, v1.DrainResponse](
 			httpClient,
 			baseURL+GridDrainProcedure,
@@ -449,45 +459,46 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 
 // gridClient implements GridClient.
 type gridClient struct {
-	call         *connect.Client[v1.CallRequest, v1.CallResponse]
-	where        *connect.Client[v1.WhereRequest, v1.WhereResponse]
-	deploy       *connect.Client[v1.DeployRequest, v1.DeployResponse]
-	upgrade      *connect.Client[v1.UpgradeRequest, v1.UpgradeResponse]
-	delete       *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
-	listServices *connect.Client[v1.ListServicesRequest, v1.ListServicesResponse]
-	export       *connect.Client[v1.ExportRequest, v1.ExportResponse]
-	_import      *connect.Client[v1.ImportRequest, v1.ImportResponse]
-	order        *connect.Client[v1.OrderRequest, v1.OrderResponse]
-	moveBack     *connect.Client[v1.MoveBackRequest, v1.OrderResponse]
-	listMoves    *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
-	waits        *connect.Client[v1.WaitsRequest, v1.WaitsResponse]
-	slowCalls    *connect.Client[v1.SlowCallsRequest, v1.SlowCallsResponse]
-	explain      *connect.Client[v1.ExplainRequest, v1.Explanation]
-	cancel       *connect.Client[v1.CancelRequest, v1.CancelResponse]
-	steer        *connect.Client[v1.SteerRequest, v1.SteerResponse]
-	plan         *connect.Client[v1.PlanRequest, v1.PlanResponse]
-	pin          *connect.Client[v1.PinRequest, v1.PinResponse]
-	getAutopilot *connect.Client[v1.GetAutopilotRequest, v1.Autopilot]
-	setAutopilot *connect.Client[v1.SetAutopilotRequest, v1.Autopilot]
-	status       *connect.Client[v1.StatusRequest, v1.StatusResponse]
-	top          *connect.Client[v1.TopRequest, v1.TopResponse]
-	directory    *connect.Client[v1.DirectoryRequest, v1.DirectoryResponse]
-	addGroup     *connect.Client[v1.AddGroupRequest, v1.AddGroupResponse]
-	drain        *connect.Client[v1.DrainRequest, v1.DrainResponse]
-	retireGroup  *connect.Client[v1.RetireGroupRequest, v1.RetireGroupResponse]
-	setReplica   *connect.Client[v1.SetReplicaRequest, v1.SetReplicaResponse]
-	trustDisks   *connect.Client[v1.TrustDisksRequest, v1.TrustDisksResponse]
-	rollout      *connect.Client[v1.RolloutRequest, v1.RolloutResponse]
-	createTenant *connect.Client[v1.CreateTenantRequest, v1.Tenant]
-	setTenant    *connect.Client[v1.SetTenantRequest, v1.Tenant]
-	deleteTenant *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
-	listTenants  *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
-	setAudience  *connect.Client[v1.SetAudienceRequest, v1.SetAudienceResponse]
-	usage        *connect.Client[v1.UsageRequest, v1.UsageResponse]
-	issueToken   *connect.Client[v1.IssueTokenRequest, v1.IssueTokenResponse]
-	revokeToken  *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
-	listTokens   *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
-	audit        *connect.Client[v1.AuditRequest, v1.AuditResponse]
+	call            *connect.Client[v1.CallRequest, v1.CallResponse]
+	where           *connect.Client[v1.WhereRequest, v1.WhereResponse]
+	deploy          *connect.Client[v1.DeployRequest, v1.DeployResponse]
+	upgrade         *connect.Client[v1.UpgradeRequest, v1.UpgradeResponse]
+	delete          *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
+	listServices    *connect.Client[v1.ListServicesRequest, v1.ListServicesResponse]
+	export          *connect.Client[v1.ExportRequest, v1.ExportResponse]
+	_import         *connect.Client[v1.ImportRequest, v1.ImportResponse]
+	order           *connect.Client[v1.OrderRequest, v1.OrderResponse]
+	moveBack        *connect.Client[v1.MoveBackRequest, v1.OrderResponse]
+	listMoves       *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
+	waits           *connect.Client[v1.WaitsRequest, v1.WaitsResponse]
+	slowCalls       *connect.Client[v1.SlowCallsRequest, v1.SlowCallsResponse]
+	explain         *connect.Client[v1.ExplainRequest, v1.Explanation]
+	cancel          *connect.Client[v1.CancelRequest, v1.CancelResponse]
+	steer           *connect.Client[v1.SteerRequest, v1.SteerResponse]
+	plan            *connect.Client[v1.PlanRequest, v1.PlanResponse]
+	pin             *connect.Client[v1.PinRequest, v1.PinResponse]
+	getAutopilot    *connect.Client[v1.GetAutopilotRequest, v1.Autopilot]
+	setAutopilot    *connect.Client[v1.SetAutopilotRequest, v1.Autopilot]
+	status          *connect.Client[v1.StatusRequest, v1.StatusResponse]
+	top             *connect.Client[v1.TopRequest, v1.TopResponse]
+	directory       *connect.Client[v1.DirectoryRequest, v1.DirectoryResponse]
+	addGroup        *connect.Client[v1.AddGroupRequest, v1.AddGroupResponse]
+	setModuleBudget *connect.Client[v1.SetModuleBudgetRequest, v1.SetModuleBudgetResponse]
+	drain           *connect.Client[v1.DrainRequest, v1.DrainResponse]
+	retireGroup     *connect.Client[v1.RetireGroupRequest, v1.RetireGroupResponse]
+	setReplica      *connect.Client[v1.SetReplicaRequest, v1.SetReplicaResponse]
+	trustDisks      *connect.Client[v1.TrustDisksRequest, v1.TrustDisksResponse]
+	rollout         *connect.Client[v1.RolloutRequest, v1.RolloutResponse]
+	createTenant    *connect.Client[v1.CreateTenantRequest, v1.Tenant]
+	setTenant       *connect.Client[v1.SetTenantRequest, v1.Tenant]
+	deleteTenant    *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
+	listTenants     *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
+	setAudience     *connect.Client[v1.SetAudienceRequest, v1.SetAudienceResponse]
+	usage           *connect.Client[v1.UsageRequest, v1.UsageResponse]
+	issueToken      *connect.Client[v1.IssueTokenRequest, v1.IssueTokenResponse]
+	revokeToken     *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	listTokens      *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
+	audit           *connect.Client[v1.AuditRequest, v1.AuditResponse]
 }
 
 // Call calls meridian.v1.Grid.Call.
@@ -608,6 +619,11 @@ func (c *gridClient) Directory(ctx context.Context, req *connect.Request[v1.Dire
 // AddGroup calls meridian.v1.Grid.AddGroup.
 func (c *gridClient) AddGroup(ctx context.Context, req *connect.Request[v1.AddGroupRequest]) (*connect.Response[v1.AddGroupResponse], error) {
 	return c.addGroup.CallUnary(ctx, req)
+}
+
+// SetModuleBudget calls meridian.v1.Grid.SetModuleBudget.
+func (c *gridClient) SetModuleBudget(ctx context.Context, req *connect.Request[v1.SetModuleBudgetRequest]) (*connect.Response[v1.SetModuleBudgetResponse], error) {
+	return c.setModuleBudget.CallUnary(ctx, req)
 }
 
 // Drain calls meridian.v1.Grid.Drain.
@@ -735,6 +751,8 @@ type GridHandler interface {
 	Directory(context.Context, *connect.Request[v1.DirectoryRequest]) (*connect.Response[v1.DirectoryResponse], error)
 	// AddGroup makes a running group part of the grid. It may be repeated. Role: operate.
 	AddGroup(context.Context, *connect.Request[v1.AddGroupRequest]) (*connect.Response[v1.AddGroupResponse], error)
+	// SetModuleBudget sets the memory that each replica of a group has for modules. Role: operate.
+	SetModuleBudget(context.Context, *connect.Request[v1.SetModuleBudgetRequest]) (*connect.Response[v1.SetModuleBudgetResponse], error)
 	// Drain marks a group as taking no more services, and says what is left on it. Role: operate.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
 	// RetireGroup takes a drained group, or a dead one with no services, out of the grid for good. Role: operate.
@@ -922,6 +940,12 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(gridMethods.ByName("AddGroup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gridSetModuleBudgetHandler := connect.NewUnaryHandler(
+		GridSetModuleBudgetProcedure,
+		svc.SetModuleBudget,
+		connect.WithSchema(gridMethods.ByName("SetModuleBudget")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gridDrainHandler := connect.NewUnaryHandler(
 		GridDrainProcedure,
 		svc.Drain,
@@ -1062,6 +1086,8 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridDirectoryHandler.ServeHTTP(w, r)
 		case GridAddGroupProcedure:
 			gridAddGroupHandler.ServeHTTP(w, r)
+		case GridSetModuleBudgetProcedure:
+			gridSetModuleBudgetHandler.ServeHTTP(w, r)
 		case GridDrainProcedure:
 			gridDrainHandler.ServeHTTP(w, r)
 		case GridRetireGroupProcedure:
@@ -1195,6 +1221,10 @@ func (UnimplementedGridHandler) Directory(context.Context, *connect.Request[v1.D
 
 func (UnimplementedGridHandler) AddGroup(context.Context, *connect.Request[v1.AddGroupRequest]) (*connect.Response[v1.AddGroupResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.AddGroup is not implemented"))
+}
+
+func (UnimplementedGridHandler) SetModuleBudget(context.Context, *connect.Request[v1.SetModuleBudgetRequest]) (*connect.Response[v1.SetModuleBudgetResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.SetModuleBudget is not implemented"))
 }
 
 func (UnimplementedGridHandler) Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error) {

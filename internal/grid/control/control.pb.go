@@ -5013,12 +5013,13 @@ func (x *Load) GetModules() *ModuleLoad {
 // A ModuleLoad describes the modules that a group's services use.
 type ModuleLoad struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Ids     []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`    // the start of each one's hash
+	Ids     []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`    // the start of each one's hash, sorted
+	Users   []uint32               `protobuf:"varint,9,rep,packed,name=users,proto3" json:"users,omitempty"` // how many services have each
 	Sizes   []int64                `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"` // what each counts for in the budget
 	Bytes   int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`        // the sum of those
 	Budget  int64                  `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`
-	Loaded  uint32                 `protobuf:"varint,5,opt,name=loaded,proto3" json:"loaded,omitempty"`  // in this replica's memory
-	Trouble string                 `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"` // why calls wait for modules, if they do
+	Loaded  uint32                 `protobuf:"varint,5,opt,name=loaded,proto3" json:"loaded,omitempty"`   // in this replica's memory
+	Waiting uint32                 `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"` // services that have calls, and whose modules are not loaded
 	// Counted since this replica started.
 	Unloads       uint64 `protobuf:"varint,7,opt,name=unloads,proto3" json:"unloads,omitempty"`                                  // for lack of room in the budget
 	CompilerWaits uint64 `protobuf:"varint,8,opt,name=compiler_waits,json=compilerWaits,proto3" json:"compiler_waits,omitempty"` // times that an entry had to wait for the compiler
@@ -5063,6 +5064,13 @@ func (x *ModuleLoad) GetIds() []uint64 {
 	return nil
 }
 
+func (x *ModuleLoad) GetUsers() []uint32 {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
 func (x *ModuleLoad) GetSizes() []int64 {
 	if x != nil {
 		return x.Sizes
@@ -5091,11 +5099,11 @@ func (x *ModuleLoad) GetLoaded() uint32 {
 	return 0
 }
 
-func (x *ModuleLoad) GetTrouble() string {
+func (x *ModuleLoad) GetWaiting() uint32 {
 	if x != nil {
-		return x.Trouble
+		return x.Waiting
 	}
-	return ""
+	return 0
 }
 
 func (x *ModuleLoad) GetUnloads() uint64 {
@@ -6098,15 +6106,16 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\brefusals\x18K \x01(\x04R\brefusals\x129\n" +
 	"\n" +
 	"long_waits\x18L \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\x126\n" +
-	"\amodules\x182 \x01(\v2\x1c.meridian.control.ModuleLoadR\amodules\"\xd5\x01\n" +
+	"\amodules\x182 \x01(\v2\x1c.meridian.control.ModuleLoadR\amodules\"\xeb\x01\n" +
 	"\n" +
 	"ModuleLoad\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x14\n" +
+	"\x05users\x18\t \x03(\rR\x05users\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x16\n" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\x12\x16\n" +
 	"\x06loaded\x18\x05 \x01(\rR\x06loaded\x12\x18\n" +
-	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x18\n" +
+	"\awaiting\x18\x06 \x01(\rR\awaiting\x12\x18\n" +
 	"\aunloads\x18\a \x01(\x04R\aunloads\x12%\n" +
 	"\x0ecompiler_waits\x18\b \x01(\x04R\rcompilerWaits\"{\n" +
 	"\bLongWait\x12\x18\n" +

@@ -48,6 +48,7 @@ type State struct {
 	Tokens         uint32     `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
 	LastFiled      uint64     `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
 	LastModule     uint64     `protobuf:"varint,40,opt,name=last_module,json=lastModule,proto3" json:"last_module,omitempty"`
+	ModuleBudget   int64      `protobuf:"varint,55,opt,name=module_budget,json=moduleBudget,proto3" json:"module_budget,omitempty"` // of a new group; 0 for the default
 	TenantsVersion uint64     `protobuf:"varint,70,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"`
 	// The credit of the registry's own disks: see control.DiskCredit.
 	Written        int64 `protobuf:"varint,41,opt,name=written,proto3" json:"written,omitempty"`
@@ -235,6 +236,13 @@ func (x *State) GetLastModule() uint64 {
 	return 0
 }
 
+func (x *State) GetModuleBudget() int64 {
+	if x != nil {
+		return x.ModuleBudget
+	}
+	return 0
+}
+
 func (x *State) GetTenantsVersion() uint64 {
 	if x != nil {
 		return x.TenantsVersion
@@ -271,22 +279,24 @@ func (x *State) GetDiskCompaction() int64 {
 }
 
 type Group struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Services      uint32                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"` // not counting deleted ones
-	Draining      bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
-	Retired       bool                   `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
-	Modules       []*Delivery            `protobuf:"bytes,5,rep,name=modules,proto3" json:"modules,omitempty"`                                        // by hash
-	Acked         uint64                 `protobuf:"varint,6,opt,name=acked,proto3" json:"acked,omitempty"`                                           // of the stream to it, when last looked at
-	Owing         bool                   `protobuf:"varint,7,opt,name=owing,proto3" json:"owing,omitempty"`                                           // it has something to acknowledge,
-	OwingSince    int64                  `protobuf:"varint,8,opt,name=owing_since,json=owingSince,proto3" json:"owing_since,omitempty"`               // and has acknowledged nothing since this stamp
-	MissedFrom    uint64                 `protobuf:"varint,9,opt,name=missed_from,json=missedFrom,proto3" json:"missed_from,omitempty"`               // the first version whose rows were kept from it, if any
-	Condemned     bool                   `protobuf:"varint,10,opt,name=condemned,proto3" json:"condemned,omitempty"`                                  // it is being retired as dead, or has been
-	LostServices  []uint32               `protobuf:"varint,11,rep,packed,name=lost_services,json=lostServices,proto3" json:"lost_services,omitempty"` // those that it had when it was retired as dead
-	OwnedUntil    uint64                 `protobuf:"varint,12,opt,name=owned_until,json=ownedUntil,proto3" json:"owned_until,omitempty"`              // the latest version that has changed a row which it owned
-	DrainingAsOf  uint64                 `protobuf:"varint,13,opt,name=draining_as_of,json=drainingAsOf,proto3" json:"draining_as_of,omitempty"`      // see registry/overtaking.go
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Services         uint32                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"` // not counting deleted ones
+	Draining         bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	Retired          bool                   `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	Modules          []*Delivery            `protobuf:"bytes,5,rep,name=modules,proto3" json:"modules,omitempty"`                                        // by hash
+	Acked            uint64                 `protobuf:"varint,6,opt,name=acked,proto3" json:"acked,omitempty"`                                           // of the stream to it, when last looked at
+	Owing            bool                   `protobuf:"varint,7,opt,name=owing,proto3" json:"owing,omitempty"`                                           // it has something to acknowledge,
+	OwingSince       int64                  `protobuf:"varint,8,opt,name=owing_since,json=owingSince,proto3" json:"owing_since,omitempty"`               // and has acknowledged nothing since this stamp
+	MissedFrom       uint64                 `protobuf:"varint,9,opt,name=missed_from,json=missedFrom,proto3" json:"missed_from,omitempty"`               // the first version whose rows were kept from it, if any
+	Condemned        bool                   `protobuf:"varint,10,opt,name=condemned,proto3" json:"condemned,omitempty"`                                  // it is being retired as dead, or has been
+	LostServices     []uint32               `protobuf:"varint,11,rep,packed,name=lost_services,json=lostServices,proto3" json:"lost_services,omitempty"` // those that it had when it was retired as dead
+	OwnedUntil       uint64                 `protobuf:"varint,12,opt,name=owned_until,json=ownedUntil,proto3" json:"owned_until,omitempty"`              // the latest version that has changed a row which it owned
+	DrainingAsOf     uint64                 `protobuf:"varint,13,opt,name=draining_as_of,json=drainingAsOf,proto3" json:"draining_as_of,omitempty"`      // see registry/overtaking.go
+	ModuleBudget     int64                  `protobuf:"varint,55,opt,name=module_budget,json=moduleBudget,proto3" json:"module_budget,omitempty"`        // 0 for the default
+	ModuleBudgetAsOf uint64                 `protobuf:"varint,56,opt,name=module_budget_as_of,json=moduleBudgetAsOf,proto3" json:"module_budget_as_of,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -406,6 +416,20 @@ func (x *Group) GetOwnedUntil() uint64 {
 func (x *Group) GetDrainingAsOf() uint64 {
 	if x != nil {
 		return x.DrainingAsOf
+	}
+	return 0
+}
+
+func (x *Group) GetModuleBudget() int64 {
+	if x != nil {
+		return x.ModuleBudget
+	}
+	return 0
+}
+
+func (x *Group) GetModuleBudgetAsOf() uint64 {
+	if x != nil {
+		return x.ModuleBudgetAsOf
 	}
 	return 0
 }
@@ -1562,7 +1586,7 @@ var File_internal_registry_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a'internal/registry/request/request.proto\"\xce\a\n" +
+	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a'internal/registry/request/request.proto\"\xf3\a\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1590,13 +1614,14 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"last_filed\x18\x13 \x01(\x04R\tlastFiled\x12\x1f\n" +
 	"\vlast_module\x18( \x01(\x04R\n" +
-	"lastModule\x12'\n" +
+	"lastModule\x12#\n" +
+	"\rmodule_budget\x187 \x01(\x03R\fmoduleBudget\x12'\n" +
 	"\x0ftenants_version\x18F \x01(\x04R\x0etenantsVersion\x12\x18\n" +
 	"\awritten\x18) \x01(\x03R\awritten\x12\x1d\n" +
 	"\n" +
 	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +
 	"\fdisk_reserve\x18+ \x01(\x03R\vdiskReserve\x12'\n" +
-	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\x96\x03\n" +
+	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\xea\x03\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
@@ -1614,7 +1639,9 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\rlost_services\x18\v \x03(\rR\flostServices\x12\x1f\n" +
 	"\vowned_until\x18\f \x01(\x04R\n" +
 	"ownedUntil\x12$\n" +
-	"\x0edraining_as_of\x18\r \x01(\x04R\fdrainingAsOf\"P\n" +
+	"\x0edraining_as_of\x18\r \x01(\x04R\fdrainingAsOf\x12#\n" +
+	"\rmodule_budget\x187 \x01(\x03R\fmoduleBudget\x12-\n" +
+	"\x13module_budget_as_of\x188 \x01(\x04R\x10moduleBudgetAsOf\"P\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +

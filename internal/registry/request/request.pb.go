@@ -115,6 +115,7 @@ type Command struct {
 	//	*Command_Steer
 	//	*Command_Pin
 	//	*Command_SetAutopilot
+	//	*Command_SetModuleBudget
 	//	*Command_AddGroup
 	//	*Command_Drain
 	//	*Command_RetireGroup
@@ -331,6 +332,15 @@ func (x *Command) GetSetAutopilot() *v1.SetAutopilotRequest {
 	return nil
 }
 
+func (x *Command) GetSetModuleBudget() *v1.SetModuleBudgetRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetModuleBudget); ok {
+			return x.SetModuleBudget
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAddGroup() *v1.AddGroupRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AddGroup); ok {
@@ -501,6 +511,10 @@ type Command_SetAutopilot struct {
 	SetAutopilot *v1.SetAutopilotRequest `protobuf:"bytes,11,opt,name=set_autopilot,json=setAutopilot,proto3,oneof"` // v1.Autopilot
 }
 
+type Command_SetModuleBudget struct {
+	SetModuleBudget *v1.SetModuleBudgetRequest `protobuf:"bytes,50,opt,name=set_module_budget,json=setModuleBudget,proto3,oneof"` // none
+}
+
 type Command_AddGroup struct {
 	AddGroup *v1.AddGroupRequest `protobuf:"bytes,12,opt,name=add_group,json=addGroup,proto3,oneof"` // v1.AddGroupResponse
 }
@@ -576,6 +590,8 @@ func (*Command_Steer) isCommand_Kind() {}
 func (*Command_Pin) isCommand_Kind() {}
 
 func (*Command_SetAutopilot) isCommand_Kind() {}
+
+func (*Command_SetModuleBudget) isCommand_Kind() {}
 
 func (*Command_AddGroup) isCommand_Kind() {}
 
@@ -1775,7 +1791,7 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\x99\r\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xec\r\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -1797,7 +1813,8 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x05steer\x18\t \x01(\v2\x19.meridian.v1.SteerRequestH\x00R\x05steer\x12+\n" +
 	"\x03pin\x18\n" +
 	" \x01(\v2\x17.meridian.v1.PinRequestH\x00R\x03pin\x12G\n" +
-	"\rset_autopilot\x18\v \x01(\v2 .meridian.v1.SetAutopilotRequestH\x00R\fsetAutopilot\x12;\n" +
+	"\rset_autopilot\x18\v \x01(\v2 .meridian.v1.SetAutopilotRequestH\x00R\fsetAutopilot\x12Q\n" +
+	"\x11set_module_budget\x182 \x01(\v2#.meridian.v1.SetModuleBudgetRequestH\x00R\x0fsetModuleBudget\x12;\n" +
 	"\tadd_group\x18\f \x01(\v2\x1c.meridian.v1.AddGroupRequestH\x00R\baddGroup\x121\n" +
 	"\x05drain\x18\r \x01(\v2\x19.meridian.v1.DrainRequestH\x00R\x05drain\x12D\n" +
 	"\fretire_group\x18\x0e \x01(\v2\x1f.meridian.v1.RetireGroupRequestH\x00R\vretireGroup\x12A\n" +
@@ -1931,51 +1948,52 @@ func file_internal_registry_request_request_proto_rawDescGZIP() []byte {
 var file_internal_registry_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_registry_request_request_proto_goTypes = []any{
-	(Response_Code)(0),             // 0: meridian.request.Response.Code
-	(*Command)(nil),                // 1: meridian.request.Command
-	(*Order)(nil),                  // 2: meridian.request.Order
-	(*Size)(nil),                   // 3: meridian.request.Size
-	(*LongestWaits)(nil),           // 4: meridian.request.LongestWaits
-	(*LongestWait)(nil),            // 5: meridian.request.LongestWait
-	(*RolloutStep)(nil),            // 6: meridian.request.RolloutStep
-	(*RolloutState)(nil),           // 7: meridian.request.RolloutState
-	(*Note)(nil),                   // 8: meridian.request.Note
-	(*Query)(nil),                  // 9: meridian.request.Query
-	(*Revocations)(nil),            // 10: meridian.request.Revocations
-	(*SurveyQuery)(nil),            // 11: meridian.request.SurveyQuery
-	(*Survey)(nil),                 // 12: meridian.request.Survey
-	(*StuckMoves)(nil),             // 13: meridian.request.StuckMoves
-	(*Moving)(nil),                 // 14: meridian.request.Moving
-	(*Response)(nil),               // 15: meridian.request.Response
-	(*v1.WhereRequest)(nil),        // 16: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),       // 17: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),      // 18: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),       // 19: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),       // 20: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),        // 21: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),          // 22: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil), // 23: meridian.v1.SetAutopilotRequest
-	(*v1.AddGroupRequest)(nil),     // 24: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),        // 25: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),  // 26: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),   // 27: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),               // 28: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),  // 29: meridian.v1.RevokeTokenRequest
-	(*v1.CreateTenantRequest)(nil), // 30: meridian.v1.CreateTenantRequest
-	(*v1.SetTenantRequest)(nil),    // 31: meridian.v1.SetTenantRequest
-	(*v1.DeleteTenantRequest)(nil), // 32: meridian.v1.DeleteTenantRequest
-	(*v1.SetAudienceRequest)(nil),  // 33: meridian.v1.SetAudienceRequest
-	(*v1.OrderRequest)(nil),        // 34: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),         // 35: meridian.v1.Explanation
-	(*upgrade.Order)(nil),          // 36: meridian.upgrade.Order
-	(*v1.ListServicesRequest)(nil), // 37: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),    // 38: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),    // 39: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),   // 40: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),        // 41: meridian.v1.AuditRequest
-	(*v1.ListTenantsRequest)(nil),  // 42: meridian.v1.ListTenantsRequest
-	(*v1.Group)(nil),               // 43: meridian.v1.Group
-	(*v1.Autopilot)(nil),           // 44: meridian.v1.Autopilot
+	(Response_Code)(0),                // 0: meridian.request.Response.Code
+	(*Command)(nil),                   // 1: meridian.request.Command
+	(*Order)(nil),                     // 2: meridian.request.Order
+	(*Size)(nil),                      // 3: meridian.request.Size
+	(*LongestWaits)(nil),              // 4: meridian.request.LongestWaits
+	(*LongestWait)(nil),               // 5: meridian.request.LongestWait
+	(*RolloutStep)(nil),               // 6: meridian.request.RolloutStep
+	(*RolloutState)(nil),              // 7: meridian.request.RolloutState
+	(*Note)(nil),                      // 8: meridian.request.Note
+	(*Query)(nil),                     // 9: meridian.request.Query
+	(*Revocations)(nil),               // 10: meridian.request.Revocations
+	(*SurveyQuery)(nil),               // 11: meridian.request.SurveyQuery
+	(*Survey)(nil),                    // 12: meridian.request.Survey
+	(*StuckMoves)(nil),                // 13: meridian.request.StuckMoves
+	(*Moving)(nil),                    // 14: meridian.request.Moving
+	(*Response)(nil),                  // 15: meridian.request.Response
+	(*v1.WhereRequest)(nil),           // 16: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),          // 17: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),         // 18: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),          // 19: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),          // 20: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),           // 21: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),             // 22: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil),    // 23: meridian.v1.SetAutopilotRequest
+	(*v1.SetModuleBudgetRequest)(nil), // 24: meridian.v1.SetModuleBudgetRequest
+	(*v1.AddGroupRequest)(nil),        // 25: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),           // 26: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),     // 27: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),      // 28: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),                  // 29: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),     // 30: meridian.v1.RevokeTokenRequest
+	(*v1.CreateTenantRequest)(nil),    // 31: meridian.v1.CreateTenantRequest
+	(*v1.SetTenantRequest)(nil),       // 32: meridian.v1.SetTenantRequest
+	(*v1.DeleteTenantRequest)(nil),    // 33: meridian.v1.DeleteTenantRequest
+	(*v1.SetAudienceRequest)(nil),     // 34: meridian.v1.SetAudienceRequest
+	(*v1.OrderRequest)(nil),           // 35: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),            // 36: meridian.v1.Explanation
+	(*upgrade.Order)(nil),             // 37: meridian.upgrade.Order
+	(*v1.ListServicesRequest)(nil),    // 38: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),       // 39: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),       // 40: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),      // 41: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),           // 42: meridian.v1.AuditRequest
+	(*v1.ListTenantsRequest)(nil),     // 43: meridian.v1.ListTenantsRequest
+	(*v1.Group)(nil),                  // 44: meridian.v1.Group
+	(*v1.Autopilot)(nil),              // 45: meridian.v1.Autopilot
 }
 var file_internal_registry_request_request_proto_depIdxs = []int32{
 	6,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
@@ -1988,43 +2006,44 @@ var file_internal_registry_request_request_proto_depIdxs = []int32{
 	21, // 7: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
 	22, // 8: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
 	23, // 9: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	24, // 10: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	25, // 11: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	26, // 12: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	27, // 13: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	28, // 14: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	29, // 15: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
-	8,  // 16: meridian.request.Command.note:type_name -> meridian.request.Note
-	4,  // 17: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
-	30, // 18: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
-	31, // 19: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
-	32, // 20: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
-	33, // 21: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
-	34, // 22: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
-	3,  // 23: meridian.request.Order.sizes:type_name -> meridian.request.Size
-	5,  // 24: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	35, // 25: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	36, // 26: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
-	36, // 27: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
-	36, // 28: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
-	37, // 29: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	38, // 30: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
-	2,  // 31: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	39, // 32: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	40, // 33: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	41, // 34: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
-	11, // 35: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	42, // 36: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
-	43, // 37: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	44, // 38: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	14, // 39: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	13, // 40: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	0,  // 41: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	24, // 10: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
+	25, // 11: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	26, // 12: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	27, // 13: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	28, // 14: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	29, // 15: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	30, // 16: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	8,  // 17: meridian.request.Command.note:type_name -> meridian.request.Note
+	4,  // 18: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
+	31, // 19: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
+	32, // 20: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
+	33, // 21: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
+	34, // 22: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
+	35, // 23: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	3,  // 24: meridian.request.Order.sizes:type_name -> meridian.request.Size
+	5,  // 25: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
+	36, // 26: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	37, // 27: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
+	37, // 28: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
+	37, // 29: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
+	38, // 30: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	39, // 31: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	2,  // 32: meridian.request.Query.dry_run:type_name -> meridian.request.Order
+	40, // 33: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	41, // 34: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	42, // 35: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	11, // 36: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
+	43, // 37: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
+	44, // 38: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	45, // 39: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	14, // 40: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	13, // 41: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	0,  // 42: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_registry_request_request_proto_init() }
@@ -2043,6 +2062,7 @@ func file_internal_registry_request_request_proto_init() {
 		(*Command_Steer)(nil),
 		(*Command_Pin)(nil),
 		(*Command_SetAutopilot)(nil),
+		(*Command_SetModuleBudget)(nil),
 		(*Command_AddGroup)(nil),
 		(*Command_Drain)(nil),
 		(*Command_RetireGroup)(nil),

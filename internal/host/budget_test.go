@@ -1,0 +1,60 @@
+package host
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+)
+
+// withOwnModule gives the group a module and a service "other" that has it.
+func (g *bench) withOwnModule(id uint32) []byte {
+	code := []byte("other")
+	hash := sha256.Sum256(code)
+	g.host.onModule(&control.Module{Hash: hash[:], Code: code})
+	g.rows(&control.Row{Service: id, Address: "other", Epoch: 1, Module: hash[:]})
+	g.finishLoading()
+	return hash[:]
+}
+
+func (g *bench) finishLoading() {
+	g.facts = new(control.Facts)
+	for _, hash := range g.host.compilingInOrder() {
+		g.facts.Compiled = append(g.facts.Compiled, hash[:])
+	}
+	g.wait(time.Second)
+}
+
+func TestOnlyItsOwnServicesWaitForAModuleThatMustBeCompiledAgain(t *testing.T) {
+	g := newBench(t)
+	hash := g.withOwnModule(10)
+	g.facts = &control.Facts{Uncompiled: [][]byte{hash}}
+	g.stream(1, call(10, 1, 0, "set"), call(a, 1, 0, "set"))
+	g.expect(fmt.Sprint(len(g.ran), g.host.describeModules().Waiting), "1 1")
+	g.finishLoading()
+	g.expect(fmt.Sprint(len(g.ran), g.host.describeModules().Waiting), "2 0")
+}
+
+func TestAnArrivalsModuleIsLoadedAndStaysSoUntilTheMoveEnds(t *testing.T) {
+	g := newBench(t)
+	hash := g.withOwnModule(10)
+	state := func() string {
+		return fmt.Sprint(g.host.MayRun(moduleHash(hash)), g.host.residences.awaitedBy(7) != nil)
+	}
+	g.host.onModuleBudget(1)
+	g.host.onExpect(&control.Expect{Move: 7, Service: 11, Source: 1, Module: hash})
+	g.host.onMirror(1, &control.Mirror{Move: 7, NoCopy: true})
+	g.expect(fmt.Sprint(state(), " ", g.host.Chores().Checks[0].NoModule), "false true true")
+	g.wait(time.Second)
+	g.finishLoading()
+	g.restart()
+	g.expect(g.host.moduleBudget(), "1")
+	g.host.makeRoom(grid.ModuleMemory(0))
+	g.expect(state(), "true false")
+	g.host.abortArrival(7)
+	g.host.makeRoom(grid.ModuleMemory(0))
+	g.expect(state(), "false false")
+}
