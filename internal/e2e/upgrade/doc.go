@@ -1,0 +1,5 @@
+// Package upgrade tests that a grid of the last release becomes one of this build, and loses nothing on the way.
+//
+// The tests build that release and its bridge from the repository's history. The service and the program that calls it are
+// built with the release's own SDK and client, so they also show that its users' programs keep working.
+package upgrade

@@ -1,0 +1,35 @@
+# Checking an upgrade from outside
+
+## The problem
+
+A bridge can't be mended once it is released, and the simulation plays a later build with this build's own code. So neither it nor a
+successor made by raising a number shows that the real d62a20c's disks, clients and modules work with the real next build.
+
+## Options
+
+| | what it shows | why or why not |
+|---|---|---|
+| Disks of d62a20c as test data | that one checkpoint opens | A clean stop of d62a20c writes no last checkpoint, so most of what matters is in the log, which only the bridge can run. Each disk also holds 2 MB of module. Not taken. It will be worth having for the first converter. |
+| The outside check (`internal/promises`) with a rollout among its faults | all the promises | Its service and client are built from this tree, so it says nothing of old programs, and its service uses imports that d62a20c refuses. |
+| Build d62a20c and the bridge from history, and the service and its callers with d62a20c's SDK and client | the very steps that an operator takes | Taken: `internal/e2e/upgrade`. |
+
+There is no converter yet, since no stored layout has changed: each addition is a new kind of key or an optional field, whose absence
+means what d62a20c did. Only the format of entries has risen. `machine.Converter` is where one goes, and the simulation runs one.
+
+## How it checks
+
+Each ledger has counters whose replies must be 1, 2, 3 and so on: through the Go client with eight calls open, through another ledger
+with a deferred reply, by plain HTTP and by gRPC. A timer sends a peer on the other group numbers, which must arrive in order and be confirmed once.
+
+A move is frozen or committed for milliseconds, and the registry ends a long freeze by itself. So the test doesn't steer single moves into
+their phases. It keeps two dozen going, cuts all groups apart, and looks. That took 13 tries in the first run to catch all five phases at once.
+
+A kill is aimed by reading the node's log every millisecond, so it strikes within a few milliseconds after the step. The simulation strikes exactly.
+
+## Wrong guesses
+
+- The first ledger expected the *outcomes* of its calls in order, and five of 24 had two swapped. Only calls keep their order: an outcome that
+  is forwarded after a move can be passed by a later one. It now expects each outcome once.
+- The first plain callers stayed with one gateway, and one call in 39,915 got an EOF. That was d62a20c's gateway closing an idle connection
+  on SIGTERM, on the way to the bridge. That build can't be changed, and its documents ask for a balancer that watches `/readyz`. The callers
+  now leave a gateway that says it is stopping. One that switches builds never says so, and keeps them.
