@@ -67,6 +67,14 @@ groups:
           summary: "Some replicas of group {{ $labels.group }} are not ready"
           description: "If a machine is gone for good, use `meridian replace`."
 
+      - alert: MeridianReplicaSlow
+        expr: max by (group) (avg_over_time(meridian_grid_group_problem{problem="replica_slow"}[5m])) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A replica of group {{ $labels.group }} is far slower than its peers"
+          description: "`meridian status {{ $labels.group }}` names it, and says whether it lacks CPU time or has a slow disk."
+
       - alert: MeridianNodeDown
         expr: up{job=~"meridian-.*"} == 0
         for: 5m

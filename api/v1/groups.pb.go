@@ -92,6 +92,7 @@ const (
 	Problem_PROBLEM_PEER_DOWN           Problem = 6  // degraded: a stream or a move of its waits for a group that is down
 	Problem_PROBLEM_CALLS_SLOW          Problem = 7  // degraded: calls to its services wait long at a gateway, in a mailbox or in a stream
 	Problem_PROBLEM_MODULES_OVER_BUDGET Problem = 50 // degraded: its services' modules take turns in memory
+	Problem_PROBLEM_REPLICA_SLOW        Problem = 20 // degraded: a replica waits far longer than its peers for CPU time or for its disk
 	Problem_PROBLEM_WRONG_CLOCK         Problem = 30 // degraded: its time, a service's, or a replica's clock is wrong; for the registry, also a gateway's
 )
 
@@ -107,6 +108,7 @@ var (
 		6:  "PROBLEM_PEER_DOWN",
 		7:  "PROBLEM_CALLS_SLOW",
 		50: "PROBLEM_MODULES_OVER_BUDGET",
+		20: "PROBLEM_REPLICA_SLOW",
 		30: "PROBLEM_WRONG_CLOCK",
 	}
 	Problem_value = map[string]int32{
@@ -119,6 +121,7 @@ var (
 		"PROBLEM_PEER_DOWN":           6,
 		"PROBLEM_CALLS_SLOW":          7,
 		"PROBLEM_MODULES_OVER_BUDGET": 50,
+		"PROBLEM_REPLICA_SLOW":        20,
 		"PROBLEM_WRONG_CLOCK":         30,
 	}
 )
@@ -2266,7 +2269,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x16\n" +
 	"\x12CONDITION_DEGRADED\x10\x02\x12\x12\n" +
 	"\x0eCONDITION_DOWN\x10\x03\x12\x15\n" +
-	"\x11CONDITION_STALLED\x10(*\x91\x02\n" +
+	"\x11CONDITION_STALLED\x10(*\xab\x02\n" +
 	"\aProblem\x12\x17\n" +
 	"\x13PROBLEM_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PROBLEM_NO_QUORUM\x10\x01\x12\x19\n" +
@@ -2276,7 +2279,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x18PROBLEM_REPLICAS_MISSING\x10\x05\x12\x15\n" +
 	"\x11PROBLEM_PEER_DOWN\x10\x06\x12\x16\n" +
 	"\x12PROBLEM_CALLS_SLOW\x10\a\x12\x1f\n" +
-	"\x1bPROBLEM_MODULES_OVER_BUDGET\x102\x12\x17\n" +
+	"\x1bPROBLEM_MODULES_OVER_BUDGET\x102\x12\x18\n" +
+	"\x14PROBLEM_REPLICA_SLOW\x10\x14\x12\x17\n" +
 	"\x13PROBLEM_WRONG_CLOCK\x10\x1eB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
 
 var (

@@ -9,7 +9,6 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/localgrid"
-	"meridian/internal/process"
 	"meridian/internal/topology"
 )
 
@@ -118,7 +117,7 @@ func (m *meter) followNode(ctx context.Context, c clock, i int, n *localgrid.Nod
 func (m *meter) followHost(ctx context.Context, c clock) {
 	var lastUsed, lastStolen float64
 	for at := time.Duration(0); c.sleep(ctx, at); at += time.Second {
-		used, stolen := process.CPUTimes()
+		used, stolen := cpuTimes()
 		if at > 0 && used > 0 { // only Linux tells
 			m.host.Cores = append(m.host.Cores, rounded(used-lastUsed))
 			m.host.Stolen = append(m.host.Stolen, rounded(stolen-lastStolen))

@@ -17,6 +17,7 @@ const stallAfter = 5 * time.Second
 var checks = []func(*view, *group){
 	checkQuorum,
 	checkLog,
+	checkSlowReplicas,
 	checkServices,
 	checkStreams,
 	checkMoves,

@@ -45,6 +45,7 @@ var problems = map[apiv1.Problem]apiv1.Condition{
 	apiv1.Problem_PROBLEM_MODULES_OVER_BUDGET: degraded,
 	apiv1.Problem_PROBLEM_PEER_DOWN:           degraded,
 	apiv1.Problem_PROBLEM_CALLS_SLOW:          degraded,
+	apiv1.Problem_PROBLEM_REPLICA_SLOW:        degraded,
 }
 
 // Problems lists every kind of problem.

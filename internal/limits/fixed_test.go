@@ -20,7 +20,7 @@ var fixed = map[string]string{
 		host.outcomeKeyBytes host.savedFormat host.shelfKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
 		host.shed host.stowedCall host.stowedOutcome host.stowSpace replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds registry.view replica.link replica.onLost replica.due replica.gatherFacts
-		replica.ticksPerSecond replica.leastStolen replica.propose router.never router.add router.lastSecond transfer.timeFor`,
+		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
 	"the size of a buffer":               `host.keptBufferBytes host.keptHitches host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots registry.maxAhead replica.maxStepsAhead replica.probeBytes`,
 	"it shapes only what is reported": `host.maxBlockedReported host.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
@@ -30,7 +30,7 @@ var fixed = map[string]string{
 		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
 		host.gapsBefore host.gapsAfter host.maxTrials host.hopsPerGap host.leastToAsk host.momentsPerGap host.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
 		registry.passingRelief registry.addressShare registry.moduleShare registry.budgetShare transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
-		replica.stealMemory replica.stealFloor replica.stealRatio replica.tenures replica.keptWeight replica.slowestLogShare`,
+		replica.wakeUps replica.staleWindows replica.pingsPerWindow replica.tenures replica.keptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.peerBytes host.sessionBytes host.ticketBytes
 		host.timerBytes host.callBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed`,

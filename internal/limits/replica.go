@@ -34,13 +34,15 @@ type Replica struct {
 
 	// Giving up leadership.
 
-	// StuckAfter is how long a leader may apply nothing before a replica that has applied more should lead.
-	StuckAfter Duration `default:"2s" draw:"100ms.."`
-	// SlowFlush is the flush time from which a replica's disk is compared with its peers'.
-	SlowFlush Duration `default:"100ms" draw:"1us.."`
-	// StolenTime is how much CPU time a leader's machine may be denied in each second before it looks for a successor.
-	// A handover makes calls wait too, so it must be enough to matter.
-	StolenTime Duration `default:"750ms" draw:"10ms.."`
+	// SlowBy is how much of a leader's delay a follower must be able to save for the leader to count as slow. A hand-over
+	// makes calls wait too, and healthy machines differ by a few milliseconds.
+	SlowBy Duration `default:"30ms" draw:"5ms.."`
+	// SlowFor is how long a leader must be slow before it gives way, unless earlier hand-overs have been in vain.
+	SlowFor Duration `default:"200ms" draw:"50ms.."`
+	// StuckAfter is the saving from which it gives way even then.
+	StuckAfter Duration `default:"2s" draw:"1500ms.."`
+	// DelayWindow is the time over which delays are averaged. It must hold several ticks.
+	DelayWindow Duration `default:"1s" draw:"400ms.."`
 	// HandOverInterval is the least time between a leader's attempts to hand over.
 	HandOverInterval Duration `default:"300ms" draw:"1ms.."`
 	// HandOverWait is how long a planned stop waits for a successor.

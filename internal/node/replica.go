@@ -169,7 +169,6 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	config := replicaConfig(k.folder, k.config)
 	config.Load, config.Cached, config.Log, config.Ballast = engine.Load, engine.Cached, k.log, k.ballast
 	config.NewStopwatch = func() host.Stopwatch { return new(process.Stopwatch) }
-	config.CPUTimes = process.CPUTimes
 	config.Stopped = func(err error) {
 		select {
 		case stopped <- err:

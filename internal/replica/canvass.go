@@ -56,6 +56,14 @@ func (f *facts) mayLeadRoomier(index int) bool {
 	return own != nil && usageOf(own).Allows(diskspace.LogBacklog) && f.maySucceed(index, f.keepsUp) && !f.gaveBack(index)
 }
 
+// gaveBack reports whether we have lately handed over to a follower for relief, and lead again. It may be unable to
+// commit anything, and each try then stops the group for seconds.
+func (f *facts) gaveBack(index int) bool {
+	const tenures = 30
+	at := f.r.relievedAt[index]
+	return at != 0 && at < f.r.leader.since && f.r.world.Elapsed()-at < tenures*f.r.limits.LeastTenure.Get()
+}
+
 func (r *Replica) sendCanvass(to int, step control.Canvass_Step, replica int) {
 	r.sendStanding(to, &control.Standing{Canvass: &control.Canvass{Step: step, Replica: uint32(replica)}})
 }

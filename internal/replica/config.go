@@ -37,9 +37,7 @@ type Config struct {
 	Cached func(hash [32]byte) sandbox.Template
 	// NewStopwatch, if set, lets a leader time its services. It is called for each crew.
 	NewStopwatch func() host.Stopwatch
-	// CPUTimes, if set, returns the seconds of CPU time that the machine has ever used, and has been denied by a hypervisor.
-	CPUTimes func() (used, stolen float64)
-	Log      *slog.Logger
+	Log          *slog.Logger
 	// Stopped is called once, from any goroutine, when the replica can't go on: a write has failed, a
 	// checksum is wrong, or its state has to be rebuilt. The owner then ends its world, calls Close, and
 	// unless errors.Is(err, ErrFormat) opens it again, which heals it from its peers.

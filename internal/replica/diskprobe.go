@@ -127,6 +127,14 @@ func (d *diskProbes) prove(done func()) {
 	}
 }
 
+// overdue returns how long a probe has hung, beyond the interval in which those of all peers will have begun too.
+func (d *diskProbes) overdue() (longest time.Duration) {
+	for _, p := range d.all {
+		longest = max(longest, p.silentFor(d.world.Elapsed())-d.limits.DiskProbeInterval.Get())
+	}
+	return longest
+}
+
 // close is called once the probes' lanes have stopped.
 func (d *diskProbes) close() (err error) {
 	for _, p := range d.all {

@@ -42,7 +42,7 @@ func (r *Replica) stand() {
 		Compiled: r.state.modules.compiled, Uncompiled: r.state.modules.uncompiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
 		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: r.durable(),
-		Starved: r.disk.starvedLong, EraseRequest: r.disk.request, StolenPercent: r.steal.percent(),
+		Starved: r.disk.starvedLong, EraseRequest: r.disk.request, Delay: r.delays.report(), Backoff: r.delays.gaveWay.backoffFor(r.known.Term),
 	}
 	for _, c := range r.state.copies {
 		if c.Near {
@@ -85,6 +85,8 @@ func (r *Replica) onStanding(from int, content []byte) {
 		r.onMayErase(s.MayErase, s.Applied)
 	case s.SpaceAdvice != nil:
 		r.onSpaceAdvice(from, s.SpaceAdvice)
+	case s.Ping != nil:
+		r.delays.onPing(from, r.known.Known && from == int(r.known.Index), s.Ping)
 	case s.Canvass != nil:
 		r.onCanvass(from, s.Canvass)
 	case s.Reach != nil:
@@ -328,20 +330,6 @@ func (f *facts) unverifiable(move grid.MoveID) bool {
 		}
 	}
 	return possible < grid.Majority(len(f.standings))
-}
-
-// slow reports whether a replica's disk is far slower than a majority's, or far fuller. Such a one isn't waited
-// for, and shouldn't lead.
-func (f *facts) slow(index int) bool {
-	if f.short(index) {
-		return true
-	}
-	flush := time.Duration(f.standings[index].GetFlushNanos())
-	if !f.r.limits.SlowFlush.Reached(flush) {
-		return false
-	}
-	usual, ok := ofMajority(f, func(_ int, s *control.Standing) int64 { return -s.FlushNanos })
-	return ok && flush > 8*time.Duration(-usual)
 }
 
 // chased reports whether a source is to keep its copy for a replica that is chasing the group. Each copy that

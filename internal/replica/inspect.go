@@ -124,6 +124,7 @@ func (r *Replica) answer(q *control.Question, done func(*control.Report)) {
 			h.Streams, h.GroupTime = r.leader.courier.backlogs(), int64(r.leader.wallTime())
 			h.GatewayWaits = r.gatewayWaits()
 		}
+		r.describeSlowness(h)
 		done(&control.Report{Health: h})
 	case q.GetTimeline() != nil:
 		r.readTimeline(q.GetTimeline(), done)

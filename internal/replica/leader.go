@@ -30,6 +30,8 @@ type leader struct {
 	times   proposalTimes
 	reads   reads
 
+	succession succession
+
 	batches         []machine.Inputs // each for one entry
 	queuedBytes     int
 	callBytes       []int     // of clients' calls, in each batch
@@ -57,7 +59,7 @@ type leader struct {
 
 func newLeader(r *Replica) *leader {
 	l := &leader{r: r, since: r.world.Elapsed(), first: r.log.Last(), wake: grid.Never}
-	l.unblockedAt = l.since
+	l.unblockedAt, l.succession.idleAt[r.cfg.Self.Index] = l.since, l.since
 	l.courier = courier{l: l, r: r}
 	l.facts = newFacts(r)
 	l.halted = r.switchover.logIsHalted()
@@ -409,12 +411,15 @@ func (l *leader) tick() {
 	l.facts.askAround()
 	l.appointScribe()
 	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
+	faster, slow := l.fasterSuccessor()
 	if l.blocked() {
 		r.cfg.Log.Warn("stepping down, because there is no disk space for an entry that keeps out all others")
 		r.cfg.Event("entry taken back for lack of disk space")
 		r.node.StepDown()
-	} else if !r.fit() || l.stuck() || l.overtaken() || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {
+	} else if !r.fit() || r.leaving || l.facts.short(int(r.cfg.Self.Index)) {
 		l.handOver()
+	} else if slow {
+		l.handOverTo(faster)
 	} else if holder, ok := l.facts.copyHolder(); ok {
 		l.handOverTo(holder)
 	} else if copier, ok := l.facts.otherCopier(); ok {
@@ -423,32 +428,7 @@ func (l *leader) tick() {
 		r.cfg.Log.Warn("this leader can't reach a majority with disk space, and a follower can", "follower", successor)
 		r.relievedAt[successor] = r.world.Elapsed()
 		l.handOverTo(successor)
-	} else if successor, ok := l.facts.leastStolen(); ok && r.limits.LeastTenure.Reached(r.world.Elapsed()-l.since) {
-		r.cfg.Log.Warn("this leader's machine is denied CPU time", "stolen_percent", r.steal.percent(), "follower", successor)
-		r.relievedAt[successor] = r.world.Elapsed()
-		l.handOverTo(successor)
 	}
-}
-
-// stuck reports whether we have long applied nothing, though a follower has got further. One that hasn't is probably held
-// up by the same entry, and would only hand over in its turn.
-func (l *leader) stuck() bool {
-	r := l.r
-	if r.state.fed <= r.state.applied || !r.limits.StuckAfter.Exceeded(r.world.Elapsed()-r.state.appliedAt) {
-		return false
-	}
-	best, ok := l.facts.bestFollower()
-	return ok && l.facts.standings[best].Applied > r.state.applied
-}
-
-// overtaken reports whether a follower has applied the entries of earlier terms, while we have many left. After
-// a restart each replica replays the log from its own checkpoint, and the first to finish can serve first.
-func (l *leader) overtaken() bool {
-	if l.r.state.applied+l.r.limits.FeedEntries.Get() >= l.first {
-		return false
-	}
-	best, ok := l.facts.bestFollower()
-	return ok && l.facts.standings[best].Applied >= l.first
 }
 
 // handOver asks the replica that has applied most to lead instead.

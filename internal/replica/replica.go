@@ -59,14 +59,14 @@ type Replica struct {
 	state      state
 	switchover switchover
 	known      grid.Leadership
-	relievedAt [grid.MaxReplicas]time.Duration // when it last asked each to lead, for lack of CPU time or of links to disks with space
+	relievedAt [grid.MaxReplicas]time.Duration // when it last asked each to lead, for being slow or for lack of links to disks with space
 	steady     followerClock
 	wall       *world.WallClock
 	stoodAt    time.Duration // when it last told the leader its standing
 	preparing  bool
 	disk       diskState
 	probes     diskProbes
-	steal      stealMeter
+	delays     delays
 	lastRepair string
 	restoredAt time.Duration
 	chasing    bool // it has had to be restored twice running, and hasn't caught up since
@@ -128,6 +128,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	r.chore = w.NewLane("chore", world.Background)
 	r.traces.ring, r.traces.kept = make([]uint64, r.limits.KeptTraces.Get()), &r.limits.KeptTraces
 	r.build, r.switchover = cfg.build(), switchover{r: r, agent: cfg.Upgrade}
+	r.delays = delays{world: w, self: cfg.Self, replicas: cfg.Replicas, window: &r.limits.DelayWindow}
 	r.gateways = map[uint16]gateway{}
 	r.steady.world, r.wall = w, world.NewWallClock(w, &cfg.Limits.Clock)
 	if err := r.openState(); err != nil {
@@ -512,6 +513,7 @@ func (r *Replica) tick() {
 	if r.stopped.Load() {
 		return
 	}
+	r.measureDelay()
 	r.noteFitness()
 	r.state.wanted = max(r.state.wanted, r.node.Commit())
 	awaited := len(r.state.chores.Reached)+len(r.state.chores.Checks) > 0 || r.world.Elapsed()-r.state.choresAt < r.tickInterval()
@@ -535,7 +537,6 @@ func (r *Replica) tick() {
 	r.lastAtTick = r.log.Last()
 	if r.ticks%r.ticksPerSecond() == 0 {
 		r.measureDisk()
-		r.measureSteal()
 		r.applier.lane.Do(r.applier.everySecond)
 	} else if r.space.Usage().Low() {
 		r.measureDisk()

@@ -105,7 +105,7 @@ func TestALeaderThatIsDeniedCPUTimeDoesNotKeepHandingOverToOneThatCommitsNothing
 		})
 		s.pass(10 * time.Second)
 		for _, m := range except(g.members, spared) {
-			m.cpu.denied = 0.9
+			m.hardware = throttled
 		}
 		s.pass(40 * time.Second)
 		n := s.reached["event: leader that commits nothing gave way"]

@@ -21,7 +21,7 @@ type fault struct {
 
 // replicaFaults test how one group holds together.
 func replicaFaults() []fault {
-	return []fault{
+	return append([]fault{
 		{"kill", (*simulation).killOne},
 		{"power cut", (*simulation).cutPowerOfOne},
 		{"power cut in a write", (*simulation).cutPowerInWrite},
@@ -32,7 +32,6 @@ func replicaFaults() []fault {
 		{"split group", (*simulation).split},
 		{"bad network", (*simulation).storm},
 		{"slow machine", (*simulation).slowDown},
-		{"hung disk", (*simulation).hangDisk},
 		{"wiped disk", (*simulation).wipe},
 		{"rewound disk", (*simulation).rewind},
 		{"damaged disk", (*simulation).damage},
@@ -42,7 +41,7 @@ func replicaFaults() []fault {
 		{"majority killed", (*simulation).killMajority},
 		{"group power cut", (*simulation).cutPowerOfGroup},
 		{"operator vouches", (*simulation).vouch},
-	}
+	}, sickMachineFaults()...)
 }
 
 func allFaults() []fault {
@@ -338,17 +337,6 @@ func (s *simulation) slowDown(m *member) func() {
 	}
 	set(drag)
 	return func() { set(0) }
-}
-
-// The lanes that wait for each of a replica's disks.
-var (
-	logDiskLanes   = []string{"log", "log probe"}
-	storeDiskLanes = []string{"checkpoint", "store probe"}
-)
-
-func (s *simulation) hangDisk(m *member) func() {
-	m.hardware.Hung = pick(s.Rand, logDiskLanes, storeDiskLanes, slices.Concat(logDiskLanes, storeDiskLanes))
-	return func() { m.hardware.Hung = nil }
 }
 
 // passTime puts all clocks forward, the clients' too, so that deadlines pass and records expire.

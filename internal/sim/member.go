@@ -30,7 +30,6 @@ type member struct {
 	hardware simworld.Hardware
 	tuning   replica.Tuning
 	backup   *simdisk.Image // an old copy of the disk
-	cpu      cpuTimes
 	compiled moduleCache
 
 	installed, backedUp installation   // on the disk, and on the backup
@@ -93,24 +92,11 @@ func (m *member) config() replica.Config {
 		},
 		Event:        m.event,
 		NewStopwatch: func() host.Stopwatch { return stopwatch{m.s} },
-		CPUTimes:     m.cpuTimes,
 		Stopped: func(err error) {
 			m.stop.Store(&err)
 			m.s.stopped.Store(true)
 		},
 	}
-}
-
-// cpuTimes is what a machine says of its CPUs. Work takes no time here, so that changes only who leads.
-type cpuTimes struct{ used, stolen, denied float64 }
-
-func (m *member) cpuTimes() (used, stolen float64) {
-	c := &m.cpu
-	if m.s.setup.steal && m.s.Chance(0.1) {
-		c.denied = pick(m.s.Rand, 0, 0, 0.3, 0.9)
-	}
-	c.used, c.stolen = c.used+1-c.denied, c.stolen+c.denied
-	return c.used, c.stolen
 }
 
 // A stopwatch finds that steps take no time, as they do here, but for a hitch now and then, or a handler that dawdles.

@@ -36,7 +36,6 @@ type setup struct {
 	timeouts  float64 // the chance that a reply which a timer would give comes from its own timeout
 	eras      float64 // the chance that a session uses eras
 	hitches   float64 // the chance that a step takes a leader far longer than it is charged
-	steal     bool    // machines say that they are denied CPU time, now and then
 
 	faults   []fault
 	ambushes int
@@ -94,7 +93,9 @@ func drawSetup(u *simworld.Universe) setup {
 	s.deadlines = pick(r, 0, 0, 0.1, 0.5)
 	s.hitches = pick(r, 0, 0, 0.002, 0.02)
 	s.misled = u.Chance(0.1)
-	s.steal = u.Chance(0.1)
+	if u.Chance(0.1) {
+		s.faults = append(s.faults, sickMachineFaults()...) // more often than their share
+	}
 	s.oneOldDisk = u.Chance(0.5)
 	s.stubborn, s.swayed = u.Chance(0.5), u.Chance(0.5)
 	s.timeouts, s.eras = 0.5, 0.7

@@ -230,7 +230,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{56, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{59, 0}
 }
 
 type BlockedService_Cause int32
@@ -285,7 +285,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{58, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{61, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -3031,9 +3031,11 @@ type Standing struct {
 	// From the leader instead: a majority has another trace than the receiver had at this index.
 	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
-	Chasing       bool   `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
-	FlushNanos    int64  `protobuf:"varint,11,opt,name=flush_nanos,json=flushNanos,proto3" json:"flush_nanos,omitempty"`          // that its log's flushes have lately taken
-	StolenPercent uint32 `protobuf:"varint,19,opt,name=stolen_percent,json=stolenPercent,proto3" json:"stolen_percent,omitempty"` // of the CPU time that its machine has lately wanted, and was denied by a hypervisor
+	Chasing    bool   `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
+	FlushNanos int64  `protobuf:"varint,11,opt,name=flush_nanos,json=flushNanos,proto3" json:"flush_nanos,omitempty"` // that its log's flushes have lately taken
+	Delay      *Delay `protobuf:"bytes,110,opt,name=delay,proto3" json:"delay,omitempty"`
+	Backoff    uint32 `protobuf:"varint,111,opt,name=backoff,proto3" json:"backoff,omitempty"` // if it gave way to this leader for being slow: see package handover
+	Ping       *Ping  `protobuf:"bytes,112,opt,name=ping,proto3" json:"ping,omitempty"`        // between any two replicas instead
 	// From the leader instead: see whether this group answers. To the leader: it has been heard from.
 	Reach       *uint32 `protobuf:"varint,12,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
 	Answered    bool    `protobuf:"varint,13,opt,name=answered,proto3" json:"answered,omitempty"`                            // and that was an answer, so the link works both ways
@@ -3247,11 +3249,25 @@ func (x *Standing) GetFlushNanos() int64 {
 	return 0
 }
 
-func (x *Standing) GetStolenPercent() uint32 {
+func (x *Standing) GetDelay() *Delay {
 	if x != nil {
-		return x.StolenPercent
+		return x.Delay
+	}
+	return nil
+}
+
+func (x *Standing) GetBackoff() uint32 {
+	if x != nil {
+		return x.Backoff
 	}
 	return 0
+}
+
+func (x *Standing) GetPing() *Ping {
+	if x != nil {
+		return x.Ping
+	}
+	return nil
 }
 
 func (x *Standing) GetReach() uint32 {
@@ -3377,6 +3393,187 @@ func (x *Canvass) GetReplica() uint32 {
 	return 0
 }
 
+// A Delay is how long calls would wait for a replica if it led.
+type Delay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CpuNanos      int64                  `protobuf:"varint,1,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
+	DiskNanos     int64                  `protobuf:"varint,2,opt,name=disk_nanos,json=diskNanos,proto3" json:"disk_nanos,omitempty"`
+	NetworkNanos  int64                  `protobuf:"varint,3,opt,name=network_nanos,json=networkNanos,proto3" json:"network_nanos,omitempty"` // 0 unless a majority has lately answered its pings
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delay) Reset() {
+	*x = Delay{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delay) ProtoMessage() {}
+
+func (x *Delay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delay.ProtoReflect.Descriptor instead.
+func (*Delay) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Delay) GetCpuNanos() int64 {
+	if x != nil {
+		return x.CpuNanos
+	}
+	return 0
+}
+
+func (x *Delay) GetDiskNanos() int64 {
+	if x != nil {
+		return x.DiskNanos
+	}
+	return 0
+}
+
+func (x *Delay) GetNetworkNanos() int64 {
+	if x != nil {
+		return x.NetworkNanos
+	}
+	return 0
+}
+
+type Ping struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SentAt        int64                  `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // by the asker's clock
+	Answer        *Delay                 `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`                // the answerer's own
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ping) Reset() {
+	*x = Ping{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ping) ProtoMessage() {}
+
+func (x *Ping) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ping.ProtoReflect.Descriptor instead.
+func (*Ping) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Ping) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
+func (x *Ping) GetAnswer() *Delay {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+type SlowReplica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	WaitsFor      string                 `protobuf:"bytes,2,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	DelayNanos    int64                  `protobuf:"varint,3,opt,name=delay_nanos,json=delayNanos,proto3" json:"delay_nanos,omitempty"`
+	AgeNanos      int64                  `protobuf:"varint,4,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"` // since it was found so
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowReplica) Reset() {
+	*x = SlowReplica{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowReplica) ProtoMessage() {}
+
+func (x *SlowReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowReplica.ProtoReflect.Descriptor instead.
+func (*SlowReplica) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *SlowReplica) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *SlowReplica) GetWaitsFor() string {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return ""
+}
+
+func (x *SlowReplica) GetDelayNanos() int64 {
+	if x != nil {
+		return x.DelayNanos
+	}
+	return 0
+}
+
+func (x *SlowReplica) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
 // A Squeeze says how little log a replica can take while it fetches a state.
 type Squeeze struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3388,7 +3585,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3597,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3610,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -3443,7 +3640,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3652,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3665,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -3511,7 +3708,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3720,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3733,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -3712,7 +3909,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3921,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3934,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -3759,7 +3956,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3968,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3981,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -3822,7 +4019,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +4031,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +4044,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -3901,7 +4098,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +4110,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4123,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -3949,7 +4146,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4158,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4171,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -4015,7 +4212,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4224,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4237,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -4067,7 +4264,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +4276,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +4289,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -4122,7 +4319,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4134,7 +4331,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4147,7 +4344,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -4199,7 +4396,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4211,7 +4408,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4421,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -4282,7 +4479,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[47]
+	mi := &file_internal_grid_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4294,7 +4491,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[47]
+	mi := &file_internal_grid_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4307,7 +4504,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Report) GetError() string {
@@ -4409,13 +4606,15 @@ type Health struct {
 	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"`      // for how long it has had inputs or entries to apply, and has applied none
 	CatchUpBytes  int64                  `protobuf:"varint,60,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`    // of peers' states, that it has received since it was opened
 	CatchUpSender uint32                 `protobuf:"varint,61,opt,name=catch_up_sender,json=catchUpSender,proto3" json:"catch_up_sender,omitempty"` // the replica that sent the last of them
+	Slow          []*SlowReplica         `protobuf:"bytes,110,rep,name=slow,proto3" json:"slow,omitempty"`                                          // as a leader finds them
+	GaveWay       *SlowReplica           `protobuf:"bytes,111,opt,name=gave_way,json=gaveWay,proto3" json:"gave_way,omitempty"`                     // itself, when it last gave up the lead for being slow
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[48]
+	mi := &file_internal_grid_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4427,7 +4626,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[48]
+	mi := &file_internal_grid_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4440,7 +4639,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Health) GetRole() string {
@@ -4583,6 +4782,20 @@ func (x *Health) GetCatchUpSender() uint32 {
 	return 0
 }
 
+func (x *Health) GetSlow() []*SlowReplica {
+	if x != nil {
+		return x.Slow
+	}
+	return nil
+}
+
+func (x *Health) GetGaveWay() *SlowReplica {
+	if x != nil {
+		return x.GaveWay
+	}
+	return nil
+}
+
 // A Clock is a reading of a node's wall clock. The two times differ for a while after a step.
 type Clock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4596,7 +4809,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[49]
+	mi := &file_internal_grid_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +4821,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[49]
+	mi := &file_internal_grid_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +4834,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -4662,7 +4875,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[50]
+	mi := &file_internal_grid_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4887,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[50]
+	mi := &file_internal_grid_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +4900,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -4717,7 +4930,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[51]
+	mi := &file_internal_grid_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4942,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[51]
+	mi := &file_internal_grid_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +4955,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -4814,7 +5027,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[52]
+	mi := &file_internal_grid_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4826,7 +5039,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[52]
+	mi := &file_internal_grid_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4839,7 +5052,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -5029,7 +5242,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[53]
+	mi := &file_internal_grid_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5041,7 +5254,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[53]
+	mi := &file_internal_grid_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5054,7 +5267,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -5133,7 +5346,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[54]
+	mi := &file_internal_grid_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5145,7 +5358,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[54]
+	mi := &file_internal_grid_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +5371,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -5201,7 +5414,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[55]
+	mi := &file_internal_grid_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5213,7 +5426,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[55]
+	mi := &file_internal_grid_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5226,7 +5439,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -5263,7 +5476,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[56]
+	mi := &file_internal_grid_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5275,7 +5488,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[56]
+	mi := &file_internal_grid_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5288,7 +5501,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Refused) GetAddress() string {
@@ -5331,7 +5544,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[57]
+	mi := &file_internal_grid_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5343,7 +5556,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[57]
+	mi := &file_internal_grid_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5356,7 +5569,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -5394,7 +5607,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[58]
+	mi := &file_internal_grid_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5406,7 +5619,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[58]
+	mi := &file_internal_grid_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5419,7 +5632,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -5475,7 +5688,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[59]
+	mi := &file_internal_grid_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5487,7 +5700,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[59]
+	mi := &file_internal_grid_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5500,7 +5713,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -5592,7 +5805,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[60]
+	mi := &file_internal_grid_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5604,7 +5817,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[60]
+	mi := &file_internal_grid_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5617,7 +5830,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -5904,7 +6117,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\x91\t\n" +
+	"compaction\"\xe5\t\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
@@ -5936,8 +6149,10 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\achasing\x18\n" +
 	" \x01(\bR\achasing\x12\x1f\n" +
 	"\vflush_nanos\x18\v \x01(\x03R\n" +
-	"flushNanos\x12%\n" +
-	"\x0estolen_percent\x18\x13 \x01(\rR\rstolenPercent\x12\x19\n" +
+	"flushNanos\x12-\n" +
+	"\x05delay\x18n \x01(\v2\x17.meridian.control.DelayR\x05delay\x12\x18\n" +
+	"\abackoff\x18o \x01(\rR\abackoff\x12*\n" +
+	"\x04ping\x18p \x01(\v2\x16.meridian.control.PingR\x04ping\x12\x19\n" +
 	"\x05reach\x18\f \x01(\rH\x00R\x05reach\x88\x01\x01\x12\x1a\n" +
 	"\banswered\x18\r \x01(\bR\banswered\x12\"\n" +
 	"\rnot_by_leader\x18R \x01(\bR\vnotByLeader\x12#\n" +
@@ -5948,7 +6163,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tmay_erase\x18' \x01(\x06R\bmayErase\x123\n" +
 	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueeze\x123\n" +
 	"\acanvass\x18T \x01(\v2\x19.meridian.control.CanvassR\acanvassB\b\n" +
-	"\x06_reachJ\x04\b\a\x10\b\"\x90\x01\n" +
+	"\x06_reachJ\x04\b\a\x10\bJ\x04\b\x13\x10\x14\"\x90\x01\n" +
 	"\aCanvass\x122\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1e.meridian.control.Canvass.StepR\x04step\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\"7\n" +
@@ -5957,7 +6172,21 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"ASK_AROUND\x10\x00\x12\a\n" +
 	"\x03ASK\x10\x01\x12\t\n" +
 	"\x05ROOMY\x10\x02\x12\v\n" +
-	"\aREACHED\x10\x03\"B\n" +
+	"\aREACHED\x10\x03\"h\n" +
+	"\x05Delay\x12\x1b\n" +
+	"\tcpu_nanos\x18\x01 \x01(\x03R\bcpuNanos\x12\x1d\n" +
+	"\n" +
+	"disk_nanos\x18\x02 \x01(\x03R\tdiskNanos\x12#\n" +
+	"\rnetwork_nanos\x18\x03 \x01(\x03R\fnetworkNanos\"P\n" +
+	"\x04Ping\x12\x17\n" +
+	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12/\n" +
+	"\x06answer\x18\x02 \x01(\v2\x17.meridian.control.DelayR\x06answer\"\x82\x01\n" +
+	"\vSlowReplica\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\x1b\n" +
+	"\twaits_for\x18\x02 \x01(\tR\bwaitsFor\x12\x1f\n" +
+	"\vdelay_nanos\x18\x03 \x01(\x03R\n" +
+	"delayNanos\x12\x1b\n" +
+	"\tage_nanos\x18\x04 \x01(\x03R\bageNanos\"B\n" +
 	"\aSqueeze\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\x01 \x01(\x03R\troomBytes\x12\x18\n" +
@@ -6035,7 +6264,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06groups\x18\n" +
 	" \x03(\rR\x06groups\x126\n" +
 	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\x123\n" +
-	"\x05usage\x18F \x03(\v2\x1d.meridian.control.TenantUsageR\x05usage\"\xbc\x05\n" +
+	"\x05usage\x18F \x03(\v2\x1d.meridian.control.TenantUsageR\x05usage\"\xa9\x06\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -6063,7 +6292,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"group_time\x18  \x01(\x03R\tgroupTime\x12#\n" +
 	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\x12$\n" +
 	"\x0ecatch_up_bytes\x18< \x01(\x03R\fcatchUpBytes\x12&\n" +
-	"\x0fcatch_up_sender\x18= \x01(\rR\rcatchUpSender\"\x90\x01\n" +
+	"\x0fcatch_up_sender\x18= \x01(\rR\rcatchUpSender\x121\n" +
+	"\x04slow\x18n \x03(\v2\x1d.meridian.control.SlowReplicaR\x04slow\x128\n" +
+	"\bgave_way\x18o \x01(\v2\x1d.meridian.control.SlowReplicaR\agaveWay\"\x90\x01\n" +
 	"\x05Clock\x12\x14\n" +
 	"\x05shown\x18\x01 \x01(\x03R\x05shown\x12\x1a\n" +
 	"\bfollowed\x18\x02 \x01(\x03R\bfollowed\x12\x1a\n" +
@@ -6196,7 +6427,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -6238,32 +6469,35 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*DiskCredit)(nil),        // 37: meridian.control.DiskCredit
 	(*Standing)(nil),          // 38: meridian.control.Standing
 	(*Canvass)(nil),           // 39: meridian.control.Canvass
-	(*Squeeze)(nil),           // 40: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),       // 41: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 42: meridian.control.Question
-	(*UsageQuestion)(nil),     // 43: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),       // 44: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),      // 45: meridian.control.ServiceUsage
-	(*Lives)(nil),             // 46: meridian.control.Lives
-	(*TimelineQuestion)(nil),  // 47: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 48: meridian.control.Timeline
-	(*Addresses)(nil),         // 49: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 50: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 51: meridian.control.ExportQuestion
-	(*Report)(nil),            // 52: meridian.control.Report
-	(*Health)(nil),            // 53: meridian.control.Health
-	(*Clock)(nil),             // 54: meridian.control.Clock
-	(*GatewayClock)(nil),      // 55: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 56: meridian.control.Backlog
-	(*Load)(nil),              // 57: meridian.control.Load
-	(*ModuleLoad)(nil),        // 58: meridian.control.ModuleLoad
-	(*LongWait)(nil),          // 59: meridian.control.LongWait
-	(*Pool)(nil),              // 60: meridian.control.Pool
-	(*Refused)(nil),           // 61: meridian.control.Refused
-	(*CalendarLead)(nil),      // 62: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 63: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 64: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 65: meridian.control.ExportPage
+	(*Delay)(nil),             // 40: meridian.control.Delay
+	(*Ping)(nil),              // 41: meridian.control.Ping
+	(*SlowReplica)(nil),       // 42: meridian.control.SlowReplica
+	(*Squeeze)(nil),           // 43: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),       // 44: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 45: meridian.control.Question
+	(*UsageQuestion)(nil),     // 46: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),       // 47: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),      // 48: meridian.control.ServiceUsage
+	(*Lives)(nil),             // 49: meridian.control.Lives
+	(*TimelineQuestion)(nil),  // 50: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 51: meridian.control.Timeline
+	(*Addresses)(nil),         // 52: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 53: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 54: meridian.control.ExportQuestion
+	(*Report)(nil),            // 55: meridian.control.Report
+	(*Health)(nil),            // 56: meridian.control.Health
+	(*Clock)(nil),             // 57: meridian.control.Clock
+	(*GatewayClock)(nil),      // 58: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 59: meridian.control.Backlog
+	(*Load)(nil),              // 60: meridian.control.Load
+	(*ModuleLoad)(nil),        // 61: meridian.control.ModuleLoad
+	(*LongWait)(nil),          // 62: meridian.control.LongWait
+	(*Pool)(nil),              // 63: meridian.control.Pool
+	(*Refused)(nil),           // 64: meridian.control.Refused
+	(*CalendarLead)(nil),      // 65: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 66: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 67: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 68: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	6,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -6305,45 +6539,50 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	34, // 36: meridian.control.Standing.copying:type_name -> meridian.control.Progress
 	27, // 37: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
 	37, // 38: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	41, // 39: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	40, // 40: meridian.control.Standing.squeeze:type_name -> meridian.control.Squeeze
-	39, // 41: meridian.control.Standing.canvass:type_name -> meridian.control.Canvass
-	2,  // 42: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	49, // 43: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	50, // 44: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	51, // 45: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	46, // 46: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	47, // 47: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	43, // 48: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	45, // 49: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	6,  // 50: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	53, // 51: meridian.control.Report.health:type_name -> meridian.control.Health
-	57, // 52: meridian.control.Report.load:type_name -> meridian.control.Load
-	65, // 53: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	48, // 54: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	44, // 55: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	56, // 56: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	54, // 57: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	55, // 58: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	59, // 59: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	59, // 60: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	54, // 61: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	64, // 62: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	63, // 63: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	62, // 64: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	60, // 65: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	60, // 66: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	60, // 67: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	61, // 68: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	59, // 69: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	58, // 70: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	3,  // 71: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	4,  // 72: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	40, // 39: meridian.control.Standing.delay:type_name -> meridian.control.Delay
+	41, // 40: meridian.control.Standing.ping:type_name -> meridian.control.Ping
+	44, // 41: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	43, // 42: meridian.control.Standing.squeeze:type_name -> meridian.control.Squeeze
+	39, // 43: meridian.control.Standing.canvass:type_name -> meridian.control.Canvass
+	2,  // 44: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	40, // 45: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	52, // 46: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	53, // 47: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	54, // 48: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	49, // 49: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	50, // 50: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	46, // 51: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	48, // 52: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	6,  // 53: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	56, // 54: meridian.control.Report.health:type_name -> meridian.control.Health
+	60, // 55: meridian.control.Report.load:type_name -> meridian.control.Load
+	68, // 56: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	51, // 57: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	47, // 58: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	59, // 59: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	57, // 60: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	58, // 61: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	62, // 62: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	42, // 63: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	42, // 64: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	62, // 65: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	57, // 66: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	67, // 67: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	66, // 68: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	65, // 69: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	63, // 70: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	63, // 71: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	63, // 72: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	64, // 73: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	62, // 74: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	61, // 75: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	3,  // 76: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	4,  // 77: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -6381,7 +6620,7 @@ func file_internal_grid_control_control_proto_init() {
 	}
 	file_internal_grid_control_control_proto_msgTypes[30].OneofWrappers = []any{}
 	file_internal_grid_control_control_proto_msgTypes[33].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[37].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[40].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -6392,15 +6631,15 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Retired)(nil),
 		(*Question_Usage)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[45].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[54].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[48].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   61,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,10 @@ type Hardware struct {
 	Skew time.Duration
 	// Drag is the most that is added to the service time of each kind of work.
 	Drag [world.Background + 1]time.Duration
+	// Throttle, unless it is 0, is a period of which the process runs only for the first tenth.
+	Throttle time.Duration
+	// Latency is added to each frame that it sends.
+	Latency time.Duration
 	// Hung names the lanes that run nothing, as if they waited for a disk that doesn't answer.
 	Hung []string
 }
@@ -112,7 +116,7 @@ func (l *Life) Random() uint64 { return l.u.Rand.Uint64() }
 // Send implements world.World.
 func (l *Life) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
 	if !l.ended {
-		l.u.send(link{l.id, to, channel}, l.Formats, frame)
+		l.u.send(l, link{l.id, to, channel}, frame)
 	}
 }
 
@@ -179,6 +183,10 @@ func (n *lane) serviceTime() (d time.Duration) {
 func (n *lane) runNext() {
 	if n.life.ended || n.life.paused {
 		n.awake = false
+		return
+	}
+	if period, now := n.life.hardware.Throttle, n.life.u.now; period > 0 && now%period > period/10 {
+		n.life.u.After(period-now%period, n.step)
 		return
 	}
 	if slices.Contains(n.life.hardware.Hung, n.name) {

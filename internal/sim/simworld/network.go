@@ -56,7 +56,8 @@ func (u *Universe) isCut(from, to grid.NodeID) bool {
 	return slices.ContainsFunc(u.cuts, func(c *Cut) bool { return c.loses(from, to) })
 }
 
-func (u *Universe) send(l link, formats int, frame []byte) {
+func (u *Universe) send(sender *Life, l link, frame []byte) {
+	formats, latency := sender.Formats, sender.hardware.Latency
 	if u.Forge != nil {
 		frame = u.Forge(l.from, l.to, frame)
 	}
@@ -80,7 +81,7 @@ func (u *Universe) send(l link, formats int, frame []byte) {
 			life.MeetStranger(l.from)
 		}
 	}
-	delay := u.Weather.Delay/4 + time.Duration(u.Rand.Int64N(int64(u.Weather.Delay*3/4)+1))
+	delay := latency + u.Weather.Delay/4 + time.Duration(u.Rand.Int64N(int64(u.Weather.Delay*3/4)+1))
 	if u.Chance(u.Weather.Repeat) {
 		u.After(delay+u.Between(time.Microsecond, longestStray), arrive)
 	}

@@ -1,10 +1,10 @@
-package process
+package bench
 
 import "github.com/prometheus/procfs"
 
-// CPUTimes returns the seconds of CPU time that this machine has ever used, and those that it wanted and was denied by
+// cpuTimes returns the seconds of CPU time that this machine has ever used, and those that it wanted and was denied by
 // its hypervisor. Both are 0 on a system that doesn't say.
-func CPUTimes() (used, stolen float64) {
+func cpuTimes() (used, stolen float64) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0, 0

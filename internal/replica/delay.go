@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/limits"
+	"meridian/internal/replica/handover"
+	"meridian/internal/world"
+)
+
+// Each replica measures, in the same way, how long calls would wait for it if it led. Package handover compares those delays.
+//
+//	CPU       how late its ticks come. That shows a quota, a hypervisor, a neighbour and swapping alike.
+//	disk      how long its log's flushes take, or a probe is overdue.
+//	network   its round trip to a majority. Replicas ping each other only while their leader is slow.
+//	apply     only a leader can see who finishes the same entries first: see succession.go.
+
+const (
+	// wakeUps is how often a call waits for its leader to be run: as it arrives, is committed, and is confirmed.
+	wakeUps = 3
+	// staleWindows of DelayWindow is the age at which a flush or a round trip no longer says anything.
+	staleWindows = 2
+	// pingsPerWindow is how often a slow leader pings. Followers ping each other twice in that time.
+	pingsPerWindow = 10
+)
+
+// delays belongs to the control lane.
+type delays struct {
+	world    world.World
+	self     grid.NodeID
+	replicas int
+	window   *limits.Duration
+
+	meter     handover.Meter
+	tickedAt  time.Duration
+	flushed   uint64 // the log's last durable index
+	flushedAt time.Duration
+	pingedAt  time.Duration
+	pongs     [grid.MaxReplicas]pong
+	gaveWay   gaveWay
+}
+
+// A pong is a peer's last answer to a ping.
+type pong struct {
+	sentAt, roundTrip time.Duration
+	delay             handover.Delay // the peer's
+}
+
+// measureDelay is called at the start of each tick.
+func (r *Replica) measureDelay() {
+	d, now := &r.delays, r.world.Elapsed()
+	interval := now - d.tickedAt
+	if d.tickedAt = now; r.ticks == 0 {
+		return
+	}
+	if flushed := r.log.Flushed(); flushed != d.flushed || r.node.FlushingFor() > 0 {
+		d.flushed, d.flushedAt = flushed, now
+	}
+	disk := r.probes.overdue()
+	if d.fresh(d.flushedAt) {
+		disk = max(disk, r.node.FlushTime())
+	}
+	network, _ := d.majorityRoundTrip()
+	sample := handover.Delay{handover.CPU: wakeUps * max(0, interval-r.tickInterval()), handover.Disk: disk, handover.Network: network}
+	d.meter.Add(sample, interval, d.window.Use())
+}
+
+func (d *delays) fresh(at time.Duration) bool {
+	return at != 0 && d.world.Elapsed()-at < staleWindows*d.window.Get()
+}
+
+func (d *delays) mean() handover.Delay { return d.meter.Mean(d.window.Get()) }
+
+func (d *delays) majorityRoundTrip() (time.Duration, bool) {
+	times := make([]time.Duration, 1, grid.MaxReplicas+1) // its own is 0
+	for _, p := range d.pongs {
+		if d.fresh(p.sentAt) {
+			times = append(times, p.roundTrip)
+		}
+	}
+	if slices.Sort(times); len(times) < grid.Majority(d.replicas) {
+		return 0, false
+	}
+	return times[grid.Majority(d.replicas)-1], true
+}
+
+// report has the last round trip in place of the mean, which is too low until pings have gone on for a whole window.
+func (d *delays) report() *control.Delay {
+	mean := d.mean()
+	network, _ := d.majorityRoundTrip()
+	return &control.Delay{CpuNanos: int64(mean[handover.CPU]), DiskNanos: int64(mean[handover.Disk]), NetworkNanos: int64(network)}
+}
+
+func delayOf(d *control.Delay) handover.Delay {
+	return handover.Delay{
+		handover.CPU: time.Duration(d.GetCpuNanos()), handover.Disk: time.Duration(d.GetDiskNanos()), handover.Network: time.Duration(d.GetNetworkNanos()),
+	}
+}
+
+// pingPeers does nothing if it has done so within the gap.
+func (d *delays) pingPeers(gap time.Duration) {
+	now := d.world.Elapsed()
+	if d.pingedAt != 0 && now-d.pingedAt < gap {
+		return
+	}
+	d.pingedAt = now
+	for i := range d.replicas {
+		if i != int(d.self.Index) {
+			d.send(i, &control.Ping{SentAt: int64(now)})
+		}
+	}
+}
+
+// send goes round the entries that are on their way. Those would queue for any leader.
+func (d *delays) send(to int, ping *control.Ping) {
+	frame := control.Append([]byte{byte(grid.FrameStanding)}, &control.Standing{Ping: ping})
+	d.world.Send(grid.NodeID{Group: d.self.Group, Index: uint16(to)}, grid.Pulse, frame)
+}
+
+func (d *delays) onPing(from int, fromLeader bool, ping *control.Ping) {
+	sentAt, now := time.Duration(ping.SentAt), d.world.Elapsed()
+	switch {
+	case ping.Answer == nil:
+		if d.send(from, &control.Ping{SentAt: ping.SentAt, Answer: d.report()}); fromLeader {
+			d.pingPeers(d.window.Get() / 2)
+		}
+	case sentAt > d.pongs[from].sentAt && sentAt <= d.pingedAt:
+		d.pongs[from] = pong{sentAt, max(now-sentAt, 1), delayOf(ping.Answer)}
+	}
+}

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/replica/handover"
+)
+
+// succession gathers a leader's inputs for package handover, and knows which replicas are slow.
+type succession struct {
+	controller  handover.Controller
+	predecessor *int // the replica that gave way to this leader, once it has said so
+
+	tickedAt   time.Duration
+	troubledAt time.Duration                   // when calls last waited long enough for a comparison to be worth its pings
+	idleAt     [grid.MaxReplicas]time.Duration // when each replica was last seen with nothing to apply
+	// The time for which calls wait to be applied: here, and where the quickest follower would lead.
+	ownQueue, bestQueue handover.Meter
+	slow                [grid.MaxReplicas]slowness
+}
+
+// slowness is a replica's, beside a majority of its group.
+type slowness struct {
+	since time.Duration // 0 if it isn't slow
+	cause handover.Cause
+	delay time.Duration
+}
+
+// gaveWay is a replica's record of when it last gave up the lead for being slow.
+type gaveWay struct {
+	slowness
+	term    uint64
+	backoff int
+}
+
+// backoffFor returns what the leader of a term is to start with.
+func (g *gaveWay) backoffFor(term uint64) uint32 {
+	if term != g.term+1 {
+		return 0
+	}
+	return uint32(g.backoff)
+}
+
+// fasterSuccessor returns a follower that would serve much better, if it is time to give way. It is called at every tick.
+func (l *leader) fasterSuccessor() (successor int, ok bool) {
+	r, s, now := l.r, &l.succession, l.r.world.Elapsed()
+	window := r.limits.DelayWindow.Get()
+	l.findSlowReplicas()
+	l.measureQueues()
+	in := handover.Inputs{Tenure: now - l.since, Own: r.delays.mean(), Latest: r.delays.meter.Latest(), Predecessor: l.predecessorsDelay()}
+	in.Own[handover.Apply], in.Latest[handover.Apply] = s.ownQueue.Mean(window).Total(), s.ownQueue.Latest().Total()
+
+	if r.limits.SlowBy.Reached(in.Own.Total()-in.Own[handover.Network]) || l.timed != 0 && r.limits.SlowBy.Reached(now-l.timedAt) {
+		s.troubledAt = now
+	}
+	if r.delays.fresh(s.troubledAt) {
+		r.delays.pingPeers(window / pingsPerWindow)
+		in.Followers = l.candidates(in.Own[handover.Apply])
+	}
+	d, ok := s.controller.Step(in, r.limits)
+	if ok {
+		r.cfg.Log.Warn("this leader is slow, and gives way", "calls_wait_for", d.Cause.String(), "here", in.Own[d.Cause].String(),
+			"follower", d.To.Index, "there", d.To.Delay[d.Cause].String())
+		r.cfg.Event("slow leader gave way")
+		r.relievedAt[d.To.Index] = now
+		r.delays.gaveWay = gaveWay{slowness{now, d.Cause, in.Own[d.Cause]}, r.node.Term(), s.controller.Backoff}
+	}
+	return d.To.Index, ok
+}
+
+// predecessorsDelay also takes over that replica's backoff, when it first hears of it.
+func (l *leader) predecessorsDelay() handover.Delay {
+	s, standings := &l.succession, l.facts.standings
+	if s.predecessor == nil {
+		i := slices.IndexFunc(standings, func(s *control.Standing) bool { return s.GetBackoff() > 0 })
+		if i < 0 {
+			return handover.Delay{}
+		}
+		s.predecessor, s.controller.Backoff = &i, int(standings[i].Backoff)
+	}
+	return delayOf(standings[*s.predecessor].Delay)
+}
+
+// measureQueues takes calls to have waited for as long as the leader has been busy. A follower that has finished the same
+// entries would have no queue. So one that is k times as fast is found to have a k-th of it.
+func (l *leader) measureQueues() {
+	r, s, now := l.r, &l.succession, l.r.world.Elapsed()
+	window, self := r.limits.DelayWindow.Get(), r.cfg.Self.Index
+	applying, overtaken := r.state.applied < r.node.Commit(), false
+	for i := range r.cfg.Replicas {
+		if i != int(self) && l.appliedBy(i) >= r.node.Commit() {
+			s.idleAt[i], overtaken = now, applying
+		}
+	}
+	if !applying && !l.backlogged {
+		s.idleAt[self] = now
+	}
+	// A queue that moves counts for one window at most, and one that doesn't for all of its wait.
+	own := min(now-s.idleAt[self], window)
+	if r.state.fed > r.state.applied {
+		own = max(own, now-r.state.appliedAt)
+	}
+	best := own
+	if overtaken {
+		best = 0
+	} else if r.state.applied < l.first { // while all replay their logs, none could serve
+		own, best = 0, 0
+	}
+	interval := now - cmp.Or(s.tickedAt, l.since)
+	s.ownQueue.Add(handover.Delay{handover.Apply: own}, interval, window)
+	s.bestQueue.Add(handover.Delay{handover.Apply: best}, interval, window)
+	s.tickedAt = now
+}
+
+func (l *leader) appliedBy(index int) uint64 {
+	return max(l.r.state.agreement.peers[index].last.index, l.facts.standings[index].GetApplied())
+}
+
+// candidates returns the followers that could lead at once, and reach a majority. Those that have applied most come first.
+func (l *leader) candidates(ownQueue time.Duration) (followers []handover.Follower) {
+	r, s := l.r, &l.succession
+	window := r.limits.DelayWindow.Get()
+	for i, p := range r.delays.pongs[:r.cfg.Replicas] {
+		if !r.delays.fresh(p.sentAt) || p.delay[handover.Network] == 0 || !l.facts.maySucceed(i, l.facts.keepsUp) {
+			continue
+		}
+		if s.predecessor == nil && l.facts.gaveBack(i) { // and not for being slow, which the backoff covers
+			continue
+		}
+		if p.delay[handover.Apply] = ownQueue; s.idleAt[i] != 0 && r.world.Elapsed()-s.idleAt[i] < window {
+			p.delay[handover.Apply] = s.bestQueue.Mean(window).Total()
+		}
+		followers = append(followers, handover.Follower{Index: i, Delay: p.delay})
+	}
+	slices.SortStableFunc(followers, func(a, b handover.Follower) int { return cmp.Compare(l.appliedBy(b.Index), l.appliedBy(a.Index)) })
+	return followers
+}
+
+// keepsUp reports whether a replica could serve at once if it were to lead, and would not hand back for lack of a copy.
+func (f *facts) keepsUp(s *control.Standing) bool {
+	for _, c := range f.r.state.chores.Checks {
+		if c.Verified && !slices.Contains(s.GetVerified(), uint64(c.Move)) {
+			return false
+		}
+	}
+	return s.GetSound() && !f.r.limits.ScribeMaxLag.Exceeded(f.r.state.applied-min(f.r.state.applied, s.Applied))
+}
+
+// findSlowReplicas compares each replica's CPU and disk with a majority's. It asks for twice the difference that moves the
+// lead, since nothing but a second's reports stands behind it.
+func (l *leader) findSlowReplicas() {
+	f := &l.facts
+	var usual handover.Delay
+	known := false
+	for _, c := range []handover.Cause{handover.CPU, handover.Disk} {
+		usual[c], known = ofMajority(f, func(_ int, s *control.Standing) time.Duration { return -delayOf(s.Delay)[c] })
+		usual[c] = -usual[c]
+	}
+	for i, standing := range f.standings {
+		own, slow := delayOf(standing.GetDelay()), &l.succession.slow[i]
+		own[handover.Network] = 0
+		if excess, cause := own.Excess(usual); known && l.r.limits.SlowBy.Reached(excess/2) {
+			*slow = slowness{cmp.Or(slow.since, l.r.world.Elapsed()), cause, own[cause]}
+		} else {
+			*slow = slowness{}
+		}
+	}
+}
+
+// slow reports whether a replica is far slower than a majority, or its disk far fuller. Such a one isn't waited for, nor
+// asked to lead.
+func (f *facts) slow(index int) bool {
+	return f.short(index) || f.r.leader.succession.slow[index].since != 0
+}
+
+func (s slowness) describe(replica int, now time.Duration) *control.SlowReplica {
+	if s.since == 0 {
+		return nil
+	}
+	return &control.SlowReplica{Replica: uint32(replica), WaitsFor: s.cause.String(), DelayNanos: int64(s.delay), AgeNanos: int64(now - s.since)}
+}
+
+// describeSlowness completes a replica's health.
+func (r *Replica) describeSlowness(h *control.Health) {
+	now := r.world.Elapsed()
+	if r.node.Term() > r.delays.gaveWay.term {
+		h.GaveWay = r.delays.gaveWay.describe(int(r.cfg.Self.Index), now)
+	}
+	for i := 0; r.leader != nil && i < r.cfg.Replicas; i++ {
+		if slow := r.leader.succession.slow[i].describe(i, now); slow != nil && r.node.Live(i) {
+			h.Slow = append(h.Slow, slow)
+		}
+	}
+}
