@@ -16,14 +16,15 @@ var floors = []string{
 	"node localgrid history",
 	"gateway console provision archive witness workload client",
 	"admin transport replica",
-	"stall router balance health token pki pipeline consensus transfer process guestbuild program",
+	"stall router balance health token pki pipeline consensus transfer guestbuild program",
+	"process",
 	"formats",
 	"host registry topology outcome",
 	"machine",
 	"stream upgrade",
 	"sandbox store wal world",
 	"timeline",
-	"grid limits diskspace",
+	"grid limits diskspace connlimit",
 	"wire api sdk model admission knownbug",
 }
 

@@ -92,7 +92,7 @@ func New(cfg Config) (*Client, error) {
 		return nil, errors.New("the token holds a space or another character that no token has")
 	}
 	cfg.setDefaults()
-	c := &Client{cfg: cfg, tls: &tls.Config{MinVersion: tls.VersionTLS13}, epoch: time.Now()}
+	c := &Client{cfg: cfg, tls: &tls.Config{MinVersion: tls.VersionTLS12}, epoch: time.Now()}
 	for _, gateway := range cfg.Gateways {
 		u, err := parseGateway(gateway)
 		if err != nil {
@@ -121,22 +121,36 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err = c.findGateway(ctx, shortestSilence); timedOut(err) && !isFinal(err) && ctx.Err() == nil {
+		err = c.findGateway(ctx, longestSilence)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// findGateway also spares the links, which have yet to start, a try of each gateway that it has found to fail.
+func (c *Client) findGateway(ctx context.Context, silence time.Duration) error {
 	var failures []error
-	for _, gateway := range c.gateways {
-		conn, err := c.connect(ctx, gateway)
+	for i, gateway := range c.gateways {
+		conn, err := c.connect(ctx, gateway, silence)
 		if err == nil {
 			conn.Close()
-			return c, nil
+		} else if e, ok := errors.AsType[*Error](err); !ok || e.Code != outcome.Forbidden.String() { // a token that may only view is valid all the same
+			if failures = append(failures, err); isFinal(err) {
+				break
+			}
+			continue
 		}
-		if e, ok := errors.AsType[*Error](err); ok && e.Code == outcome.Forbidden.String() {
-			return c, nil // a token that may only view is valid all the same
+		c.api.preferred.Store(int64(i))
+		for _, l := range c.links {
+			l.gateway = max(l.gateway, i)
 		}
-		if failures = append(failures, err); isFinal(err) {
-			break
-		}
+		return nil
 	}
-	c.Close()
-	return nil, errors.Join(failures...)
+	return errors.Join(failures...)
 }
 
 func parseGateway(s string) (*url.URL, error) {
@@ -173,7 +187,7 @@ func (c *Client) Close() error {
 		l.close()
 	}
 	c.running.Wait()
-	c.api.transport.CloseIdleConnections()
+	c.api.close()
 	return nil
 }
 

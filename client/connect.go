@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +24,7 @@ import (
 	"meridian/internal/pipeline"
 )
 
-// connectTimeout covers a connection and its handshakes.
+// connectTimeout covers a connection and its handshakes, with a gateway that is never silent for long.
 const connectTimeout = 3 * time.Second
 
 // A connection is a pipeline to one gateway.
@@ -31,34 +32,61 @@ type connection struct {
 	net.Conn
 	socket    net.Conn // under any TLS
 	in        *bufio.Reader
-	extended  time.Time
 	takesEras bool // an older gateway does not
+	*watch
 }
 
-// Read fails when the gateway has missed its heartbeats: a paused process breaks no connection.
-func (c *connection) Read(b []byte) (int, error) {
-	if now := time.Now(); now.Sub(c.extended) > pipeline.Heartbeat {
-		c.extended = now
-		c.SetReadDeadline(now.Add(silenceLimit))
+// A watch fails the reads from a gateway that has missed its heartbeats: a paused process breaks no connection.
+type watch struct {
+	silence         time.Duration // that is allowed at first
+	began, extended time.Time
+}
+
+func (w *watch) silenceLimit(now time.Time) time.Duration {
+	if now.Sub(w.began) > steadyAfter {
+		return shortestSilence
 	}
-	return c.Conn.Read(b)
+	return w.silence
+}
+
+type watchedSocket struct {
+	net.Conn
+	*watch
+}
+
+func (s watchedSocket) Read(b []byte) (int, error) {
+	if now := time.Now(); now.Sub(s.extended) > pipeline.Heartbeat/2 {
+		s.extended = now
+		s.SetReadDeadline(now.Add(s.silenceLimit(now)))
+	}
+	n, err := s.Conn.Read(b)
+	if timedOut(err) { // it may be this process that was paused, while the heartbeats came
+		s.SetReadDeadline(time.Now().Add(pipeline.Heartbeat / 2))
+		return s.Conn.Read(b)
+	}
+	return n, err
+}
+
+func timedOut(err error) bool {
+	return errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
 }
 
 // Close skips TLS's farewell, which could wait on a gateway that has stopped reading.
 func (c *connection) Close() error { return c.socket.Close() }
 
-func (c *Client) connect(ctx context.Context, gateway *url.URL) (*connection, error) {
+func (c *Client) connect(ctx context.Context, gateway *url.URL, silence time.Duration) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(gateway.Hostname(), cmp.Or(gateway.Port(), gateway.Scheme)))
+	socket, err := (&net.Dialer{Timeout: silence}).DialContext(ctx, "tcp", net.JoinHostPort(gateway.Hostname(), cmp.Or(gateway.Port(), gateway.Scheme)))
 	if err != nil {
 		return nil, err
 	}
-	conn := &connection{Conn: socket, socket: socket}
+	w := &watch{silence: silence, began: time.Now()}
+	conn := &connection{Conn: watchedSocket{socket, w}, socket: socket, watch: w}
 	if gateway.Scheme == "https" {
 		config := c.tls.Clone()
 		config.ServerName, config.NextProtos = gateway.Hostname(), []string{"http/1.1"}
-		conn.Conn = tls.Client(socket, config)
+		conn.Conn = tls.Client(conn.Conn, config)
 	}
 	conn.in = bufio.NewReaderSize(conn, 64<<10)
 	disarm := context.AfterFunc(ctx, func() { conn.Close() })
@@ -98,29 +126,28 @@ func (c *Client) upgrade(conn *connection, gateway *url.URL) error {
 			return newError(code, problem.Detail)
 		}
 	}
-	return fmt.Errorf("this is no gateway: it answered %q", response.Status)
+	return proxyError(response)
 }
 
 // failover sends the API's requests to a gateway that can be reached.
 type failover struct {
 	client    *Client
-	transport *http.Transport
+	routes    []*route // by gateway
 	preferred atomic.Int64
 }
 
 func newFailover(c *Client) *failover {
-	// HTTP/2 pings, so a gateway that is paused fails its requests instead of holding them.
-	protocols := new(http.Protocols)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	return &failover{client: c, transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:     c.tls.Clone(),
-		TLSHandshakeTimeout: connectTimeout,
-		IdleConnTimeout:     time.Minute,
-		Protocols:           protocols,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: silenceLimit, PingTimeout: 2 * silenceLimit},
-	}}
+	f := &failover{client: c}
+	for range c.gateways {
+		f.routes = append(f.routes, newRoute(c))
+	}
+	return f
+}
+
+func (f *failover) close() {
+	for _, r := range f.routes {
+		r.close()
+	}
 }
 
 // Do implements connect.HTTPClient.
@@ -138,14 +165,18 @@ func (f *failover) Do(request *http.Request) (response *http.Response, err error
 				return nil, err
 			}
 		}
-		if response, err = f.transport.RoundTrip(attempt); err == nil {
-			return response, nil
+		if response, err = f.routes[i].roundTrip(attempt); err == nil {
+			if response, err = checkAuthor(response); err == nil {
+				return response, nil
+			}
 		}
 		f.preferred.Store(i + 1)
 		// Without TLS, a gateway that hangs seems to take a connection. These two only read, and commands begin with them.
 		reads := request.URL.Path == apiv1connect.GridExportProcedure || request.URL.Path == apiv1connect.GridDirectoryProcedure
 		failure, ok := errors.AsType[*net.OpError](err)
-		if unsent := !connected.Load() || ok && failure.Op == "dial"; !unsent && !reads || request.GetBody == nil || request.Context().Err() != nil {
+		proxy, proxied := errors.AsType[*ProxyError](err)
+		unsent := !connected.Load() || ok && failure.Op == "dial" || proxied && proxy.Refused()
+		if !unsent && !reads || request.GetBody == nil || request.Context().Err() != nil {
 			break
 		}
 	}
@@ -158,7 +189,7 @@ func inDoubt(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
 		failure, ok := errors.AsType[*connect.Error](err)
-		if !ok || ctx.Err() != nil || failure.Code() == connect.CodeUnavailable || failure.Code() == connect.CodeDeadlineExceeded {
+		if _, proxied := errors.AsType[*ProxyError](err); !ok || proxied || ctx.Err() != nil || failure.Code() == connect.CodeUnavailable || failure.Code() == connect.CodeDeadlineExceeded {
 			return response, err
 		}
 		if !connect.IsWireError(err) || failure.Code() == connect.CodeCanceled { // a gateway cancels what it serves as it stops

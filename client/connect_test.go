@@ -39,7 +39,7 @@ func TestARequestGoesToTheNextGatewayIfThatIsSafe(t *testing.T) {
 		}
 		defer client.Close()
 		f := newFailover(client)
-		defer f.transport.CloseIdleConnections()
+		defer f.close()
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://grid"+c.procedure, strings.NewReader("{}"))
 		response, err := f.Do(request)
 		if err == nil {

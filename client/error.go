@@ -27,7 +27,7 @@ type Error struct {
 	Group      int           // where the call had its turn, if Epoch is not 0
 	Epoch      uint32
 
-	cause error // the context's error, if that is what ended the wait
+	cause error // the context's error or a *ProxyError, if that is what ended the wait
 }
 
 func (e *Error) Error() string {

@@ -16,8 +16,10 @@ const (
 	retryEvery = 20 * time.Millisecond  // the tick, while any call waits to be sent again
 	sweepEvery = 250 * time.Millisecond // timeouts are this coarse, so that no call needs a timer
 
-	// silenceLimit is how long a gateway may miss its heartbeats.
-	silenceLimit = 6 * pipeline.Heartbeat
+	// A gateway is left after shortestSilence. If the next is silent too, the network or this machine is more likely to be
+	// slow, so the limit doubles, until a connection has lasted for steadyAfter.
+	shortestSilence, longestSilence = 750 * time.Millisecond, 3 * time.Second
+	steadyAfter                     = 2 * longestSilence
 	// barrenLimit is how long a gateway may give no outcome before its giving up sends a link to the next.
 	barrenLimit = attemptTimeout / 2
 
@@ -246,13 +248,22 @@ func (l *link) retry() {
 // run keeps the link connected, going round the gateways.
 func (l *link) run() {
 	c := l.client
+	silence, refusals := shortestSilence, 0
 	for pause := shortestRedial; ; l.gateway++ {
-		conn, err := c.connect(c.ctx, c.gateways[l.gateway%len(c.gateways)])
+		conn, err := c.connect(c.ctx, c.gateways[l.gateway%len(c.gateways)], silence)
 		if err == nil {
-			began := time.Now()
-			if err = l.serve(conn); time.Since(began) > longestRedial {
+			err = l.serve(conn)
+			if silence = conn.silenceLimit(time.Now()); time.Since(conn.began) > longestRedial {
 				pause = shortestRedial
 			}
+		}
+		if timedOut(err) {
+			silence = min(2*silence, longestSilence)
+		}
+		if proxy, ok := errors.AsType[*ProxyError](err); !ok || !proxy.lasting() {
+			refusals = 0
+		} else if refusals++; refusals >= len(c.gateways) {
+			err = &Error{Kind: ErrRefused, Code: outcome.Unavailable.String(), Detail: proxy.Error(), cause: proxy}
 		}
 		l.disconnected(err)
 		select {

@@ -67,6 +67,8 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [catch-up](catch-up.md): going on with another peer when the sender of a whole state dies.
 - [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
 - [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.
+- [slow-leaders](slow-leaders.md): one rule by which a leader gives way, whatever slows it.
+- [a-nodes-surroundings](a-nodes-surroundings.md): blocked logs, idle connections, silent gateways and proxies.
 - [hung-disks](hung-disks.md): noticing a disk that gives no error and no answer, in an idle group too.
 - [stolen-time](stolen-time.md): handing over the lead from a machine that is denied CPU time.
 - [a-cut-from-a-gateway](a-cut-from-a-gateway.md): reaching a leader through a follower or another gateway.

@@ -13,7 +13,7 @@ Most of those groups' followers lost nothing.
 |---|---|
 | Call it noise of the test bed | Users run on virtual machines too, and a group has six other machines to choose from. |
 | Compare how long replicas take to apply an entry | It would also find a slow processor. But followers skip most handlers, so their times say little about the leader's. Not built. |
-| **Compare the stolen time that the kernel reports** | Chosen ([`replica/steal.go`](../internal/replica/steal.go)). Replicas that share a host see the same figure, so nothing happens there. |
+| **Compare the stolen time that the kernel reports** | Chosen, and later replaced by [one rule for slow leaders](slow-leaders.md). Replicas that share a host see the same figure, so nothing happens there. |
 
 ## Figures
 

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+
+	"meridian/client"
 )
 
 // advise puts what to do next on the line after an error.
@@ -40,6 +42,11 @@ func untrusted(err error) bool {
 	return is
 }
 
+func refusedByProxy(err error) bool {
+	proxy, is := errors.AsType[*client.ProxyError](err)
+	return is && proxy.Refused()
+}
+
 // explain adds what to do next to an error of the API.
 func (r *remote) explain(err error) error {
 	text := apiError{err}
@@ -48,6 +55,9 @@ func (r *remote) explain(err error) error {
 	}
 	if unreachable(err) {
 		return r.noGateway(text)
+	}
+	if refusedByProxy(err) {
+		return advise(text, "The grid has not seen this request. Check --endpoint, and the proxy's limits and rules: docs/deploy.md says what it must let through.")
 	}
 	switch connect.CodeOf(err) {
 	case connect.CodeUnauthenticated:

@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"meridian/internal/formats"
 	"meridian/internal/node"
+	"meridian/internal/process"
 	"meridian/internal/program"
 	"meridian/internal/topology"
 )
@@ -27,6 +31,7 @@ func nodeCommand() *cobra.Command {
 		Long: `Node runs the replica or gateway whose folder "meridian provision" has made. Flags
 override the folder's node.json. It logs JSON to standard error. On SIGTERM a leader
 hands over, and the node stops cleanly. If that takes over 20 s, it ends with an error.
+SIGHUP only has a gateway read its certificate again, as it does anyway every 2 s.
 
 A replica whose disk is empty, old or damaged catches up from its group by itself.`,
 		Example: `  meridian node /etc/meridian/3-0 --init     # once, if its data lies outside its folder
@@ -51,6 +56,7 @@ A replica whose disk is empty, old or damaged catches up from its group by itsel
 			if verbose {
 				level = slog.LevelDebug
 			}
+			detach(cmd)
 			return node.Run(cmd.Context(), folder, config, slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level})))
 		},
 	}
@@ -84,6 +90,14 @@ func rehearse(cmd *cobra.Command, folder topology.Folder, config *topology.Confi
 	}
 	_, err := fmt.Fprintln(cmd.OutOrStdout(), formats.Current)
 	return err
+}
+
+// detach keeps a node from waiting for whoever reads its log, and from ending with that reader or with a terminal.
+func detach(cmd *cobra.Command) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
+	if cmd.ErrOrStderr() == io.Writer(os.Stderr) {
+		cmd.Root().SetErr(process.Stderr)
+	}
 }
 
 func versionCommand() *cobra.Command {

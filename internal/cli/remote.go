@@ -207,7 +207,7 @@ func mayHaveHappened(err error) bool {
 // turnedAway reports whether a refusal may have come before the request's key was looked at, and so speaks for this copy only.
 func turnedAway(err error) bool {
 	code := connect.CodeOf(err)
-	return code == connect.CodeResourceExhausted || code == connect.CodeUnauthenticated || code == connect.CodeInternal
+	return refusedByProxy(err) || code == connect.CodeResourceExhausted || code == connect.CodeUnauthenticated || code == connect.CodeInternal
 }
 
 func overRate(err error) bool {

@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"meridian/internal/process"
 )
 
 // section is one heading of "meridian help" and the commands under it.
@@ -67,8 +69,9 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
+	defer process.Stderr.Flush()
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(stderr, "meridian:", err)
+		fmt.Fprintln(root.ErrOrStderr(), "meridian:", err)
 		return 1
 	}
 	return 0

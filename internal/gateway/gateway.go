@@ -114,7 +114,7 @@ func New(cfg Config) (*Gateway, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{cfg: cfg, strangers: strangers{turn: make(chan struct{}, 1)}}
+	g := &Gateway{cfg: cfg, strangers: newStrangers()}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Replicas: cfg.Replicas, Log: cfg.Log,
 		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Retire: cfg.Retire, Known: cfg.Known, Dir: cfg.Dir,

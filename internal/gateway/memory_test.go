@@ -23,6 +23,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
+	"meridian/internal/connlimit"
 	"meridian/internal/grid"
 	"meridian/internal/pipeline"
 	"meridian/internal/token"
@@ -318,7 +319,7 @@ func (c *countedConn) Close() error {
 
 func TestOnlyConnectionsThatHaveShownNoTokenArePushedOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s strangers
+		s := strangers{files: connlimit.NewPool(4 * maxNewcomers)}
 		var known, others atomic.Int64
 		s.meet(&countedConn{closed: &known}).recognise(&bearer{account: new(account)}, false)
 		for range maxNewcomers + 3 {
@@ -333,7 +334,7 @@ func (c *countedConn) Read(p []byte) (int, error) { return len(p), nil }
 
 func TestATokensWaitingConnectionsAreBoundedByWhatTheyHaveSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s strangers
+		s := strangers{files: connlimit.NewPool(4 * maxNewcomers)}
 		var served, others, own atomic.Int64
 		b := &bearer{account: new(account)}
 		meet := func(b *bearer, closed *atomic.Int64) *visitor {
@@ -354,7 +355,7 @@ func TestATokensWaitingConnectionsAreBoundedByWhatTheyHaveSent(t *testing.T) {
 
 func TestATokenPaysForOnlySoManyBusyConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s strangers
+		s := strangers{files: connlimit.NewPool(4 * maxNewcomers)}
 		var closed atomic.Int64
 		b := &bearer{account: new(account)}
 		begin := func() (*visitor, bool) {

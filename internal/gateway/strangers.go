@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"meridian/internal/connlimit"
 )
 
 const (
@@ -110,6 +112,7 @@ func beneathTLS(conn net.Conn) net.Conn {
 type visitor struct {
 	net.Conn
 	strangers *strangers
+	file      *connlimit.Slot
 	weight    atomic.Int64 // it stops growing beyond mostWeight
 
 	allowance      *rate.Limiter   // of bytes; only its reader uses it
@@ -233,6 +236,7 @@ func allowForARecord(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 
 func (v *visitor) Close() error {
 	v.endLife()
+	v.file.Release()
 	return v.Conn.Close()
 }
 
@@ -249,13 +253,15 @@ func (v *visitor) change(f func()) (unpaid bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	f()
-	home := &v.strangers.newcomers
+	home, state := &v.strangers.newcomers, connlimit.Unknown
 	if v.bearer != nil {
-		home = &v.bearer.waiting
+		home, state = &v.bearer.waiting, connlimit.Idle
 	}
 	if v.gone || v.admitted > 0 {
+		v.file.Set(connlimit.Busy)
 		v.waiting.leave()
 	} else {
+		v.file.Set(state)
 		v.waiting.take(home, min(max(int(v.weight.Load()), leastWeight), mostWeight), maxNewcomers*leastWeight)
 	}
 
@@ -317,7 +323,12 @@ func visitorOf(r *http.Request) *visitor { return r.Context().Value(visitorKey{}
 // strangers keeps the bounds on what has no valid token, or was not let in with it. The server's timeouts do the rest.
 type strangers struct {
 	newcomers, connections, requests lobby
-	turn                             chan struct{} // has room for one: see helping
+	turn                             chan struct{}   // has room for one: see helping
+	files                            *connlimit.Pool // of all connections, with a token or without
+}
+
+func newStrangers() strangers {
+	return strangers{turn: make(chan struct{}, 1), files: connlimit.NewPool(connlimit.Files(connlimit.ClientsShare))}
 }
 
 // A door is a listener whose connections are visitors.
@@ -336,7 +347,7 @@ func (d door) Accept() (net.Conn, error) {
 
 func (s *strangers) meet(conn net.Conn) *visitor {
 	v := &visitor{Conn: conn, strangers: s, allowance: rate.NewLimiter(trickle, helping), repaid: make(chan struct{}, 1)}
-	v.waiting.conn, v.strange.conn = v, v
+	v.waiting.conn, v.strange.conn, v.file = v, v, s.files.Add(conn)
 	v.life, v.endLife = context.WithCancel(context.Background())
 	v.strangeness, v.endStrangeness = context.WithCancel(v.life)
 	v.change(func() {})

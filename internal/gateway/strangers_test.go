@@ -25,7 +25,7 @@ func (endless) Read(p []byte) (int, error) { return len(p), nil }
 func (endless) Close() error               { return nil }
 
 func TestAStrangerIsReadSlowlyUntilItShowsATokenOrIsClosed(t *testing.T) {
-	s := strangers{turn: make(chan struct{}, 1)}
+	s := newStrangers()
 	began := time.Now()
 	if io.CopyN(io.Discard, s.meet(endless{}), 102*helping); time.Since(began) < 50*helpingTime {
 		t.Errorf("a stranger's 100 helpings took %v", time.Since(began))

@@ -14,8 +14,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"meridian/internal/connlimit"
 	"meridian/internal/topology"
 )
+
+const maxAdminConnections = 512
 
 // adminServer lets a replica be watched. Nothing on it changes the replica, and what needs no token names
 // no service.
@@ -34,11 +37,13 @@ func (k *keeper) adminServer() *http.Server {
 	} {
 		mux.Handle(pattern, k.forOperator(handler))
 	}
-	return &http.Server{
+	server := &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, // a profile adds its own length to that
 		ErrorLog: slog.NewLogLogger(k.log.Handler(), slog.LevelWarn),
 	}
+	connlimit.Bound(server, min(maxAdminConnections, connlimit.Files(connlimit.AdminShare)))
+	return server
 }
 
 func (k *keeper) forOperator(next http.HandlerFunc) http.HandlerFunc {

@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -31,7 +29,7 @@ const (
 )
 
 func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
-	config, err := n.gatewayConfig()
+	config, err := n.gatewayConfig(ctx)
 	if err != nil {
 		return err
 	}
@@ -118,7 +116,7 @@ func (n *node) knownGroups() (groups []grid.GroupID) {
 	return groups
 }
 
-func (n *node) gatewayConfig() (gateway.Config, error) {
+func (n *node) gatewayConfig(ctx context.Context) (gateway.Config, error) {
 	config := gateway.Config{
 		Groups: n.config.Grid.Groups()[:n.config.Grid.FirstGroups], Replicas: n.config.Grid.Replicas,
 		Dir: string(n.folder), Log: n.log, Console: console.Handler(),
@@ -132,11 +130,7 @@ func (n *node) gatewayConfig() (gateway.Config, error) {
 		return config, err
 	}
 	if n.config.PublicCertificate != "" {
-		pair, err := tls.LoadX509KeyPair(n.folder.Path(n.config.PublicCertificate), n.folder.Path(n.config.PublicKey))
-		if err != nil {
-			return config, fmt.Errorf("the gateway's public certificate: %w", err)
-		}
-		config.TLS = &tls.Config{Certificates: []tls.Certificate{pair}}
+		config.TLS, err = followCertificate(ctx, n.folder.Path(n.config.PublicCertificate), n.folder.Path(n.config.PublicKey), n.log)
 	}
-	return config, nil
+	return config, err
 }

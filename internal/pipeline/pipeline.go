@@ -29,7 +29,7 @@ const (
 	// ErasHeader is in the answer to the upgrade, if the gateway takes calls that have eras.
 	ErasHeader = "Meridian-Eras"
 	// Heartbeat is the longest that a gateway stays silent.
-	Heartbeat = 500 * time.Millisecond
+	Heartbeat = 200 * time.Millisecond
 
 	// TagBits is the width of a tag.
 	TagBits = 48

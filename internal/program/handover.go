@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"meridian/internal/process"
 )
 
 // A Handover is what a node's program gives the next. It never reaches a disk, and is read once.
@@ -83,6 +85,8 @@ func (h Handover) Exec(path string) error {
 		}
 	}
 	signal.Ignore(syscall.SIGUSR1) // whoever sees the lock may send it, and the next program reads the fault switch anyway
+	signal.Ignore(syscall.SIGHUP)
+	process.Stderr.Flush()
 	signal.Reset(syscall.SIGTERM, os.Interrupt)
 	runtime.LockOSThread()
 	keepDeathSignal()

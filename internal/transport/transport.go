@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meridian/internal/connlimit"
 	"meridian/internal/grid"
 	"meridian/internal/pki"
 	"meridian/internal/topology"
@@ -116,20 +117,21 @@ func (t *Transport) Serve(listener net.Listener) {
 		<-t.ctx.Done()
 		listener.Close()
 	})
-	slots := make(chan struct{}, maxHandshakes)
+	handshakes := connlimit.NewPool(min(maxHandshakes, connlimit.Files(connlimit.PeersShare)))
 	t.workers.Go(func() {
 		for {
-			slots <- struct{}{}
 			socket, err := listener.Accept()
 			if errors.Is(err, net.ErrClosed) {
 				return
+			} else if err != nil { // out of descriptors, most likely
+				t.complain("can't accept a peer", "error", err)
+				t.sleep(maxRedial)
+				continue
 			}
+			slot := handshakes.Add(socket)
 			t.workers.Go(func() {
-				defer func() { <-slots }()
-				if err != nil { // out of descriptors, most likely: holding the slot slows the loop
-					t.complain("can't accept a peer", "error", err)
-					t.sleep(time.Second)
-				} else if err := t.accept(socket.(*net.TCPConn)); err != nil {
+				defer slot.Release()
+				if err := t.accept(socket.(*net.TCPConn)); err != nil {
 					socket.Close()
 					t.complainOf(err, "refused a connection", "from", socket.RemoteAddr().String())
 				}

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// A ProxyError is an answer that no gateway gave: it is from a proxy in front of one, or from some other server.
+type ProxyError struct {
+	Host   string
+	Server string // as it names itself, if it does
+	Status int
+}
+
+func (e *ProxyError) Error() string {
+	who := "a proxy or another server"
+	if e.Server != "" {
+		who = fmt.Sprintf("the proxy %.64q", e.Server)
+	}
+	return fmt.Sprintf("%s at %s, which is no gateway, answered %d %s", who, e.Host, e.Status, http.StatusText(e.Status))
+}
+
+// Refused reports whether the proxy has turned the request away. Otherwise it has failed, and may have passed it on first.
+func (e *ProxyError) Refused() bool {
+	const clientClosed = 499
+	return e.Status >= 300 && e.Status < clientClosed && e.Status != http.StatusRequestTimeout ||
+		e.Status == http.StatusNotImplemented || e.Status == http.StatusHTTPVersionNotSupported
+}
+
+// lasting reports whether the same request would be refused again.
+func (e *ProxyError) lasting() bool { return e.Refused() && e.Status != http.StatusTooManyRequests }
+
+func proxyError(response *http.Response) *ProxyError {
+	return &ProxyError{response.Request.URL.Host, response.Header.Get("Server"), response.StatusCode}
+}
+
+const maxErrorBytes = 64 << 10
+
+// checkAuthor turns a response of the API into an error if it isn't a gateway's. Connect would guess a code from its
+// status, and a proxy's 404 or 401 would pass for the grid's word on a service or a token.
+func checkAuthor(response *http.Response) (*http.Response, error) {
+	if response.StatusCode == http.StatusOK {
+		return response, nil
+	}
+	body := response.Body
+	start, err := io.ReadAll(io.LimitReader(body, maxErrorBytes))
+	var own struct{ Code connect.Code }
+	_ = json.Unmarshal(start, &own) // anything else leaves no code
+	long := len(start) == maxErrorBytes && bytes.HasPrefix(start, []byte(`{"code":`))
+	if unknownProcedure := string(start) == "404 page not found\n"; err != nil || own.Code != 0 || long || unknownProcedure {
+		response.Body = struct {
+			io.Reader
+			io.Closer
+		}{io.MultiReader(bytes.NewReader(start), body), body}
+		return response, nil
+	}
+	body.Close()
+	switch e := proxyError(response); {
+	case e.lasting():
+		return nil, connect.NewError(connect.CodeFailedPrecondition, e)
+	case e.Refused():
+		return nil, connect.NewError(connect.CodeResourceExhausted, e)
+	default:
+		return nil, connect.NewError(connect.CodeUnavailable, e)
+	}
+}
+
+// A route carries the API's requests to one gateway. It prefers HTTP/2, whose pings fail the requests that a paused gateway
+// would hold, but many proxies speak only HTTP/1.1. TLS negotiates that. Without TLS, the answer to the first try tells.
+type route struct {
+	negotiating, plainHTTP2 *http.Transport
+	onlyHTTP1               atomic.Bool
+}
+
+func newRoute(c *Client) *route {
+	dialer := &net.Dialer{Timeout: longestSilence}
+	transport := func() *http.Transport {
+		return &http.Transport{
+			DialContext: dialer.DialContext, TLSClientConfig: c.tls.Clone(), TLSHandshakeTimeout: longestSilence,
+			IdleConnTimeout: time.Minute, Protocols: new(http.Protocols),
+			HTTP2: &http.HTTP2Config{SendPingTimeout: longestSilence, PingTimeout: 2 * longestSilence},
+		}
+	}
+	r := &route{negotiating: transport(), plainHTTP2: transport()}
+	r.negotiating.Protocols.SetHTTP1(true)
+	r.negotiating.Protocols.SetHTTP2(true)
+	r.plainHTTP2.Protocols.SetUnencryptedHTTP2(true)
+	r.plainHTTP2.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dialer.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &sniffer{Conn: conn, onlyHTTP1: &r.onlyHTTP1}, nil
+	}
+	return r
+}
+
+func (r *route) roundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Scheme == "http" && !r.onlyHTTP1.Load() {
+		response, err := r.plainHTTP2.RoundTrip(request)
+		if err == nil || !r.onlyHTTP1.Load() || request.GetBody == nil {
+			return response, err
+		}
+		// The server has refused the preface of HTTP/2, so it has seen no request.
+		request = request.Clone(request.Context())
+		if request.Body, err = request.GetBody(); err != nil {
+			return nil, err
+		}
+	}
+	return r.negotiating.RoundTrip(request)
+}
+
+func (r *route) close() {
+	r.negotiating.CloseIdleConnections()
+	r.plainHTTP2.CloseIdleConnections()
+}
+
+// A sniffer notices a server that answers in HTTP/1.
+type sniffer struct {
+	net.Conn
+	onlyHTTP1 *atomic.Bool
+	begun     bool
+}
+
+func (s *sniffer) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	if !s.begun && bytes.HasPrefix(p[:n], []byte("HTTP/1")) {
+		s.onlyHTTP1.Store(true)
+	}
+	s.begun = s.begun || n > 0
+	return n, err
+}

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/outcome"
+	"meridian/internal/pipeline"
+)
+
+func TestAGatewayThatFallsSilentIsLeftWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for allowed, beats := range map[time.Duration]int{shortestSilence: 3, longestSilence: 50} {
+			ours, theirs := net.Pipe()
+			go func() {
+				for range beats {
+					time.Sleep(pipeline.Heartbeat)
+					theirs.Write([]byte{0})
+				}
+			}()
+			began := time.Now()
+			heard, err := io.ReadAll(watchedSocket{ours, &watch{silence: allowed, began: began}})
+			if silence := time.Since(began) - time.Duration(beats)*pipeline.Heartbeat; len(heard) != beats || !timedOut(err) || silence > 900*time.Millisecond {
+				t.Errorf("after %d of %d heartbeats and a silence of %v: %v", len(heard), beats, silence, err)
+			}
+		}
+	})
+}
+
+func TestAGatewayThatIsOnlySlowIsGivenLonger(t *testing.T) {
+	t.Parallel()
+	d := &desk{T: t, attempts: make(chan attempt, 1), endings: make(chan string, 1)}
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(shortestSilence * 3 / 2)
+		d.ServeHTTP(w, r)
+	}))
+	defer slow.Close()
+	c, err := Dial(t.Context(), Config{Gateways: []string{slow.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	d.session = c.NewSession()
+	d.call("a")
+	(<-d.attempts).answer(outcome.Replied)
+	d.ended("a")
+}
+
+func TestAProxysAnswerIsNotTakenForTheGrids(t *testing.T) {
+	for status, code := range map[int]connect.Code{
+		401: connect.CodeFailedPrecondition, 404: connect.CodeFailedPrecondition, 413: connect.CodeFailedPrecondition,
+		429: connect.CodeResourceExhausted, 502: connect.CodeUnavailable, 504: connect.CodeUnavailable,
+	} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Server", "doorman")
+			http.Error(w, `{"message": "no"}`, status)
+		}))
+		defer proxy.Close()
+		c, err := New(Config{Gateways: []string{proxy.URL}, Timeout: patience})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		_, err = c.Grid().Pin(t.Context(), connect.NewRequest(new(apiv1.PinRequest)))
+		if connect.CodeOf(err) != code || !strings.Contains(err.Error(), "doorman") {
+			t.Errorf("a request that met %d: %v", status, err)
+		}
+		if code != connect.CodeFailedPrecondition {
+			continue
+		}
+		_, err = c.Call(t.Context(), "a", "b", nil)
+		if e, ok := errors.AsType[*ProxyError](err); !ok || e.Status != status || !errors.Is(err, ErrRefused) {
+			t.Errorf("a call that met %d: %v", status, err)
+		}
+		d := newDesk(t, Config{Gateways: []string{proxy.URL}}) // which is a second gateway
+		d.call("a")
+		(<-d.attempts).answer(outcome.Replied)
+		d.ended("a")
+	}
+}
