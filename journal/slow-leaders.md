@@ -26,6 +26,7 @@ taken back if the old leader is still slow as a follower, and mostly taken back 
 
 - The first design added the causes up. But a throttled leader also sees its followers' progress late, so both seemed to have a second's queue, which hid 150 ms of waiting for the CPU. Each cause is now compared by itself.
 - A ratio of 3 was to do for all causes. It moved the lead of a healthy group while `bench` read its values back: the leader seemed 3.8 times as slow to apply, probably because only it makes the replies. Applying now needs a ratio of 8.
+- A follower's last second was taken for what it could do. On a host with ten runnable threads for each core, the lead of a group of three then moved 7 times in 80 s, each time to whoever had just been lucky. A follower now offers no better than its last ten seconds.
 
 ## What is given up
 

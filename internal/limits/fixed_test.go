@@ -30,7 +30,7 @@ var fixed = map[string]string{
 		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
 		host.gapsBefore host.gapsAfter host.maxTrials host.hopsPerGap host.leastToAsk host.momentsPerGap host.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
 		registry.passingRelief registry.addressShare registry.moduleShare registry.budgetShare transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
-		replica.wakeUps replica.staleWindows replica.pingsPerWindow replica.tenures replica.keptWeight replica.slowestLogShare`,
+		replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures replica.keptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.peerBytes host.sessionBytes host.ticketBytes
 		host.timerBytes host.callBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed`,

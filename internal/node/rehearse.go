@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -32,7 +33,9 @@ func Rehearse(folder topology.Folder, config *topology.Config, r program.Rehears
 		return formats.Compare("the running build", r.From, "this one", formats.Current)
 	}
 	if config.ID().Group == grid.Gateways {
-		_, err := (&node{folder: folder, config: config}).gatewayConfig()
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		_, err := (&node{folder: folder, config: config}).gatewayConfig(ctx)
 		return err
 	}
 	engine, err := sandbox.NewEngine(folder.Path(config.Cache))

@@ -25,6 +25,8 @@ const (
 	staleWindows = 2
 	// pingsPerWindow is how often a slow leader pings. Followers ping each other twice in that time.
 	pingsPerWindow = 10
+	// usualWindows is over how many a replica's usual delay is averaged.
+	usualWindows = 10
 )
 
 // delays belongs to the control lane.
@@ -35,6 +37,7 @@ type delays struct {
 	window   *limits.Duration
 
 	meter     handover.Meter
+	usual     handover.Delay
 	tickedAt  time.Duration
 	flushed   uint64 // the log's last durable index
 	flushedAt time.Duration
@@ -66,6 +69,10 @@ func (r *Replica) measureDelay() {
 	network, _ := d.majorityRoundTrip()
 	sample := handover.Delay{handover.CPU: wakeUps * max(0, interval-r.tickInterval()), handover.Disk: disk, handover.Network: network}
 	d.meter.Add(sample, interval, d.window.Use())
+	window := d.window.Get()
+	for c, wait := range d.mean() {
+		d.usual[c] += time.Duration(float64(min(wait, window)-d.usual[c]) * float64(min(interval, window)) / float64(usualWindows*window))
+	}
 }
 
 func (d *delays) fresh(at time.Duration) bool {
@@ -87,11 +94,19 @@ func (d *delays) majorityRoundTrip() (time.Duration, bool) {
 	return times[grid.Majority(d.replicas)-1], true
 }
 
-// report has the last round trip in place of the mean, which is too low until pings have gone on for a whole window.
 func (d *delays) report() *control.Delay {
 	mean := d.mean()
-	network, _ := d.majorityRoundTrip()
-	return &control.Delay{CpuNanos: int64(mean[handover.CPU]), DiskNanos: int64(mean[handover.Disk]), NetworkNanos: int64(network)}
+	return &control.Delay{CpuNanos: int64(mean[handover.CPU]), DiskNanos: int64(mean[handover.Disk])}
+}
+
+// offer is what a replica promises as a successor. That is no better than it usually does: on a crowded machine, some
+// follower has always just had a good second.
+func (d *delays) offer() *control.Delay {
+	now := d.report()
+	network, _ := d.majorityRoundTrip() // its mean is too low until pings have gone on for a whole window
+	return &control.Delay{
+		CpuNanos: max(now.CpuNanos, int64(d.usual[handover.CPU])), DiskNanos: max(now.DiskNanos, int64(d.usual[handover.Disk])), NetworkNanos: int64(network),
+	}
 }
 
 func delayOf(d *control.Delay) handover.Delay {
@@ -124,7 +139,7 @@ func (d *delays) onPing(from int, fromLeader bool, ping *control.Ping) {
 	sentAt, now := time.Duration(ping.SentAt), d.world.Elapsed()
 	switch {
 	case ping.Answer == nil:
-		if d.send(from, &control.Ping{SentAt: ping.SentAt, Answer: d.report()}); fromLeader {
+		if d.send(from, &control.Ping{SentAt: ping.SentAt, Answer: d.offer()}); fromLeader {
 			d.pingPeers(d.window.Get() / 2)
 		}
 	case sentAt > d.pongs[from].sentAt && sentAt <= d.pingedAt:

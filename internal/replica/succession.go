@@ -54,7 +54,9 @@ func (l *leader) fasterSuccessor() (successor int, ok bool) {
 	in := handover.Inputs{Tenure: now - l.since, Own: r.delays.mean(), Latest: r.delays.meter.Latest(), Predecessor: l.predecessorsDelay()}
 	in.Own[handover.Apply], in.Latest[handover.Apply] = s.ownQueue.Mean(window).Total(), s.ownQueue.Latest().Total()
 
-	if r.limits.SlowBy.Reached(in.Own.Total()-in.Own[handover.Network]) || l.timed != 0 && r.limits.SlowBy.Reached(now-l.timedAt) {
+	// A slow network shows in the commits. Its own measure would keep the pings going for ever.
+	mostToGain, _ := in.Own.Excess(handover.Delay{handover.Network: in.Own[handover.Network], handover.Apply: s.bestQueue.Mean(window).Total()})
+	if r.limits.SlowBy.Reached(mostToGain) || l.timed != 0 && r.limits.SlowBy.Reached(now-l.timedAt) {
 		s.troubledAt = now
 	}
 	if r.delays.fresh(s.troubledAt) {
@@ -162,7 +164,6 @@ func (l *leader) findSlowReplicas() {
 	}
 	for i, standing := range f.standings {
 		own, slow := delayOf(standing.GetDelay()), &l.succession.slow[i]
-		own[handover.Network] = 0
 		if excess, cause := own.Excess(usual); known && l.r.limits.SlowBy.Reached(excess/2) {
 			*slow = slowness{cmp.Or(slow.since, l.r.world.Elapsed()), cause, own[cause]}
 		} else {

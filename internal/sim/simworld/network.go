@@ -59,7 +59,9 @@ func (u *Universe) isCut(from, to grid.NodeID) bool {
 func (u *Universe) send(sender *Life, l link, frame []byte) {
 	formats, latency := sender.Formats, sender.hardware.Latency
 	if u.Forge != nil {
-		frame = u.Forge(l.from, l.to, frame)
+		if frame = u.Forge(l.from, l.to, frame); frame == nil {
+			return
+		}
 	}
 	digest := xxh3.Hash(frame)
 	u.mix(digest)
