@@ -86,8 +86,10 @@ func TestAGroupWithFullLogsGoesOnUnderALeaderThatHasReplayedNothing(t *testing.T
 		for range 20 {
 			s.outcomeOf(s.ask(c, carrying(c, 10<<10)))
 		}
-		s.exportDigest(g, 1) // for the checkpoint
-		s.expect(leader.replica.Health().Checkpoint == leader.applied, "the leader has something to replay")
+		s.exportDigest(g, 1)                 // for the checkpoint
+		s.await(time.Second, func() string { // health is published at the next tick
+			return unless(leader.replica.Health().Checkpoint == leader.applied, "the leader has something to replay")
+		})
 		for _, m := range followers {
 			m.fill(0, 14)
 		}
