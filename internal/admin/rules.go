@@ -39,8 +39,12 @@ var tenantRoles = map[string]token.Role{
 // RuleFor says who may use a procedure, if anyone may.
 func RuleFor(procedure string) (token.Rule, bool) {
 	role, known := Roles[procedure]
+	return ruleOf(procedure, role), known
+}
+
+func ruleOf(procedure string, role token.Role) token.Rule {
 	if ofTenant, ok := tenantRoles[procedure]; ok {
-		return token.Rule{Role: role, OfTenant: ofTenant}, known
+		return token.Rule{Role: role, OfTenant: ofTenant}
 	}
-	return token.Needs(token.Operate), known
+	return token.Needs(token.Operate)
 }

@@ -37,12 +37,13 @@ type testGrid struct {
 	services  []*testService
 	byAddress map[string]*testService
 	revoked   []string
-	named     int            // addresses and services, in all questions
-	noAnswers bool           // from the registry
-	behind    bool           // the registry's leader has yet to apply the revocations, unless it is asked to confirm its answer
-	loss      float64        // of frames of calls and answers
-	deaf      *router.Router // it is given no answer to a call
-	mute      bool           // no question is answered
+	named     int             // addresses and services, in all questions
+	tenants   []*apiv1.Tenant // each version of the only one
+	noAnswers bool            // from the registry
+	behind    bool            // the registry's leader has yet to apply the revocations, unless it is asked to confirm its answer
+	loss      float64         // of frames of calls and answers
+	deaf      *router.Router  // it is given no answer to a call
+	mute      bool            // no question is answered
 }
 
 type testService struct {
@@ -123,10 +124,13 @@ func (g *testGrid) report(body []byte) *control.Report {
 	report := &control.Report{Rows: new(control.Rows), Load: new(control.Load)}
 	g.named += len(q.GetResolve().GetAddresses()) + len(q.GetLoad().GetServices())
 	if query.GetRevocations() {
-		report.Registry = control.Append(nil, request.NewResponse(&request.Revocations{Ids: g.revoked}, nil))
+		report.Registry = control.Append(nil, request.NewResponse(&request.Revocations{Ids: g.revoked, TenantsVersion: uint64(len(g.tenants))}, nil))
 		if g.behind && !q.Confirmed {
 			report.Registry = control.Append(nil, request.NewResponse(new(request.Revocations), nil))
 		}
+	}
+	if query.GetTenants() != nil {
+		report.Registry = control.Append(nil, request.NewResponse(&apiv1.ListTenantsResponse{Tenants: g.tenants[max(0, len(g.tenants)-1):]}, nil))
 	}
 	if query.GetSurvey() != nil {
 		report.Registry = control.Append(nil, request.NewResponse(&request.Survey{Groups: []*apiv1.Group{{Group: 0}, {Group: 1}}}, nil))

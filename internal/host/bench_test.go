@@ -18,12 +18,14 @@ import (
 // BenchmarkCalmCall shows the host's own part of a client's call, in entries of 50 calls to as many services.
 func BenchmarkCalmCall(b *testing.B) {
 	const services, first = 50, 10
-	for _, leading := range []bool{false, true} {
-		b.Run(fmt.Sprint("leading=", leading), func(b *testing.B) {
+	for i := range 4 {
+		leading, tenant := i%2 == 1, []string{"", "acme"}[i/2]
+		b.Run(fmt.Sprint("leading=", leading, ",tenant=", tenant), func(b *testing.B) {
 			g, hash := newBench(b), sha256.Sum256([]byte("code"))
 			for id := range uint32(services) {
-				g.rows(&control.Row{Service: first + id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
+				g.rows(&control.Row{Service: first + id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:], Access: &control.Access{Tenant: tenant}})
 			}
+			g.setQuota(&control.Quota{Bytes: 1 << 30, Millicores: 1000})
 			key := []byte("k")
 			g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 				h.Get(key)
@@ -35,7 +37,7 @@ func BenchmarkCalmCall(b *testing.B) {
 			}
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
-			c, began := grid.ClientCall{Epoch: 1, Body: make([]byte, 64)}, process.ThreadTime()
+			c, began := grid.ClientCall{Epoch: 1, Caller: grid.NewCaller(tenant, "checkout", false), Body: make([]byte, 64)}, process.ThreadTime()
 			for b.Loop() {
 				g.now = g.now.Add(time.Millisecond)
 				c.Received, c.Number, c.FirstSent = c.Number, c.Number+1, g.now

@@ -116,7 +116,7 @@ func (s *service) slow() bool { return s.crew.env.Now < s.slowUntil || s.suspect
 
 // chooseSlowCrew returns the one crew that may run slow services in the next round, if any may. They take turns at that.
 func (h *Host) chooseSlowCrew() *crew {
-	for i := 1; i <= len(h.crews) && h.overrun == 0; i++ {
+	for i := 1; i <= len(h.crews) && (h.overrun == 0 || h.tenants.oneIsBehind()); i++ {
 		next := (h.lastSlowCrew + i) % len(h.crews)
 		if w := h.crews[next]; (h.env.Now < w.slowUntil || w.suspects > 0) && w.hasSlowService() {
 			h.lastSlowCrew = next

@@ -157,3 +157,11 @@ func (s *service) waitsForQuota() bool {
 	debt := s.tenant.quota.paidAt.Sub(s.crew.env.Now)
 	return debt > 0 && s.crew.limits.CPUBurst.Exceeded(debt/2) && !s.deleted
 }
+
+// ChargedBytes returns how many of a tenant's bytes are charged to this group. The simulation checks their sum.
+func (h *Host) ChargedBytes(name string) int64 {
+	if i, found := slices.BinarySearchFunc(h.tenants.sorted, name, compareName); found {
+		return h.tenants.sorted[i].quota.bytes
+	}
+	return 0
+}

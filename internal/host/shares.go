@@ -158,3 +158,9 @@ func (h *Host) raiseFloor(most int64) {
 	}
 	h.tenants.floor = max(h.tenants.floor, least)
 }
+
+// oneIsBehind reports whether every other tenant with work is a whole handler ahead of the round's first. That one's slow
+// services then wait for no overrun to be made up for, or the others could keep them waiting with overruns of their own.
+func (ts *tenants) oneIsBehind() bool {
+	return len(ts.active) > 1 && ts.active[1].served-ts.active[0].served > sandbox.MaxFuel
+}

@@ -130,7 +130,7 @@ func (s *simulation) attemptThrough(g *gateway, c *call) {
 	body, hear := s.numberAttempt(c)
 	g.router.Call([]router.Call{{
 		Address: []byte(from.service.address), Method: []byte(c.method), Body: body, Timeout: timeout,
-		Session: from.id, Number: c.number, Received: min(from.received(), c.number-1), FirstSent: c.firstSent,
+		Caller: from.service.caller(), Session: from.id, Number: c.number, Received: min(from.received(), c.number-1), FirstSent: c.firstSent,
 		Eras: from.eras, Era: c.era, Deadline: s.deadlines.of[callID{from.name, c.number}],
 	}}, func(o router.Outcome) {
 		s.checkNotStale(c, madeAt, o)

@@ -33,6 +33,7 @@ func (s *simulation) conclude() {
 	s.await(freedWithin, s.unfinishedBusiness)
 	s.await(patience, s.unreadyReplicas)
 	s.await(patience, s.laggingReplicas)
+	s.await(patience, s.miscountedUsage)
 
 	s.checkMoves()
 	a := audit{excusable: s.excusable, deadGroupRetired: s.deadGroupRetired(), handled: s.handled}

@@ -24,10 +24,11 @@ type operator struct {
 	accepted  []*apiv1.Move   // as their orders were answered
 	aborted   map[uint64]bool // moves that a cancel is said to have stopped
 	created   int
-	meddling  bool // it gives commands that may be refused
-	attending bool // see simulation.attend
-	expiring  bool // see simulation.expireRecords
-	impaired  bool // some replicas will not be ready for long, so that doesn't wait for them
+	prefixes  []string // of the tenants that new services are dealt out to
+	meddling  bool     // it gives commands that may be refused
+	attending bool     // see simulation.attend
+	expiring  bool     // see simulation.expireRecords
+	impaired  bool     // some replicas will not be ready for long, so that doesn't wait for them
 	// amend, if set, changes each order that bustle has drawn.
 	amend func(*apiv1.OrderRequest)
 }
@@ -116,8 +117,7 @@ func (s *simulation) create(code []byte, on ...grid.GroupID) []*service {
 	deploy := &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}, Key: s.operator.key()}
 	var services []*service
 	for _, id := range on {
-		s.operator.created++
-		address := fmt.Sprint("s", s.operator.created)
+		address := s.operator.newAddress()
 		services = append(services, &service{address: address, edition: 1, born: id})
 		deploy.Services = append(deploy.Services, &apiv1.NewService{Address: address, Group: proto.Uint32(uint32(id))})
 	}
@@ -131,7 +131,7 @@ func (s *simulation) create(code []byte, on ...grid.GroupID) []*service {
 			return
 		}
 		if s.must("a deploy")(err); err == nil {
-			s.services = append(s.services, services...)
+			s.enrol(services)
 		}
 	})
 	return services

@@ -75,6 +75,9 @@ func (s *simulation) run() Result {
 func (s *simulation) runSetup() Result {
 	return s.play(func() {
 		s.boot()
+		if s.seed%4 == 3 {
+			s.foundTenants()
+		}
 		s.deploy(s.setup.services)
 		if s.setup.wide != nil {
 			s.undergoTrials()
