@@ -77,3 +77,27 @@ func BenchmarkModuleMemory(b *testing.B) {
 	}
 	runtime.KeepAlive(kept)
 }
+
+// BenchmarkModulesInTurn gives each message to another module, so that it finds little of its code in the processor's caches.
+func BenchmarkModulesInTurn(b *testing.B) {
+	code, _ := probeCode()
+	a, machineCode, err := buildArtifact(code, newInstance)
+	if err != nil {
+		b.Fatal(err)
+	}
+	var programs []Program
+	for c := (cache{dir: b.TempDir()}); len(programs) < 100; {
+		hash := [sha256.Size]byte{byte(len(programs))}
+		c.add(hash, a, machineCode)
+		p, _ := c.open(hash).NewInstance()
+		programs = append(programs, p)
+	}
+	h, m := new(idle), callOf("allocate", "x")
+	for _, modules := range []int{1, 10, 100} {
+		b.Run(strconv.Itoa(modules), func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				programs[i%modules].Run(h, m, MaxFuel)
+			}
+		})
+	}
+}

@@ -21,7 +21,7 @@ var activities = map[string]string{
 	"replica.(*applier).write":         "finishing a checkpoint",
 	"replica.(*applier).tidy":          "trimming its cache",
 	"replica.(*applier).verifyCopies":  "noting that a copy is verified",
-	"replica.(*applier).compile":       "taking in a compiled module",
+	"replica.(*moduleLoader).run":      "taking in a compiled module",
 	"replica.(*prefetcher).fetchPage":  "filling its cache",
 	"replica.(*courier).sendAcks":      "acknowledging streams",
 	"replica.(*courier).sendDirty":     "sending streams",
