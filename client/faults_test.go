@@ -36,7 +36,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T, o localgrid.Options) *rig {
-	r := &rig{T: t, grid: gridtest.Start(t, o)}
+	r := &rig{T: t, grid: gridtest.StartWarm(t, o)}
 	var err error
 	r.client, err = client.Dial(t.Context(), client.Config{Gateways: r.grid.Gateways(), Token: r.grid.Token(), Connections: 1})
 	must(t, err)

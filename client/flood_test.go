@@ -43,7 +43,7 @@ func stepsIn(d time.Duration) int {
 func TestAFloodIsRefusedAndLeavesNothingRunning(t *testing.T) {
 	t.Parallel()
 	const offered, capacity, seconds, mostSteps = 300, 185, 20, 6_000_000
-	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 3})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 3})
 	dial := func(timeout time.Duration) *client.Client {
 		c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token(), Timeout: timeout})
 		must(t, err)

@@ -33,7 +33,7 @@ func must(t *testing.T, err error) {
 const counters = 8
 
 func TestOnRealProcesses(t *testing.T) {
-	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 3, Gateways: 2})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 2, Replicas: 3, Gateways: 2})
 	c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token()})
 	must(t, err)
 	defer c.Close()

@@ -20,7 +20,7 @@ import (
 // The service runs without a pause, so nothing is stalled, and its backlog is at a gateway other than the one that is asked.
 func TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway(t *testing.T) {
 	t.Parallel()
-	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 3, Gateways: 2})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 3, Gateways: 2})
 	dial := func(gateway int) *client.Client {
 		c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways()[gateway : gateway+1], Token: g.Token(), Timeout: patience})
 		must(t, err)

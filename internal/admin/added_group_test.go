@@ -16,9 +16,10 @@ import (
 
 // S420: a gateway is down while a group is added, and the registry is down when it comes back.
 func TestAGatewayMeetsAnAddedGroupWithoutTheRegistry(t *testing.T) {
+	t.Parallel()
 	for name, retire := range map[string]bool{"no gateway can relay": false, "a first group has been retired meanwhile": true} {
 		t.Run(name, func(t *testing.T) {
-			g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1, Gateways: 2})
+			g := gridtest.StartWarm(t, localgrid.Options{Groups: 2, Replicas: 1, Gateways: 2})
 			first, second, away := operatorAt(g, 0), operatorAt(g, 1), g.Group(grid.Gateways)[1]
 			eventually(t, "the gateway has the list of revoked tokens", func() bool {
 				_, err := second.Directory(t.Context(), connect.NewRequest(new(apiv1.DirectoryRequest)))
@@ -57,7 +58,8 @@ func TestAGatewayMeetsAnAddedGroupWithoutTheRegistry(t *testing.T) {
 
 // S430: a gateway is down while every machine of the registry is replaced, and no other gateway is left to relay for it.
 func TestAGatewayFindsARegistryThatWasReplacedWhileItWasDown(t *testing.T) {
-	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 3, Gateways: 2})
+	t.Parallel()
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 3, Gateways: 2})
 	first, second, away := operatorAt(g, 0), operatorAt(g, 1), g.Group(grid.Gateways)[1]
 	if err := away.Stop(); err != nil {
 		t.Fatal(err)
@@ -79,7 +81,8 @@ func TestAGatewayFindsARegistryThatWasReplacedWhileItWasDown(t *testing.T) {
 
 // P162: a gateway starts while the registry is down, in a grid that has gained one group and lost another.
 func TestAGatewayThatHasNotHeardTheRegistryKnowsTodaysGroups(t *testing.T) {
-	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1})
+	t.Parallel()
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 2, Replicas: 1})
 	o := operatorAt(g, 0)
 	if _, err := g.AddGroup(t.Context()); err != nil {
 		t.Fatal(err)

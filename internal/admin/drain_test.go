@@ -13,7 +13,8 @@ import (
 
 // P150: the group changes between a drain's command and its look at the grid. A resend, which its key answers, keeps the two apart.
 func TestADrainIsNotSafeWhileTheRegistryWouldRefuseToRetire(t *testing.T) {
-	d := operatorAt(gridtest.Start(t, localgrid.Options{Groups: 3, Replicas: 1}), 0)
+	t.Parallel()
+	d := operatorAt(gridtest.StartWarm(t, localgrid.Options{Groups: 3, Replicas: 1}), 0)
 	code, err := guestbuild.Dir(t.Context(), "../../examples/counter")
 	if err != nil {
 		t.Fatal(err)

@@ -37,7 +37,7 @@ type fixture struct {
 
 func start(t *testing.T, replicas int) *fixture {
 	t.Parallel()
-	f := &fixture{T: t, grid: gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: replicas})}
+	f := &fixture{T: t, grid: gridtest.StartWarm(t, localgrid.Options{Groups: 2, Replicas: replicas})}
 	code, err := witness.Build(t.Context())
 	f.must(err)
 	f.client, err = client.Dial(t.Context(), client.Config{Gateways: f.grid.Gateways(), Token: f.grid.Token(), Timeout: 2 * time.Minute})

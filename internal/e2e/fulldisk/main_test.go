@@ -58,7 +58,7 @@ func start(t *testing.T, addresses ...string) fixture {
 
 func startWith(t *testing.T, o localgrid.Options, addresses ...string) fixture {
 	o.Groups, o.DiskBytes = 2, *diskMiB<<20
-	g := gridtest.Start(t, o)
+	g := gridtest.StartWarm(t, o)
 	c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token(), Timeout: patience()})
 	f := fixture{t, g, c}
 	f.must(err)

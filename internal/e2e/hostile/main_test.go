@@ -81,7 +81,7 @@ const (
 
 // try runs a case. The function begins the attack, and returns when that has run for long enough.
 func try(t *testing.T, groups, offenders int, run func(*trial)) {
-	r := &trial{T: t, grid: gridtest.Start(t, localgrid.Options{Groups: groups, Replicas: *replicas})}
+	r := &trial{T: t, grid: gridtest.StartWarm(t, localgrid.Options{Groups: groups, Replicas: *replicas})}
 	r.operator = r.dial(r.grid.Token(), patience)
 	r.hostile = r.token("attackers")
 	for i := range offenders {

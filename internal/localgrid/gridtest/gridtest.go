@@ -33,9 +33,12 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
+// build has go run hand the program to a shell, in place of running it. Unlike go build, go run keeps what it has linked in
+// the build cache, so all packages share one build: each later one takes 0.8 s of CPU, not 6.
 var build = sync.OnceValues(func() (string, error) {
+	const keep = `sh -c 'ln "$0" "$1" || cp "$0" "$1"'`
 	path := filepath.Join(binaryDir, "meridian")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "meridian/cmd/meridian").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "run", "-buildvcs=false", "-exec", keep, "meridian/cmd/meridian", path).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building meridian: %w\n%s", err, output)
 	}
 	return path, nil
@@ -52,6 +55,20 @@ func Binary(t testing.TB) string {
 		t.Fatal(err)
 	}
 	return path
+}
+
+// StartWarm is Start for a test that isn't about loading modules. Such grids of one test program share their cache of
+// compiled modules, so each module is compiled once, and not once for each grid, which takes seconds of CPU.
+func StartWarm(t testing.TB, o localgrid.Options) *localgrid.Grid {
+	t.Helper()
+	if o.Dir == "" {
+		o.Dir = t.TempDir()
+	}
+	shared := filepath.Join(filepath.Dir(Binary(t)), "cache")
+	if err := errors.Join(os.MkdirAll(shared, 0o700), os.Symlink(shared, filepath.Join(o.Dir, "cache"))); err != nil {
+		t.Fatal(err)
+	}
+	return Start(t, o)
 }
 
 // Start starts a grid that lasts as long as the test, which fails if a node panics or diverges. If it fails, the nodes' complaints are shown.
