@@ -107,3 +107,4 @@ A timeout whose handler always traps keeps its call open, as a failing timer alr
 
 **The tests** are `host/timeouts_test.go`, `sdk/sdktest/timeouts_test.go`, `TestATimeoutGivesItsReplyThroughAMoveAndAPowerCut` in `sim`, whose seeds draw timeouts and excuse no "no reply" for them, and
 `TestATimeoutGivesItsReplyAfterAMoveARestartAndAnUpgrade` on real processes.
+Once, outside the tests, `meridian call` and `curl` each waited 11 minutes for such a reply on real processes, through two moves. Both got it to the second.

@@ -36,3 +36,6 @@ The pipeline keeps its version: the era is optional there, so old clients and ol
 avoid that. A client that keeps withdrawing calls from the wrong time on, without a pause of 10 minutes, can keep the others' calls refused for as long as the clocks were wrong.
 
 **The tests** are `eras_test.go` in `host`, `router`, `sim` and `client` (on real processes), the second half of the client's model, the random resends of `host`, and the seeds: most sessions use eras, and a trial of the wide seeds puts them among forgotten stamps.
+
+500 ordinary seeds, 220 wide ones and 30 more with that trial passed, and so did 400 seeds of random resends. In eight seeds of the trial, calls were known to be fresh by their eras 810 to 7,047 times. With eras that never grow stale,
+each of three such seeds ran a call twice. A client that gives a call in doubt a new era fails its model.

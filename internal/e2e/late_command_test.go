@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,12 +18,14 @@ import (
 	"meridian/internal/localgrid/gridtest"
 )
 
-// holdUp runs a command through a proxy that keeps its request to one procedure, so no gateway sees its client hang up.
+// holdUp runs a command through a proxy that keeps its request to one procedure, and then interrupts it. No gateway sees its client hang up.
 // The function that it returns passes the request on, and returns the answer.
 func holdUp(t *testing.T, u user, g *localgrid.Grid, procedure, command string) (deliver func() string) {
 	gateway, err := url.Parse(g.Gateways()[0])
 	u.must(err)
 	forward, held := httputil.NewSingleHostReverseProxy(gateway), make(chan *http.Request, 1)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
 	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasSuffix(r.URL.Path, "/"+procedure) {
 			forward.ServeHTTP(w, r)
@@ -31,7 +35,8 @@ func holdUp(t *testing.T, u user, g *localgrid.Grid, procedure, command string) 
 		late := httptest.NewRequest(r.Method, r.URL.Path, bytes.NewReader(body))
 		late.Header = r.Header.Clone()
 		held <- late
-		w.WriteHeader(http.StatusInternalServerError)
+		interrupt()
+		<-r.Context().Done()
 	}))
 	proxy.Config.Protocols = new(http.Protocols)
 	proxy.Config.Protocols.SetHTTP1(true)
@@ -39,9 +44,10 @@ func holdUp(t *testing.T, u user, g *localgrid.Grid, procedure, command string) 
 	proxy.Start()
 	defer proxy.Close()
 
-	_, stderr, err := u.try(nil, "--token "+g.Token()+" --endpoint "+proxy.URL+" "+command)
+	args := append(strings.Fields(command), "--token", g.Token(), "--endpoint", proxy.URL)
+	output, err := exec.CommandContext(ctx, gridtest.Binary(t), args...).CombinedOutput()
 	if err == nil || len(held) == 0 {
-		t.Fatalf("the request was not held up: %v: %s", err, stderr)
+		t.Fatalf("the request was not held up: %v: %s", err, output)
 	}
 	return func() string {
 		answer := httptest.NewRecorder()
