@@ -9,23 +9,37 @@ import (
 	"github.com/chromedp/chromedp"
 
 	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
 	"meridian/client"
 	"meridian/internal/localgrid"
 	"meridian/internal/localgrid/gridtest"
 )
 
-// openSmallGrid signs in to a grid of three groups, whose only service is "door", on group 0.
-func openSmallGrid(t *testing.T) (page, *localgrid.Grid) {
-	p := openBrowser(t)
-	g := gridtest.Start(t, localgrid.Options{Groups: 3, Replicas: 1})
-	c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token()})
+func (p page) startGrid(groups int) (*localgrid.Grid, apiv1connect.GridClient) {
+	g := gridtest.Start(p.T, localgrid.Options{Groups: groups, Replicas: 1})
+	c, err := client.Dial(p.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token()})
 	p.must(err)
-	defer c.Close()
+	p.Cleanup(func() { c.Close() })
+	return g, c.Grid()
+}
+
+// deployGreeters puts them on group 0.
+func (p page) deployGreeters(api apiv1connect.GridClient, addresses ...string) {
 	code, err := os.ReadFile("../../examples/c-greeter/greeter.wasm")
 	p.must(err)
-	deploy := &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}, Services: []*apiv1.NewService{{Address: "door", Group: new(uint32(0))}}}
-	_, err = c.Grid().Deploy(t.Context(), connect.NewRequest(deploy))
+	deploy := &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}}
+	for _, address := range addresses {
+		deploy.Services = append(deploy.Services, &apiv1.NewService{Address: address, Group: new(uint32(0))})
+	}
+	_, err = api.Deploy(p.Context(), connect.NewRequest(deploy))
 	p.must(err)
+}
+
+// openSmallGrid signs in to a grid of three groups, whose only service is "door".
+func openSmallGrid(t *testing.T) (page, *localgrid.Grid) {
+	p := openBrowser(t)
+	g, api := p.startGrid(3)
+	p.deployGreeters(api, "door")
 	p.do(chromedp.Navigate(g.Gateways()[0] + "/#token=" + g.Token()))
 	p.until(`document.querySelectorAll(".tile.healthy").length === 3`)
 	p.shows("#services", "door")

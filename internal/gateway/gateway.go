@@ -211,7 +211,7 @@ func (g *Gateway) routes() http.Handler {
 		mux.Handle("/", open(serveNotFound))
 	}
 	// Calls pass the mux by: it would redirect an address such as "..", and a redirect is none of the three kinds.
-	call := g.guard(token.Call, plainWeight, g.serveCall)
+	call := g.forBrowsers(g.guard(token.Call, plainWeight, g.serveCall))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if isCall(r) {
 			call.ServeHTTP(w, r)
