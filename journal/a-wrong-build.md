@@ -26,6 +26,8 @@ Whether the earlier trial met either is not known.
 | **Fetch once a peer has reached the last hash in the log, and believe no peers while short of that hash** | Chosen. It uses the question that replicas already ask, and costs a diverged replica one round trip. |
 
 Each of the two rules was taken out by itself. Without the first, the first story fails, and `status` is untrue in all. Without the second, the second story fails, and so does a group of one.
+At first the last hash was taken from the replica's own log as it stood. But a crash can leave the slow peer with a longer log, and the first race came back.
+So the replica now waits until it holds an entry of the present leader's, for at most `InquiryLife`. After that it may still trade its sound checkpoint for a peer's sound one.
 A replica that a live majority outvotes is rebuilt at once, as before.
 
 ## What it can't do

@@ -18,8 +18,10 @@ const WrongBuild = "the build that wrote its log"
 
 // A mismatch is the wait of such a replica for a peer that does.
 type mismatch struct {
-	index    uint64        // at which its state was wrong
-	goal     mark          // which a peer must reach
+	index    uint64 // at which its state was wrong
+	goal     mark   // which a peer must reach
+	final    bool   // the log is not expected to raise the goal
+	began    time.Duration
 	hopedAt  time.Duration // when a peer last had a state, and so might yet
 	hopeless bool          // that is long ago
 }
@@ -39,10 +41,7 @@ func (r *Replica) onMismatch(recorded mark) {
 	}
 	r.cfg.Log.Error("this replica's state differs from the one that its group recorded", "index", recorded.index)
 	r.cfg.Event("diverged")
-	m := &mismatch{index: recorded.index, goal: recorded, hopedAt: r.world.Elapsed()}
-	if last := r.lastRecorded(); last.index > recorded.index {
-		m.goal = last
-	}
+	m := &mismatch{index: recorded.index, goal: recorded, began: r.world.Elapsed(), hopedAt: r.world.Elapsed()}
 	r.leaveState()
 	r.reopenState("", func(func()) {})
 	r.state.agreement.mismatch = m
@@ -51,6 +50,14 @@ func (r *Replica) onMismatch(recorded mark) {
 
 // seekSoundPeer is repeated at each tick.
 func (r *Replica) seekSoundPeer(m *mismatch) {
+	if !m.final {
+		if last := r.lastRecorded(); last.index > m.goal.index {
+			m.goal = last
+		}
+		// Until we hold an entry of the present leader's, a peer's log may record more than ours. But none may come.
+		term, _ := r.log.Term(r.log.Last())
+		m.final = r.known.Known && term == r.known.Term || r.limits.InquiryLife.Reached(r.world.Elapsed()-m.began)
+	}
 	r.tellPeers(traceFrame{asks: true, index: m.goal.index})
 	before := m.hopeless
 	if m.hopeless = r.limits.WitnessPatience.Reached(r.world.Elapsed() - m.hopedAt); m.hopeless && !before {
@@ -66,7 +73,7 @@ func (r *Replica) weighPeer(m *mismatch, f traceFrame) {
 		return
 	}
 	m.hopedAt = r.world.Elapsed()
-	if longPast := f.index == 0 && f.durable >= m.goal.index; longPast || m.goal == (mark{f.index, f.trace}) {
+	if longPast := f.index == 0 && f.durable >= m.goal.index; m.final && (longPast || m.goal == mark{f.index, f.trace}) {
 		r.restore(m.index, "its state had diverged from the majority's")
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sandbox"
@@ -99,26 +101,31 @@ func TestAGroupOnAWrongBuildSaysSoAndRecoversOnTheRightOne(t *testing.T) {
 }
 
 // One replica's checkpoint is past the first entry that goes wrong, and it is slow to reach the second. Until then it has a
-// state to give away.
+// state to give away. If it led, it alone may hold the entry that shows the second to be wrong.
 func TestAWrongBuildErasesNoStateForThatOfAPeerWhichIsAboutToFail(t *testing.T) {
-	story(t, withoutCheckpoints(3), func(s *simulation) {
-		services, g := s.deployOn(0, 0), s.groups[0]
-		ahead := s.follower(g)
-		ahead.kill()
-		ahead.tuning.CheckpointAge = 5 * time.Second
-		ahead.start()
-		s.askInTurn(services[0], 1)
-		s.askInTurn(services[1], 5)
-		s.await(patience, func() string { return unless(ahead.held.checkpoint >= g.leader().applied, "it has no checkpoint") })
-		// The group is stopped before its stable index has passed that checkpoint.
-		stop := s.keepCalling(services[0], time.Millisecond, witness.Task{Writes: 1})
-		for g.leader().applied < ahead.held.checkpoint+3 {
-			s.pass(50 * time.Microsecond)
-		}
-		stop()
-		ahead.hardware.Drag[world.Compute] = 3 * time.Second
-		s.tryWrongBuild(g, services[0])
-	})
+	for _, longerLog := range []bool{false, true} {
+		t.Run(fmt.Sprint("its log is longer: ", longerLog), func(t *testing.T) {
+			story(t, withoutCheckpoints(3), func(s *simulation) {
+				services, g := s.deployOn(0, 0), s.groups[0]
+				ahead := g.leader()
+				s.askInTurn(services[0], 1)
+				s.askInTurn(services[1], 5)
+				ahead.ask(&control.Question{Kind: &control.Question_Export{Export: &control.ExportQuestion{Service: 1}}})
+				s.expect(ahead.held.checkpoint > s.follower(g).held.checkpoint, "the export has made no checkpoint")
+				s.askInTurn(services[0], 1)
+				rejoin := func() {}
+				if longerLog {
+					rejoin = s.sever(func(from, _ grid.NodeID) bool { return from == ahead.id })
+				}
+				s.ask(services[1], witness.Task{})
+				s.pass(10 * time.Millisecond) // too short for the stable index to pass the checkpoint
+				s.expect(longerLog == (ahead.held.flushed > s.follower(g).held.flushed), "the logs are not as intended")
+				ahead.hardware.Drag[world.Compute] = 3 * time.Second
+				s.After(0, rejoin)
+				s.tryWrongBuild(g, services[0])
+			})
+		})
+	}
 }
 
 // The log says nothing of many entries, since they were verified late. The replicas run those side by side, to one wrong state.
