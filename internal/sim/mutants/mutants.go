@@ -50,7 +50,7 @@ var mutants = []mutant{
 	{"leave-timers-behind", []edit{{
 		"internal/host/arrival.go",
 		"	h.adopt(a.service)\n",
-		"	for _, t := range append([]timerSlot(nil), a.service.sortedTimers()...) {\n		a.service.cancelTimer(t.name)\n	}\n	h.adopt(a.service)\n",
+		"	for _, t := range a.service.sortedTimers().Items() {\n		a.service.cancelTimer(t.name)\n	}\n	h.adopt(a.service)\n",
 	}}},
 	{"run-an-early-call", []edit{{
 		"internal/host/calls.go",
