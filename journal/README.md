@@ -51,6 +51,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
 - [charges](charges.md): charging each service for the time that it really takes, and a search for what escapes that.
 - [hostile-services](hostile-services.md): attacks on real processes, what they led to mending, and what still breaks.
+- [many-modules](many-modules.md): hundreds of modules in a group: mapped code, a shared image, a budget, and what cold code costs.
 - [loaded-modules](loaded-modules.md): keeping more modules busy than fit in memory, with no neighbour waiting for a load.
 - [metering](metering.md): fuel and a stack limit that are the same on every replica.
 - [guest-reset](guest-reset.md): putting a guest's memory back after each message.

@@ -27,9 +27,4 @@ replicas then kept those all the same, and made room by dropping the neighbour's
 
 [S21](S21-tiny-modules-starve-a-neighbour.md) later gave modules a rank, and has small ones loaded together.
 
-## What is left
-
-- Modules that come too late share one place, each for at least 100 ms, so their services wait for seconds. Nothing in `status` says so yet.
-- A module that has been unloaded is loaded only when its service has work. That call waits for the load, also just after a move.
-- The estimate knows only the code. A small module whose instance takes 128 MiB is still dropped by each replica, and initialised again on the
-  thread that applies entries. It is charged for that as overtime. This was not tried on real processes.
+[many-modules](many-modules.md) later made modules smaller and quicker to load, and the budget larger and the operator's to set. These rules now act only beyond it.
