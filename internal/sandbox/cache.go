@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,8 @@ const (
 	cachePoll     = 20 * time.Millisecond
 	entrySuffix   = ".v2"
 	trailerBytes  = 16
+	// Linux caches a file in pieces as large as the writes, up to 2 MiB, and maps a whole piece when one byte of it runs.
+	writeBytes = 64 << 10
 )
 
 //go:embed *.go native/*.go rewrite/*.go wasm/*.go
@@ -142,7 +145,12 @@ func (c cache) add(hash [sha256.Size]byte, a *artifact, code []byte) {
 	if err != nil {
 		return
 	}
-	_, codeErr := f.Write(code)
+	var codeErr error
+	for part := range slices.Chunk(code, writeBytes) {
+		if _, codeErr = f.Write(part); codeErr != nil {
+			break
+		}
+	}
 	_, err = f.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(rest, uint64(len(rest))), checksum(path, rest)))
 	if errors.Join(codeErr, err, f.Close()) != nil || os.Rename(f.Name(), path) != nil {
 		os.Remove(f.Name())
