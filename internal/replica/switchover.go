@@ -45,9 +45,12 @@ func haltOf(m *machine.Machine) *halted {
 // review takes the steps that have become possible.
 func (w *switchover) review() {
 	r, v := w.r, w.agent.View()
-	if v.Arrived != 0 && v.Order == nil && r.node.Trusted() && r.known.Known && r.fit() && r.state.agreement.witnessed.index > v.Since {
-		w.turnTo(v.Arrived)
-		w.report(upgrade.Stage_SERVING, nil)
+	if v.Arrived != 0 && v.Order == nil && r.node.Trusted() && r.known.Known && r.fit() {
+		if w.turnTo(v.Arrived); r.state.agreement.witnessed.index > v.Since {
+			w.report(upgrade.Stage_SERVING, nil)
+		} else {
+			r.inquire() // in an idle group no entry would tell it
+		}
 	}
 	if v.Order == nil {
 		return

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"meridian/internal/formats"
@@ -59,6 +60,19 @@ func (p process) Receive(from grid.NodeID, frame []byte) {
 	}
 }
 
+// lazyLanes is a life whose lanes exist only once they are used. The end of a pause draws a delay for each lane, so those of an
+// idle agent would change the course of every seed.
+type lazyLanes struct{ *simworld.Life }
+
+type lazyLane func() world.Lane
+
+func (l lazyLanes) NewLane(name string, work world.Work) world.Lane {
+	return lazyLane(sync.OnceValue(func() world.Lane { return l.Life.NewLane(name, work) }))
+}
+
+func (lane lazyLane) Do(f func())                     { lane().Do(f) }
+func (lane lazyLane) After(d time.Duration, f func()) { lane().After(d, f) }
+
 // newAgent starts a life on the build that is installed. It calls exec, outside any lane, when that is to be replaced.
 func (s *simulation) newAgent(id grid.NodeID, life *simworld.Life, disk *installation, exec func(build)) (agent *upgrade.Agent) {
 	greetedAt := map[grid.NodeID]time.Duration{}
@@ -69,7 +83,7 @@ func (s *simulation) newAgent(id grid.NodeID, life *simworld.Life, disk *install
 		}
 	}
 	return upgrade.NewAgent(upgrade.Config{
-		Self: id, Replicas: s.setup.replicas, World: life, Timing: s.setup.rollouts.timing,
+		Self: id, Replicas: s.setup.replicas, World: lazyLanes{life}, Timing: s.setup.rollouts.timing,
 		Formats: disk.build.set(), Program: disk.build.program(), Members: s.nodes, Saved: disk.saved,
 		Verify: func(o *upgrade.Order) error {
 			if !bytes.Equal(o.Signature, digestOf(o.Signed())) {

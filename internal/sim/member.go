@@ -158,6 +158,9 @@ func (m *member) start() {
 		m.stoppedBy(err)
 		return
 	}
+	if index := r.Health().Checkpoint; machine.FirstIndex < index && index < m.agent.View().Since {
+		m.s.fail("replica %v has opened an earlier build's checkpoint, from before the halt", m.id)
+	}
 	// servesWithout takes the replica's word for what its process remembers, so that word is checked here.
 	if m.closedSound && !m.steady && !m.spoiled && !m.s.diskShort {
 		m.s.fail("replica %v doesn't count, though its process has only closed it and opened it again", m.id)

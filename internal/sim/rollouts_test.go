@@ -17,6 +17,7 @@ import (
 	"meridian/internal/sim/witness"
 	"meridian/internal/store"
 	"meridian/internal/upgrade"
+	"meridian/internal/world"
 )
 
 func TestRolloutSeeds(t *testing.T) {
@@ -139,6 +140,20 @@ func TestRolloutFramesAreSentOnlyDuringOne(t *testing.T) {
 	})
 }
 
+func TestRolloutOfAnIdleGridEndsThoughAReplicaStartsLate(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		var late *member
+		s.atFirst(s.registry, "converted", func(m *member) { late = m; lose(m) })
+		s.beginRollout()
+		s.pass(2 * time.Second)
+		late.hardware.Drag[world.Compute] = time.Second // so it misses the leader's one word on what is verified
+		revive(late)
+		s.pass(time.Second)
+		late.hardware.Drag[world.Compute] = 0
+		s.await(2*time.Second, s.unfinishedRollout)
+	})
+}
+
 func TestRolloutBetweenEqualFormatsHaltsNoGroup(t *testing.T) {
 	story(t, calm(2, 5), func(s *simulation) {
 		lose(s.groups[0].members[1])
@@ -187,10 +202,12 @@ func TestRolloutOutlastsAPowerCutAtEachStep(t *testing.T) {
 					for _, g := range s.gateways {
 						g.life.End()
 						s.startGateway(g)
+						s.resendThrough(g)
 					}
-					s.cutPower(s.members())()
+					s.cutPower(s.members())
+					s.After(100*time.Millisecond, func() { revive(s.members()...) })
 				})
-				s.underLoad(patience, s.rollOut)
+				s.underLoad(3*time.Second, s.rollOut)
 				s.expect(s.atRolloutStep == nil, "no replica took the step")
 			})
 		})
@@ -227,7 +244,14 @@ func TestRolloutLetsALateReplicaFinishAlone(t *testing.T) {
 		late := except(g.members, g.leader())[0]
 		s.atFirst(g, "halt proposed", func(leader *member) {
 			mend := s.sever(func(from, to grid.NodeID) bool { return from.Group == g.id && to == leader.id })
-			s.After(20*time.Millisecond, func() { lose(late); mend() })
+			s.often(time.Millisecond, func() bool {
+				if late.replica.Holdings().Log.Flushed() < leader.replica.Holdings().Log.Last() {
+					return true
+				}
+				lose(late)
+				mend()
+				return false
+			})
 		})
 		s.underLoad(3*time.Second, s.rollOut)
 		revive(late)
