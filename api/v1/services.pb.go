@@ -609,6 +609,7 @@ type NewService struct {
 	Export string `protobuf:"bytes,4,opt,name=export,proto3" json:"export,omitempty"`
 	// The subject that may upgrade, export and delete it. The default is your own, and only an operator may name another.
 	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	Tenant        string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"` // if set, the request is refused unless this tenant owns the address
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +675,13 @@ func (x *NewService) GetExport() string {
 func (x *NewService) GetOwner() string {
 	if x != nil {
 		return x.Owner
+	}
+	return ""
+}
+
+func (x *NewService) GetTenant() string {
+	if x != nil {
+		return x.Tenant
 	}
 	return ""
 }
@@ -1239,6 +1247,7 @@ type ExportHead struct {
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Module        *Module                `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"` // both code and hash
 	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`   // see NewService
+	Tenant        string                 `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1290,6 +1299,13 @@ func (x *ExportHead) GetModule() *Module {
 func (x *ExportHead) GetOwner() string {
 	if x != nil {
 		return x.Owner
+	}
+	return ""
+}
+
+func (x *ExportHead) GetTenant() string {
+	if x != nil {
+		return x.Tenant
 	}
 	return ""
 }
@@ -1573,14 +1589,15 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\rDeployRequest\x12+\n" +
 	"\x06module\x18\x01 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x123\n" +
 	"\bservices\x18\x02 \x03(\v2\x17.meridian.v1.NewServiceR\bservices\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\x97\x01\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xaf\x01\n" +
 	"\n" +
 	"NewService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x1c\n" +
 	"\timporting\x18\x03 \x01(\bR\timporting\x12\x16\n" +
 	"\x06export\x18\x04 \x01(\tR\x06export\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05ownerB\b\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x16\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenantB\b\n" +
 	"\x06_group\"t\n" +
 	"\x0eDeployResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x18\n" +
@@ -1616,12 +1633,13 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x17.meridian.v1.ExportHeadH\x00R\x04head\x12\x14\n" +
 	"\x04page\x18\x02 \x01(\fH\x00R\x04page\x12*\n" +
 	"\x03end\x18\x03 \x01(\v2\x16.meridian.v1.ExportEndH\x00R\x03endB\x06\n" +
-	"\x04part\"i\n" +
+	"\x04part\"\x81\x01\n" +
 	"\n" +
 	"ExportHead\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\tR\x05owner\"T\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"T\n" +
 	"\n" +
 	"Unfinished\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x14\n" +

@@ -126,6 +126,7 @@ type Server struct {
 	founded    atomic.Bool   // the registry has all of Config.Groups
 	checks     chan struct{} // a place for each module that is being compiled
 	explaining chan struct{} // and for each request that holds timelines
+	tallying   chan struct{} // or the groups' lists of usage
 	lateNotes  chan note
 
 	// seen is the furthest that the registry's log has been seen to reach. Queries are refused by a replica
@@ -140,6 +141,7 @@ func New(cfg Config) *Server {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{cfg: cfg, checks: make(chan struct{}, max(2, runtime.NumCPU()/4)), explaining: make(chan struct{}, maxExplainers), lateNotes: make(chan note, maxLateNotes)}
+	s.tallying = make(chan struct{}, maxTallying)
 	var groups []*apiv1.Group
 	for _, g := range cfg.Groups {
 		groups = append(groups, &apiv1.Group{Group: uint32(g)})

@@ -43,7 +43,7 @@ func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequ
 		return err
 	}
 	s.note(ctx, "export", address)
-	if err := out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: &apiv1.ExportHead{Address: address, Module: module, Owner: source.owner}}}); err != nil {
+	if err := out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: &apiv1.ExportHead{Address: address, Module: module, Owner: source.owner, Tenant: source.tenant}}}); err != nil {
 		return err
 	}
 	var sum store.Sum
@@ -88,6 +88,7 @@ type exportSource struct {
 	service uint32
 	reader  uint64
 	owner   string
+	tenant  string
 }
 
 // beginExport follows the service, and its group's leadership, until a replica has pinned an image.
@@ -105,7 +106,7 @@ func (s *Server) beginExport(ctx context.Context, address string) (source export
 			leader, _ := await(ctx, func(done func(grid.Leadership, error)) {
 				s.cfg.Router.Leader(group, func(l grid.Leadership) { done(l, nil) })
 			})
-			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id, random.Uint64() | 1, where.Service.Owner}
+			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id, random.Uint64() | 1, where.Service.Owner, where.Service.Tenant}
 			page, err = s.exportPage(ctx, source, 0, nil)
 		}
 		if err == nil || !process.Sleep(ctx, 200*time.Millisecond) {
@@ -194,7 +195,7 @@ func (s *Server) call(ctx context.Context, address, method string, body []byte) 
 	caller := Caller(ctx)
 	call := router.Call{
 		Address: []byte(address), Method: []byte(method), Body: body,
-		Session: caller.Session([]byte(rand.Text())), Number: 1, Eras: router.RoutersEra,
+		Caller: caller.Caller(), Session: caller.Session([]byte(rand.Text())), Number: 1, Eras: router.RoutersEra,
 		FirstSent: grid.Time(s.cfg.Router.Now().UnixNano()), Timeout: within(ctx, pageTimeout),
 	}
 	o, err := await(ctx, func(done func(router.Outcome, error)) {

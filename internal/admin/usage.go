@@ -14,6 +14,8 @@ import (
 	"meridian/internal/process"
 )
 
+const maxTallying = 4
+
 // Usage adds up what each service has counted for itself. The groups answer at different moments, so one that is moving may be
 // listed twice, or not at all. It is taken from its later owner, and the groups are asked again until none is missing.
 func (s *Server) Usage(ctx context.Context, r *connect.Request[apiv1.UsageRequest]) (*connect.Response[apiv1.UsageResponse], error) {
@@ -21,6 +23,12 @@ func (s *Server) Usage(ctx context.Context, r *connect.Request[apiv1.UsageReques
 	listed, err := s.ListTenants(ctx, connect.NewRequest(&apiv1.ListTenantsRequest{Name: r.Msg.Tenant}))
 	if err != nil || len(listed.Msg.Tenants) == 0 {
 		return respond(response, err)
+	}
+	select { // each answer takes the time of the lane that runs a group's calls
+	case s.tallying <- struct{}{}:
+		defer func() { <-s.tallying }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 	tallies, q := map[string]*tally{}, new(control.UsageQuestion)
 	for _, t := range listed.Msg.Tenants {

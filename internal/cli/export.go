@@ -16,6 +16,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/archive"
+	"meridian/internal/grid"
 )
 
 func exportCommand() *cobra.Command {
@@ -146,6 +147,9 @@ Anyone else's import is their own.`,
 				address = summary.Head.Address
 			}
 			wanted := &apiv1.NewService{Address: address, Group: group.number, Importing: true, Owner: cmp.Or(owner, summary.Head.Owner)}
+			if grid.Prefix(address) == summary.Head.Tenant {
+				wanted.Tenant = summary.Head.Tenant // or in another grid, all who have no tenant could call it
+			}
 			service, err := r.beginImport(ctx, summary, wanted)
 			if connect.CodeOf(err) == connect.CodePermissionDenied && wanted.Owner != owner { // it is no operator's import
 				wanted.Owner = ""
@@ -157,7 +161,11 @@ Anyone else's import is their own.`,
 			if err := r.load(ctx, args[0], summary, service); err != nil {
 				return err
 			}
-			return r.say(service, "%s runs on group %d: %s. It belongs to %q.", address, service.Group, contentsText(summary.End), service.Owner)
+			whose := fmt.Sprintf("%q", service.Owner)
+			if service.Tenant != "" {
+				whose = fmt.Sprintf("the tenant %q, and is %s", service.Tenant, service.Audience.Words())
+			}
+			return r.say(service, "%s runs on group %d: %s. It belongs to %s.", address, service.Group, contentsText(summary.End), whose)
 		}),
 	}
 	cmd.Flags().StringVar(&address, "address", "", "the new service's address (default: the exported one's)")

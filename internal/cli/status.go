@@ -190,7 +190,7 @@ func writeGroup(w io.Writer, g *apiv1.GroupStatus) {
 		var notes phrases
 		notes.addIf(r.WaitingFor != "", "waiting for %s", r.WaitingFor)
 		notes.addIf(r.LastRepair != "", "last repair: %s", r.LastRepair)
-		if r.Role == "unreachable" {
+		if r.Role == "unreachable" || r.Term == 0 && r.FreeBytes == 0 { // a tenant is told no figures
 			t.row(r.Index, r.Role, "-", "-", "-", "-", "-", "-", notes)
 			continue
 		}

@@ -43,6 +43,7 @@ func writeUsage(w io.Writer, tenants []*apiv1.TenantUsage) {
 		return
 	}
 	count := func(n int64) string { return countText(float64(n)) }
+	cpu := func(seconds float64) string { return fmt.Sprintf("%.6fs", seconds) }
 	of := func(text func(int64) string, used, quota int64) string {
 		if quota == 0 {
 			return text(used)
@@ -54,12 +55,12 @@ func writeUsage(w io.Writer, tenants []*apiv1.TenantUsage) {
 		var notes phrases
 		notes.addIf(u.Incomplete, "incomplete")
 		q := u.Tenant.Quotas
-		t.row(u.Tenant.Name, count(int64(u.Calls)), fmt.Sprintf("%.3fs", u.CpuSeconds), of(sizeText, u.Bytes, q.GetBytes()),
+		t.row(u.Tenant.Name, count(int64(u.Calls)), cpu(u.CpuSeconds), of(sizeText, u.Bytes, q.GetBytes()),
 			of(count, int64(u.Tenant.Services), int64(q.GetServices())), of(count, int64(u.Tenant.Modules), int64(q.GetModules())), notes)
 		for _, s := range u.Services {
 			var notes phrases
 			notes.addIf(s.Deleted, "deleted")
-			t.row("  "+s.Address, count(int64(s.Calls)), fmt.Sprintf("%.3fs", s.CpuSeconds), sizeText(s.Bytes), "", "", notes)
+			t.row("  "+s.Address, count(int64(s.Calls)), cpu(s.CpuSeconds), sizeText(s.Bytes), "", "", notes)
 		}
 	}
 	t.flush()

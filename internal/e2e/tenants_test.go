@@ -236,7 +236,13 @@ func TestTenantsTryEveryDoorOnEachOther(t *testing.T) {
 	})
 	u.step("all doors are still shut", tryAll)
 
-	u.step("a tenant is deleted", func(u user) {
+	u.step("a tenant is exported and deleted", func(u user) {
+		u.run("%s", zeta.line("export zeta:vault vault.export"))
+		u.mentions(zeta.line("import vault.export --address zeta:copy"), `the tenant "zeta", and is private`)
+		u.run("delete zeta:copy")
+		elsewhere := newUser(u.T)
+		elsewhere.run("up --detach --groups 1 --replicas 1 --port 0")
+		elsewhere.fails("import "+filepath.Join(u.home, "vault.export"), "create that first")
 		before := zeta.usage(u)
 		u.fails("tenant delete zeta", "still has services")
 		u.run("%s", zeta.line("delete zeta:vault"))

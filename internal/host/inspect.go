@@ -129,7 +129,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		load.Waiting += s.waiting()
 		wait := s.expectedWait()
 		load.LongestWaitNanos = max(load.LongestWaitNanos, int64(wait))
-		if wait > h.limits.LongWait.Get() {
+		if wait > h.limits.LongWait.Get() && !s.overCPU() {
 			load.LongWaits = append(load.LongWaits, &control.LongWait{Address: h.rows[s.id].address, Calls: s.waiting(), Nanos: int64(wait)})
 		}
 		if !s.deleted {

@@ -7,7 +7,6 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
-	"meridian/internal/sandbox"
 )
 
 // A tenant's quotas of bytes and CPU hold for all groups together, but no call may wait for the registry. So each group goes by its
@@ -18,8 +17,9 @@ import (
 // there is no moment at which it counts twice or not at all. When a group is retired its figure goes, and the others count what they
 // hold. They do so at the same place in the registry's order, and so on the same side of every move.
 //
-// Only new work is refused. A call that would add bytes is rejected, and a client's call finds no CPU. Timers and outcomes get
-// some more bytes, and beyond those are kept (failures.go). All that has been accepted runs, at the pace of the quota of CPU.
+// Only new work is refused. A client's call that would add bytes is rejected, and one that finds no CPU is refused. What continues
+// accepted work gets some more bytes. Beyond those, timers and outcomes are kept (failures.go), and services' calls rejected.
+// All that has been accepted runs, at the pace of the quota of CPU.
 
 // A quota is a group's account of one tenant.
 type quota struct {
@@ -127,7 +127,8 @@ func (t *handler) checkBytes() error {
 		return nil
 	}
 	over := s.share.grown + t.grown.Bytes - q.bytesLeft()
-	if over <= 0 || t.message.Kind != sandbox.KindCall && (over <= q.told.Bytes/8 || !s.crew.limits.QuotaGrace.Exceeded(over)) {
+	fromClient := t.asker != nil && t.asker.service == 0
+	if over <= 0 || !fromClient && (over <= q.told.Bytes/8 || !s.crew.limits.QuotaGrace.Exceeded(over)) {
 		return nil
 	}
 	s.crew.env.Note("over the quota of bytes")
@@ -150,6 +151,11 @@ func (h *Host) withinCPU(s *service, message []byte) bool {
 		Wait: debt - h.limits.CPUBurst.Get(),
 	})
 	return false
+}
+
+// overCPU reports whether a service's calls may wait for its tenant's quota, which is no fault of the group.
+func (s *service) overCPU() bool {
+	return s.tenant.quota.paidAt.Sub(s.crew.env.Now) > s.crew.limits.CPUBurst.Get()
 }
 
 // waitsForQuota reports whether the work that a tenant has had accepted, such as timers, is by itself more than its quota of CPU.

@@ -151,6 +151,8 @@ func TestAQuotaOfBytesStopsOnlyGrowth(t *testing.T) {
 	g.setQuota(&control.Quota{Bytes: 800, BytesElsewhere: 100})
 	g.expect(try(11, "put", "101"), `0: 1 rejected the tenant "acme" has reached its quota of bytes: its services may store 800`)
 	g.expect(try(11, "put", "100"), "100: 1 replied")
+	g.stream(1, call(11, 150, 0, "put")) // a service's call continues accepted work
+	g.expect(g.host.rows[11].service.data.Bytes, "150")
 	g.expect(try(11, "later", "200"), "200: 1 replied") // a timer may go further
 	g.expect(try(10, "put", "590"), "590: 1 replied")
 	g.expect(try(11, "later", "900"), "200: 1 replied") // but not without end: it is kept
@@ -169,7 +171,7 @@ func TestAQuotaOfCPURefusesClientsAndPacesTheRest(t *testing.T) {
 	send := func() { g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, first.Append(nil)))) }
 	send()
 	var calls [][]byte
-	for n := range uint64(100) {
+	for n := range uint64(200) {
 		calls = append(calls, call(10, n+1, n, "slow"))
 	}
 	g.stream(1, calls...)
@@ -185,10 +187,11 @@ func TestAQuotaOfCPURefusesClientsAndPacesTheRest(t *testing.T) {
 	}
 	g.callAs(ann, 10, "set", "")
 	g.expect(g.lastStatus() == grid.OverQuota, "true")
+	g.expect(g.host.describeLoad(new(control.LoadQuestion)).LongWaits, "[]")
 	g.answers = nil
 	g.expect(g.client(1, g.now, "set"), "1 replied") // another tenant's
 	send()
-	g.expect(pass(8), "100")
+	g.expect(pass(18), "200")
 	g.callAs(ann, 10, "set", "")
-	g.expect(g.told(), "1 replied, 1 replied 100")
+	g.expect(g.told(), "1 replied, 1 replied 200")
 }

@@ -111,8 +111,8 @@ type Host struct {
 	CPUBurst Duration `default:"1s" draw:"10ms.."`
 	// QuotaReport is the least time between a group's reports of one tenant's bytes and CPU.
 	QuotaReport Duration `default:"100ms" draw:"1ms.."`
-	// QuotaGrace is how far timers and outcomes may go beyond a quota of bytes, if that is more than an eighth of it.
-	QuotaGrace DiskBytes `default:"4MiB" draw:"1B.."`
+	// QuotaGrace is how far timers, outcomes and services' calls may go beyond a quota of bytes, if that is more than an eighth of it.
+	QuotaGrace DiskBytes `default:"1MiB" draw:"1B.."`
 	// RestTime is how soon a service that has work, and is being held back, gets another turn.
 	RestTime Duration `default:"1ms" draw:"100us..20ms"`
 

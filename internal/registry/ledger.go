@@ -177,6 +177,8 @@ func (r *Registry) findMoves(q *apiv1.ListMovesRequest, limit int, in scope) (mo
 		var unknown []*apiv1.Refusal
 		if moves, unknown, err = r.choose(q.Ids, 0); len(unknown) > 0 {
 			err = notFound("%s", unknown[0].Reason)
+		} else if i := slices.IndexFunc(moves, hidden); i >= 0 {
+			err = notFound("there is no move %d", moves[i].View.Id)
 		}
 	case q.Order > r.state.LastOrder:
 		err = notFound("there is no order %d", q.Order)

@@ -96,7 +96,11 @@ func (r *Registry) listServices(q *apiv1.ListServicesRequest, in scope) *apiv1.L
 		}
 		return true
 	}
-	if len(q.Addresses) == 0 {
+	if len(q.Addresses) == 0 && in.tenant != "" {
+		for s := range r.liveUnder(in.tenant) {
+			consider(s.Address, s)
+		}
+	} else if len(q.Addresses) == 0 {
 		r.addresses.Scan(consider)
 	}
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(q.Addresses))) {
