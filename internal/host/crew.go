@@ -31,7 +31,6 @@ type crew struct {
 	turns         rings
 	plan          []*share   // those that run in this round, in order
 	resting       []*service // until the next entry: they sit out their turns
-	messages      int        // that wait for its services
 	lines         int        // that they have: see aside.go
 	lackedRoom    int        // see countFailure
 	mailBytes     int        // what the messages are charged: see memory.go

@@ -119,3 +119,16 @@ func TestAQuotaOfCPUHoldsAcrossGroupsAndLosesNoCall(t *testing.T) {
 		s.expect(used <= allowed, "the tenant has used %v, and its quota allows %v", used, allowed)
 	})
 }
+
+func TestBytesStillCountWhenTheGroupThatWroteThemIsRetired(t *testing.T) {
+	story(t, calm(3, 3), func(s *simulation) {
+		s.wrap = func(p sandbox.Program) sandbox.Program { return hoarder{p} }
+		services := s.deployForAcme(&apiv1.Quotas{Bytes: new(int64(1 << 20))}, 2, 1)
+		s.outcomeOf(s.ask(services[0], witness.Task{Keys: 1 << 30, Writes: 6, ValueBytes: 100 << 10}))
+		s.move(services[0], 0)
+		s.killGroup(s.groups[2])
+		s.comeBackAndGo(s.retireDead())
+		o := s.tryOnce("acme", services[1], witness.Task{})()
+		s.expect(strings.Contains(string(o.Body), "quota of bytes"), "%v %q", o.Code, o.Body)
+	})
+}
