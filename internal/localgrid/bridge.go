@@ -115,10 +115,23 @@ func (b *bridge) cross(ctx context.Context, note func(string, ...any)) error {
 		return nil
 	}
 	note("Restarting the nodes with the bridge, one of each group at a time.")
+	old = unreadyFirst(ctx, old)
 	if err := b.restart(ctx, old[0]); err != nil {
 		return errors.Join(err, undo(), old[0].Restart())
 	}
 	return b.restartAll(ctx, old[1:])
+}
+
+// unreadyFirst begins with the replicas that their groups do without already, so that those can then spare the others.
+func unreadyFirst(ctx context.Context, nodes []*Node) []*Node {
+	ranks := make([]int, len(nodes))
+	_ = each(nodes, func(n *Node) error {
+		if n.ID.Group == grid.Gateways || n.isReady(ctx) {
+			ranks[slices.Index(nodes, n)] = 1
+		}
+		return nil
+	})
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b *Node) int { return ranks[slices.Index(nodes, a)] - ranks[slices.Index(nodes, b)] })
 }
 
 // restartAll takes the groups side by side, and then the gateways.

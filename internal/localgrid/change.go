@@ -272,7 +272,10 @@ func (g *Grid) tryOn(ctx context.Context, n *Node, binary string) error {
 	if err != nil {
 		return err
 	}
-	failure := n.cycle(ctx)
+	failure := g.reinstate(binary)
+	if failure == nil {
+		failure = n.cycle(ctx)
+	}
 	if failure == nil {
 		g.dropOldBinary()
 		return nil

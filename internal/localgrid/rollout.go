@@ -90,6 +90,15 @@ func (g *Grid) knows(binary string) bool {
 	})
 }
 
+// reinstate lets the nodes run a program that the operator has named, even if a rollout has replaced it.
+func (g *Grid) reinstate(binary string) error {
+	sum, err := program.Hash(binary)
+	if err != nil {
+		return err
+	}
+	return each(g.Nodes(), func(n *Node) error { return program.OpenStore(n.folder).Reinstate(sum) })
+}
+
 // Revive starts the nodes that have died, each at most once a second.
 func (r *Rollout) Revive() {
 	for _, n := range r.nodes {

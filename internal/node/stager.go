@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,8 +19,9 @@ import (
 // A stager gets a node ready for a rollout that has yet to be ordered, and says how far the node is. Every decision is left
 // to `meridian rollout`, which is the newer build.
 type stager struct {
-	node *node
-	last *staging // only answer uses it
+	node   *node
+	last   *staging
+	hashed chan struct{} // closed once the running program has been read
 }
 
 // A staging is one attempt to get ready.
@@ -30,7 +32,7 @@ type staging struct {
 	err     error // once it has ended
 }
 
-var errWorking = errors.New("it is trying the new program")
+var errWorking = errors.New("it is still checking the programs")
 
 func (s *staging) result() error {
 	select {
@@ -44,7 +46,7 @@ func (s *staging) result() error {
 // answer is for one goroutine. The instruction may be nil.
 func (s *stager) answer(ctx context.Context, instruction *apiv1.SignedStaging) *apiv1.NodeRollout {
 	n, u := s.node, s.node.upgrader
-	running, err := program.OwnSum()
+	running, err := s.runningProgram()
 	a := &apiv1.NodeRollout{
 		State: apiv1.NodeRollout_STATE_IDLE, Program: running.Bytes(), Formats: formats.Current.String(), Commit: formats.ThisVersion().Commit,
 		Order: u.pending().GetId(), StandingIn: n.standsIn(),
@@ -76,6 +78,23 @@ func (s *stager) answer(ctx context.Context, instruction *apiv1.SignedStaging) *
 	}
 	a.Detail = string([]rune(err.Error())) // which makes it valid UTF-8
 	return a
+}
+
+// runningProgram doesn't wait long for the program to be read. On a busy machine the node would be taken for dead.
+func (s *stager) runningProgram() (program.Sum, error) {
+	if s.hashed == nil {
+		s.hashed = make(chan struct{})
+		go func() {
+			defer close(s.hashed)
+			program.OwnSum()
+		}()
+	}
+	select {
+	case <-s.hashed:
+		return program.OwnSum()
+	case <-time.After(surveyResend / 2):
+		return "", errWorking
+	}
 }
 
 func (s *stager) obey(ctx context.Context, signed *apiv1.SignedStaging) error {

@@ -32,12 +32,16 @@ func successorOf(ctx context.Context) *successor {
 // listenOrInherit goes on with the socket that the last program has listened on, if it has handed that over. Whoever has
 // connected meanwhile has only waited.
 func (n *node) listenOrInherit(name, address string) (net.Listener, error) {
-	file := n.inherited.Files[name]
-	if file == nil {
-		return listen(name, address)
+	if file := n.inherited.Files[name]; file != nil {
+		defer file.Close()
+		return net.FileListener(file)
 	}
-	defer file.Close()
-	return net.FileListener(file)
+	// The stand-in of a gateway that has just been killed may hold the port for a moment longer.
+	for began := time.Now(); ; time.Sleep(admissionPoll) {
+		if listener, err := listen(name, address); err == nil || !n.isGateway() || !n.programs.Fenced() || time.Since(began) > handBackTimeout {
+			return listener, err
+		}
+	}
 }
 
 // keepListening keeps a socket open for the successor, if there is one.
@@ -54,6 +58,9 @@ func (n *node) keepListening(ctx context.Context, name string, listener net.List
 
 // succeed starts the successor of a node that has stopped. It returns only if that fails, or ctx ends first.
 func (n *node) succeed(ctx context.Context, next *successor) error {
+	if n.standsIn() { // its owner takes over, and switches
+		return nil
+	}
 	n.handover.Program = next.ordered
 	if n.forward != nil && ctx.Err() == nil {
 		if err := n.forwardToStandIn(ctx, next.path); err != nil {

@@ -8,7 +8,6 @@ package program
 import (
 	"context"
 	"crypto/sha256"
-	"debug/elf"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -101,28 +100,6 @@ func Inspect(path string) (v formats.Version, err error) {
 		return v, fmt.Errorf("%s: %w", path, ErrTooOld)
 	}
 	return v, fmt.Errorf("%s is no build of Meridian that runs on this machine: %w", path, err)
-}
-
-// CheckWhole refuses a program that has been cut short. Such a one may well start, and fail only later.
-func CheckWhole(path string) error {
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
-	}
-	truncated := fmt.Errorf("%s is damaged: it has been cut short, at %d bytes", path, info.Size())
-	file, err := elf.Open(path)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return truncated
-	} else if err != nil {
-		return nil // running it shows what it is
-	}
-	defer file.Close()
-	for _, s := range file.Sections {
-		if s.Type != elf.SHT_NOBITS && s.Offset+s.FileSize > uint64(info.Size()) {
-			return truncated
-		}
-	}
-	return nil
 }
 
 // Copy puts a program at a path, durably and all at once. Processes that run the one that was there are not disturbed.

@@ -47,6 +47,16 @@ type laggard struct {
 
 func answered(n *apiv1.NodeRollout) bool { return n.State != apiv1.NodeRollout_STATE_UNSPECIFIED }
 
+func identityLag(n *apiv1.NodeRollout) lag {
+	switch {
+	case !answered(n):
+		return silent
+	case n.Program == nil:
+		return lag{n.Detail, unreadyTimeout}
+	}
+	return lag{}
+}
+
 func stagingLag(n *apiv1.NodeRollout) lag {
 	switch {
 	case !answered(n):
@@ -116,6 +126,7 @@ func (r *Rollout) awaitSwitch(ctx context.Context, order *upgrade.Order) ([]stri
 
 // A census is one look at the nodes.
 type census struct {
+	nodes    []*apiv1.NodeRollout
 	laggards []laggard
 	timedOut bool     // all of them have had their time
 	short    []string // the groups that have no majority without them
@@ -133,7 +144,7 @@ func (r *Rollout) await(ctx context.Context, request *apiv1.RolloutRequest, lagO
 		if err != nil {
 			return nil, err
 		}
-		c = census{laggards: findLaggards(view.Nodes, lagOf), timedOut: true}
+		c = census{nodes: view.Nodes, laggards: findLaggards(view.Nodes, lagOf), timedOut: true}
 		c.short = r.shortGroups(view.Nodes, c.laggards)
 		now, before := time.Now(), since
 		since = map[cause]time.Time{}

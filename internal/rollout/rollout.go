@@ -88,11 +88,18 @@ func (r *Rollout) Run(ctx context.Context) (result Result, err error) {
 			return result, err
 		}
 	}
+	needed := r.isNeeded(view.Nodes)
+	if !needed { // unless a node that is just starting needs it
+		if _, err := r.await(ctx, new(apiv1.RolloutRequest), identityLag, func(c census) (bool, error) {
+			needed = r.isNeeded(c.nodes)
+			return needed || c.timedOut, nil
+		}); err != nil {
+			return result, err
+		}
+	}
 	var from formats.Set
-	var needed bool
 	for _, n := range view.Nodes {
 		from = slices.MaxFunc([]formats.Set{from, formats.Parse(n.Formats)}, slices.Compare)
-		needed = needed || answered(n) && n.Order == 0 && program.SumOf(n.Program) != r.Program
 	}
 	order := upgrade.NewOrder(r.Program.Bytes(), from, formats.Current)
 	if slices.Compare(from, formats.Current) > 0 {
@@ -116,6 +123,13 @@ func (r *Rollout) Run(ctx context.Context) (result Result, err error) {
 	result.Changed = true
 	result.Behind, err = r.carryOut(ctx, order)
 	return result, err
+}
+
+// isNeeded reports whether some node runs another program, and has no order yet.
+func (r *Rollout) isNeeded(nodes []*apiv1.NodeRollout) bool {
+	return slices.ContainsFunc(nodes, func(n *apiv1.NodeRollout) bool {
+		return n.Program != nil && n.Order == 0 && program.SumOf(n.Program) != r.Program
+	})
 }
 
 // Older returns the error for a grid whose formats are newer than this build's.
@@ -250,11 +264,11 @@ func obeyed(n *apiv1.NodeRollout, order *upgrade.Order) bool {
 	return bytes.Equal(n.Program, order.Program) || order.ChangesFormats() && order.IsTo(formats.Parse(n.Formats))
 }
 
-// look returns a view in which the registry has answered.
+// look returns a view in which the registry has answered, and some node.
 func (r *Rollout) look(ctx context.Context) (*apiv1.RolloutResponse, error) {
 	for began := time.Now(); ; process.Sleep(ctx, poll) {
 		view, err := r.ask(ctx, new(apiv1.RolloutRequest))
-		if err != nil || view.Registry != nil {
+		if err != nil || view.Registry != nil && slices.ContainsFunc(view.Nodes, answered) {
 			return view, err
 		}
 		if time.Since(began) > outageTimeout {

@@ -1,0 +1,54 @@
+package program
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"meridian/internal/formats"
+	"meridian/internal/topology"
+)
+
+func TestTheMarkSaysWhichProgramStarts(t *testing.T) {
+	older, same, newer := formats.Set{1}, formats.Current, formats.Set{999}
+	for name, c := range map[string]struct {
+		from, to, data formats.Set
+		wantMarked     bool
+	}{
+		"this build has been left":               {same, newer, same, true},
+		"and its disk emptied":                   {same, newer, nil, true},
+		"this build has been replaced":           {same, same, same, true},
+		"another with these formats was ordered": {older, same, older, false},
+		"the node has missed this build's order": {older, formats.Set{2}, formats.Set{2}, true},
+		"and has no data":                        {older, formats.Set{2}, nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, source := OpenStore(topology.Folder(t.TempDir())), filepath.Join(t.TempDir(), "program")
+			os.WriteFile(source, []byte("a program"), 0o700)
+			sum, _ := Hash(source)
+			if s.Put(sum, source, Copy) != nil || s.SetMark(Mark{sum, c.from, c.to}) != nil {
+				t.Fatal("can't write the store")
+			}
+			if path, err := s.Choose(c.data); err != nil || (path == s.Path(sum)) != c.wantMarked {
+				t.Fatalf("chose %q: %v", path, err)
+			}
+			os.WriteFile(s.Path(sum), []byte("a damaged program"), 0o700)
+			if path, err := s.Choose(c.data); path != "" || c.wantMarked && !strings.Contains(err.Error(), "meridian.next") {
+				t.Errorf("with the marked program damaged, chose %q: %v", path, err)
+			}
+		})
+	}
+}
+
+func TestAHandoverIsOnlyForTheProcessThatWasGivenIt(t *testing.T) {
+	_, text, _ := strings.Cut(Handover{Memory: []byte("votes")}.encode(nil, false), "=")
+	t.Setenv(handoverVariable, text)
+	if first, second := Inherit(), Inherit(); string(first.Memory) != "votes" || second.Memory != nil {
+		t.Errorf("got %q, and then %q", first.Memory, second.Memory)
+	}
+	t.Setenv(handoverVariable, strings.Replace(text, `"from":`, `"from":1`, 1))
+	if copied := Inherit(); copied.Memory != nil {
+		t.Error("it has taken another process's memory")
+	}
+}
