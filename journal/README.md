@@ -62,6 +62,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [store-tuning](store-tuning.md): Pebble's settings for ingests and cache misses.
 - [store-failures](store-failures.md): keeping Pebble from ending the process.
 - [restarting](restarting.md): serving again within seconds of a restart, at any size.
+- [rolling-out](rolling-out.md): how a node changes its program, and a gateway does so with no call failing.
 - [full-disks](full-disks.md): a real reserve, a rank for every writer, and how a full replica frees its own disk.
 - [transport-wakeups](transport-wakeups.md): why a frame is written by whoever sends it.
 - [catch-up](catch-up.md): going on with another peer when the sender of a whole state dies.

@@ -38,7 +38,7 @@ are then aborted. Data is not converted back. An interrupted rollout can be run 
 
 On a local grid it brings each node the program, and starts those that are stopped. On other
 machines, first put it beside the old one, as /usr/local/bin/meridian.next. The command needs
-the grid's folder, with whose key it signs the order. docs/deploy.md has the steps.`,
+the grid's folder, with whose key it signs the order. docs/upgrading.md has the steps.`,
 		Example: `  meridian rollout
   meridian rollout --via ./meridian-bridge    # a local grid that is too old to switch
   meridian rollout --dir grid --majority      # without the machines that are down`,

@@ -4,13 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -183,35 +179,4 @@ func (b *bridge) restart(ctx context.Context, n *Node) (err error) {
 func (n *Node) isReady(ctx context.Context) bool {
 	_, err := n.get(context.WithoutCancel(ctx), "/readyz")
 	return err == nil
-}
-
-// lastCallsTimeout is how long a gateway that has closed its port may go on with its open calls, while all new ones wait.
-const lastCallsTimeout = 1500 * time.Millisecond
-
-// cycleKeepingPort restarts a gateway that can't hand its socket over. This process takes the port the moment that it is
-// free, and gives it to the new one, so that clients wait instead of being refused.
-func (n *Node) cycleKeepingPort(ctx context.Context) error {
-	pid := n.PID()
-	if err := errors.Join(n.signal(syscall.SIGTERM), n.Resume()); err != nil {
-		return err
-	}
-	var listener net.Listener
-	// No sleep is short enough. A gateway that a load balancer watches keeps its port for some seconds.
-	for began := time.Now(); listener == nil && time.Since(began) < stopPatience; {
-		listener, _ = net.Listen("tcp", strings.TrimPrefix(n.Admin(), "http://"))
-	}
-	if listener == nil {
-		return n.cycle(ctx)
-	}
-	socket, err := program.Duplicate(listener.(syscall.Conn))
-	if listener.Close(); err != nil {
-		return n.cycle(ctx)
-	}
-	for began := time.Now(); dying(pid) && time.Since(began) < lastCallsTimeout; time.Sleep(exitPoll) {
-	}
-	err = errors.Join(n.Kill(), n.launchWith(program.Handover{Files: map[string]*os.File{program.FileClients: socket}}))
-	if err := errors.Join(err, socket.Close(), n.grid.writeManifest()); err != nil {
-		return fmt.Errorf("node %v: %w", n.ID, err)
-	}
-	return waitReady(ctx, []*Node{n})
 }

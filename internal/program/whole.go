@@ -6,6 +6,7 @@ import (
 	"debug/buildinfo"
 	"debug/elf"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"go/version"
@@ -33,7 +34,11 @@ func CheckWhole(path string) error {
 	} else if err != nil {
 		return fmt.Errorf("%s is damaged: %w", path, err)
 	}
-	var end uint64
+	var header elf.Header64
+	if _, err := binary.Decode(code, file.ByteOrder, &header); err != nil || file.Class != elf.ELFCLASS64 {
+		return fmt.Errorf("%s is no 64-bit program", path)
+	}
+	end := header.Shoff + uint64(header.Shnum)*uint64(header.Shentsize)
 	for _, s := range file.Sections {
 		if s.Type != elf.SHT_NOBITS {
 			end = max(end, s.Offset+s.FileSize)
@@ -51,16 +56,12 @@ func CheckWhole(path string) error {
 const (
 	goNote, gnuNote = ".note.go.buildid", ".note.gnu.build-id"
 	noteHeaderBytes = 16
-	sectionTableAt  = 0x28 // where the header of a 64-bit file has the table's offset
 )
 
-// isAsLinked reports whether this release of Go has written the file. Its linker puts the table of sections ahead of them,
-// and tools such as strip put it last.
+// isAsLinked reports whether this release of Go has written the file, and nobody has stripped it since.
 func isAsLinked(file *elf.File, code []byte) bool {
 	info, err := buildinfo.Read(bytes.NewReader(code))
-	note := file.Section(goNote)
-	return err == nil && version.Lang(info.GoVersion) == version.Lang(runtime.Version()) &&
-		note != nil && file.Class == elf.ELFCLASS64 && file.ByteOrder.Uint64(code[sectionTableAt:]) < note.Offset
+	return err == nil && version.Lang(info.GoVersion) == version.Lang(runtime.Version()) && file.Section(".debug_info") != nil
 }
 
 // matchesBuildID checks the only checksum that a Go program carries: the last part of its build id is the start of its

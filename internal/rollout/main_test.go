@@ -134,6 +134,9 @@ func (o operator) underLoad(config client.Config, do func()) {
 					began := time.Now()
 					reply, err := call("next")
 					record(kind, reply, err)
+					if time.Since(began) > time.Second {
+						o.Logf("a call by %s waited from %s for %v", kind, began.Format(time.StampMilli), time.Since(began))
+					}
 					mu.Lock()
 					longest = max(longest, time.Since(began))
 					mu.Unlock()
