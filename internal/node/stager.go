@@ -13,7 +13,9 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/formats"
+	"meridian/internal/process"
 	"meridian/internal/program"
+	"meridian/internal/replica"
 )
 
 // A stager gets a node ready for a rollout that has yet to be ordered, and says how far the node is. Every decision is left
@@ -147,10 +149,29 @@ func (s *stager) stage(ctx context.Context, sum program.Sum, to formats.Set) err
 	rehearsal := program.Rehearsal{From: formats.Current}
 	if !n.isGateway() {
 		rehearsal.Scratch = filepath.Join(n.folder.Path(n.config.Data), scratchDir)
+		s.checkpoint(ctx)
 	}
 	if err := rehearsal.Run(ctx, n.programs.Path(sum), to); err != nil {
 		return err
 	}
 	logStep(n.log, "rehearsed")
 	return nil
+}
+
+// checkpointTimeout is how long a rehearsal waits for a fresh checkpoint, before it makes do with the last.
+const checkpointTimeout = 10 * time.Second
+
+// checkpoint brings the disk up to date for a rehearsal. A module that is only in the log would else be compiled
+// after the switch, while calls wait.
+func (s *stager) checkpoint(ctx context.Context) {
+	l := s.node.life.Load()
+	if l == nil || !l.ready() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	r := l.node.(*replica.Replica)
+	index := r.Health().Commit
+	for r.WantCheckpoint(index); r.Health().Checkpoint < index && process.Sleep(ctx, admissionPoll); {
+	}
 }

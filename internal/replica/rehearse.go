@@ -38,3 +38,6 @@ func Rehearse(cfg Config, s *store.Store, from []int) error {
 	}
 	return s.Err()
 }
+
+// WantCheckpoint has a checkpoint written soon after an index has been applied. Health shows when that is done.
+func (r *Replica) WantCheckpoint(index uint64) { r.applier.needCheckpoint(index) }
