@@ -46,11 +46,8 @@ func haltOf(m *machine.Machine) *halted {
 func (w *switchover) review() {
 	r, v := w.r, w.agent.View()
 	if v.Arrived != 0 && v.Order == nil && r.node.Trusted() && r.known.Known && r.fit() {
-		if w.turnTo(v.Arrived); r.state.agreement.witnessed.index > v.Since {
-			w.report(upgrade.Stage_SERVING, nil)
-		} else {
-			r.inquire() // in an idle group no entry would tell it
-		}
+		w.turnTo(v.Arrived)
+		w.arrive(v.Since)
 	}
 	if v.Order == nil {
 		return
@@ -85,6 +82,17 @@ func (w *switchover) report(stage upgrade.Stage, halt *upgrade.Halt) {
 		w.reported = stage
 		w.r.cfg.Event("rollout: " + stage.String())
 		w.agent.Report(w.order, stage, halt)
+	}
+}
+
+// arrive ends the rollout that has brought this build: once the converted state is verified, it replaces the old checkpoint.
+func (w *switchover) arrive(halt uint64) {
+	r := w.r
+	switch {
+	case r.state.checkpoint > halt || r.disk.starved && r.state.agreement.witnessed.index > halt:
+		w.report(upgrade.Stage_SERVING, nil)
+	case r.state.applied > halt:
+		r.applier.needCheckpoint(halt + 1) // which asks the peers to verify it, if no entry comes that says so
 	}
 }
 

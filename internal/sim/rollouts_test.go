@@ -151,6 +151,9 @@ func TestRolloutOfAnIdleGridEndsThoughAReplicaStartsLate(t *testing.T) {
 		s.pass(time.Second)
 		late.hardware.Drag[world.Compute] = 0
 		s.await(2*time.Second, s.unfinishedRollout)
+		for _, m := range s.members() { // or the next rollout could not be rehearsed on it
+			s.expect(m.held.checkpoint > m.agent.View().Since, "%v still has the old build's checkpoint", m.id)
+		}
 	})
 }
 

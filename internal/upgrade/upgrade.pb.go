@@ -87,7 +87,7 @@ const (
 	Stage_LOGGED   Stage = 3 // it has its group's halt entry, and knows that to be committed
 	Stage_STOPPED  Stage = 4 // a replica's checkpoint at that entry is on disk; a gateway has drained
 	Stage_SWITCHED Stage = 5 // it runs the new program
-	Stage_SERVING  Stage = 6 // and has caught up with its group, whose majority has verified its state
+	Stage_SERVING  Stage = 6 // and has caught up with its group, and replaced the old checkpoint with one that a majority has verified
 )
 
 // Enum value maps for Stage.
