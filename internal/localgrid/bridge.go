@@ -4,13 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -115,10 +111,23 @@ func (b *bridge) cross(ctx context.Context, note func(string, ...any)) error {
 		return nil
 	}
 	note("Restarting the nodes with the bridge, one of each group at a time.")
+	old = unreadyFirst(ctx, old)
 	if err := b.restart(ctx, old[0]); err != nil {
 		return errors.Join(err, undo(), old[0].Restart())
 	}
 	return b.restartAll(ctx, old[1:])
+}
+
+// unreadyFirst begins with the replicas that their groups do without already, so that those can then spare the others.
+func unreadyFirst(ctx context.Context, nodes []*Node) []*Node {
+	ranks := make([]int, len(nodes))
+	_ = each(nodes, func(n *Node) error {
+		if n.ID.Group == grid.Gateways || n.isReady(ctx) {
+			ranks[slices.Index(nodes, n)] = 1
+		}
+		return nil
+	})
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b *Node) int { return ranks[slices.Index(nodes, a)] - ranks[slices.Index(nodes, b)] })
 }
 
 // restartAll takes the groups side by side, and then the gateways.
@@ -170,35 +179,4 @@ func (b *bridge) restart(ctx context.Context, n *Node) (err error) {
 func (n *Node) isReady(ctx context.Context) bool {
 	_, err := n.get(context.WithoutCancel(ctx), "/readyz")
 	return err == nil
-}
-
-// lastCallsTimeout is how long a gateway that has closed its port may go on with its open calls, while all new ones wait.
-const lastCallsTimeout = 1500 * time.Millisecond
-
-// cycleKeepingPort restarts a gateway that can't hand its socket over. This process takes the port the moment that it is
-// free, and gives it to the new one, so that clients wait instead of being refused.
-func (n *Node) cycleKeepingPort(ctx context.Context) error {
-	pid := n.PID()
-	if err := errors.Join(n.signal(syscall.SIGTERM), n.Resume()); err != nil {
-		return err
-	}
-	var listener net.Listener
-	// No sleep is short enough. A gateway that a load balancer watches keeps its port for some seconds.
-	for began := time.Now(); listener == nil && time.Since(began) < stopPatience; {
-		listener, _ = net.Listen("tcp", strings.TrimPrefix(n.Admin(), "http://"))
-	}
-	if listener == nil {
-		return n.cycle(ctx)
-	}
-	socket, err := program.Duplicate(listener.(syscall.Conn))
-	if listener.Close(); err != nil {
-		return n.cycle(ctx)
-	}
-	for began := time.Now(); dying(pid) && time.Since(began) < lastCallsTimeout; time.Sleep(exitPoll) {
-	}
-	err = errors.Join(n.Kill(), n.launchWith(program.Handover{Files: map[string]*os.File{program.FileClients: socket}}))
-	if err := errors.Join(err, socket.Close(), n.grid.writeManifest()); err != nil {
-		return fmt.Errorf("node %v: %w", n.ID, err)
-	}
-	return waitReady(ctx, []*Node{n})
 }
