@@ -16,6 +16,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [wide-seeds](wide-seeds.md): seeds whose troubles last, and the fixes whose removal they notice.
 - [checking-the-holders](checking-the-holders.md): checking at every step, and in a model, that a group could lose a minority during a move.
 - [checking-changed-tests](checking-changed-tests.md): which tests two redesigns had weakened, and the bugs that this hid.
+- [faster-ci](faster-ci.md): where the tests' time went, and running them side by side without starving those that judge time.
 - [drawing-the-limits](drawing-the-limits.md): why 30,000 seeds missed three bugs, and how each seed now shrinks the bounds and leaves machines down.
 
 ## Moves
