@@ -68,7 +68,7 @@ func (f *rankedFile) Write(p []byte) (written int, err error) {
 	if f.rank == Essential {
 		err = f.space.Write(int64(len(p)), write)
 	} else {
-		err = noSpace(write())
+		err = f.space.noSpace(write())
 	}
 	return written, err
 }
@@ -89,11 +89,11 @@ func (f *rankedFile) grant(bytes int64) error {
 	return nil
 }
 
-func (f *rankedFile) Sync() error     { return noSpace(f.File.Sync()) }
-func (f *rankedFile) SyncData() error { return noSpace(f.File.SyncData()) }
-func (f *rankedFile) Close() error    { return noSpace(f.File.Close()) }
+func (f *rankedFile) Sync() error     { return f.space.noSpace(f.File.Sync()) }
+func (f *rankedFile) SyncData() error { return f.space.noSpace(f.File.SyncData()) }
+func (f *rankedFile) Close() error    { return f.space.noSpace(f.File.Close()) }
 
 func (f *rankedFile) SyncTo(length int64) (fullSync bool, err error) {
 	fullSync, err = f.File.SyncTo(length)
-	return fullSync, noSpace(err)
+	return fullSync, f.space.noSpace(err)
 }

@@ -56,6 +56,8 @@ type Space struct {
 	dir        string
 	ballast    Ballast
 	maxReserve int64
+	step       int64 // see stepBytes
+	quota      quota
 
 	mu      sync.Mutex // held while the ballast is changed, and until the write that it made way for is done
 	reserve int64
@@ -76,7 +78,10 @@ type measurement struct {
 // New returns the space of the disk that holds dir, and takes its reserve. With a nil ballast the ranks still
 // hold among this replica's writers, but other programs can take the reserve.
 func New(fs vfs.FS, dir string, maxReserve int64, ballast Ballast) *Space {
-	s := &Space{fs: fs, dir: dir, ballast: ballast, maxReserve: maxReserve}
+	s := &Space{fs: fs, dir: dir, ballast: ballast, maxReserve: maxReserve, step: stepBytes}
+	if coarse, ok := ballast.(interface{ Grain() int64 }); ok {
+		s.step = max(s.step, coarse.Grain())
+	}
 	if ballast == nil {
 		s.ballast = noBallast{}
 	}
@@ -123,6 +128,7 @@ func (s *Space) Measure() Usage {
 	if fs, ok := s.fs.(Hurrier); ok && s.look().Low() {
 		fs.Hurry()
 	}
+	s.soundQuota()
 	for s.refill() {
 	}
 	return s.Usage()
@@ -145,7 +151,7 @@ func (s *Space) refill() bool {
 func (s *Space) refillLocked() bool {
 	m, held := s.measure(), s.ballast.Size()
 	step := min(m.Reserve+s.claim.Load()-held, m.free, refillBytes) &^ (blockBytes - 1)
-	return (step > 0 || step < 0 && !s.holding.Load()) && s.ballast.Resize(max(0, held+step)) == nil
+	return (step > 0 || step < 0 && !s.holding.Load()) && s.noSpace(s.ballast.Resize(max(0, held+step))) == nil
 }
 
 func (s *Space) look() Usage {
@@ -159,7 +165,7 @@ func (s *Space) measure() *measurement {
 	const unbounded = math.MaxInt64 / 4 // to which sizes can be added
 	m := &measurement{Usage: Usage{Available: unbounded, Reserve: s.maxReserve}, free: unbounded}
 	if disk, err := s.fs.GetDiskUsage(s.dir); err == nil {
-		m.free = int64(min(disk.AvailBytes, unbounded))
+		m.free = s.quota.limit(int64(min(disk.AvailBytes, unbounded)), s.ballast.Size())
 		// The reserve grows with its disk. It doesn't shrink with it, for then it is needed most.
 		s.reserve = min(max(s.reserve, int64(disk.TotalBytes/reserveShare), leastReserve), s.maxReserve)
 		m.Usage = Usage{Available: m.free + s.ballast.Size(), Reserve: s.reserve}
@@ -178,16 +184,25 @@ func (s *Space) Write(bytes int64, write func() error) error {
 	if !refused(err) {
 		return err
 	}
+	s.quota.note(err)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	defer s.refillLocked() // with whatever the write did not need
+	defer s.takeBack(s.ballast.Size() - wholeBlocks(bytes))
 	for release := max(bytes, blockBytes); refused(err) && s.ballast.Size() > 0; release *= 2 {
 		if err := s.ballast.Resize(max(0, s.ballast.Size()-release) &^ (blockBytes - 1)); err != nil {
 			return err
 		}
 		err = write()
 	}
-	return noSpace(err)
+	return s.noSpace(err)
+}
+
+// takeBack refills the ballast with whatever a write did not need, which should leave it this large. Where space is freed
+// in coarse pieces there always is some, and the file system's figure for it lags.
+func (s *Space) takeBack(size int64) {
+	if s.step == stepBytes || size > s.ballast.Size() && s.ballast.Resize(size&^(blockBytes-1)) != nil {
+		s.refillLocked()
+	}
 }
 
 // An Allocator is a file that can be given space ahead of its writes.
@@ -198,12 +213,12 @@ type Allocator interface {
 // Allocate gives a part of a file its space, if that may have to come from the ballast. It fails only with
 // ErrNoSpace. Any other error means that the file system can't allocate ahead, or will come again with the write.
 func (s *Space) Allocate(file Allocator, offset, bytes int64) error {
-	tight := s.holding.Load() || s.claim.Load() > 0 || s.Usage().Low()
+	tight := s.quota.near.Load() || s.holding.Load() || s.claim.Load() > 0 || s.Usage().Low()
 	if !tight || !refused(file.Preallocate(offset, bytes)) {
 		return nil
 	}
-	for end := offset + bytes; offset < end; offset += stepBytes {
-		step := min(end-offset, stepBytes)
+	for end := offset + bytes; offset < end; offset += s.step {
+		step := min(end-offset, s.step)
 		if err := s.Write(step, func() error { return file.Preallocate(offset, step) }); errors.Is(err, ErrNoSpace) {
 			return err
 		}
@@ -215,8 +230,8 @@ func (s *Space) Allocate(file Allocator, offset, bytes int64) error {
 // or a replica that replaces its state would fill the disk for its neighbours.
 func (s *Space) extend(file Allocator, offset, bytes int64) error {
 	end := offset + bytes
-	for ; offset < end && s.holding.Load() && s.spendHeld(min(end-offset, stepBytes)); offset += stepBytes {
-		if err := s.Allocate(file, offset, min(end-offset, stepBytes)); err != nil {
+	for ; offset < end && s.holding.Load() && s.spendHeld(min(end-offset, s.step)); offset += s.step {
+		if err := s.Allocate(file, offset, min(end-offset, s.step)); err != nil {
 			return err
 		}
 	}
@@ -242,7 +257,8 @@ func (s *Space) adopt(path string) bool {
 }
 
 // noSpace makes the system's error for a full disk an ErrNoSpace.
-func noSpace(err error) error {
+func (s *Space) noSpace(err error) error {
+	s.quota.note(err)
 	if refused(err) {
 		return errors.Join(ErrNoSpace, err)
 	}

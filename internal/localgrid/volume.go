@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 )
 
@@ -104,7 +105,7 @@ func (n *Node) FillDisk(leave int64) error {
 	return n.withVolume(func(v *volume) error {
 		zeros := make([]byte, 1<<20)
 		for excess := n.FreeBytes() - leave; excess > 0; excess = n.FreeBytes() - leave {
-			if _, err := v.filler.Write(zeros[:min(excess, int64(len(zeros)))]); errors.Is(err, syscall.ENOSPC) {
+			if _, err := v.filler.Write(zeros[:min(excess, int64(len(zeros)))]); diskspace.Full(err) {
 				break
 			} else if err != nil {
 				return err

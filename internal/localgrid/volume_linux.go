@@ -15,6 +15,10 @@ import (
 // namespaceVariable is set for a program that EnterMountNamespace has started.
 const namespaceVariable = "MERIDIAN_MOUNT_NAMESPACE"
 
+// fileSystemVariable may name a file system, such as xfs or btrfs, for bounded disks to have. They are then images on loop
+// devices, which need root, and can't be resized.
+const fileSystemVariable = "MERIDIAN_TEST_FILE_SYSTEM"
+
 // EnterMountNamespace runs this program again, in user and mount namespaces of its own, and exits as that
 // does. There the call returns at once, and Options.DiskBytes may be used: the mounts need no privileges, no
 // other program sees them, and no crash leaves one behind. Where namespaces are not permitted it returns too,
@@ -32,6 +36,9 @@ func EnterMountNamespace() {
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
 		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 		Pdeathsig:   syscall.SIGKILL,
+	}
+	if os.Getenv(fileSystemVariable) != "" { // a user namespace may mount no such image
+		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	}
 	runtime.LockOSThread() // the death signal follows this thread
 	defer runtime.UnlockOSThread()
@@ -63,7 +70,29 @@ func mountVolume(dir string, bytes int64) error {
 	if os.Getenv(namespaceVariable) == "" {
 		return errors.New("bounded disks need a mount namespace, which this program has not entered or may not make")
 	}
+	if kind := os.Getenv(fileSystemVariable); kind != "" {
+		return mountImage(kind, dir, bytes)
+	}
 	return unix.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", bytes))
+}
+
+// mountImage leaves nothing behind once the folder is unmounted.
+func mountImage(kind, dir string, bytes int64) error {
+	const leastBytes = 300 << 20 // XFS refuses less
+	image, err := os.CreateTemp("/dev/shm", "meridian-image-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(image.Name())
+	if err := errors.Join(image.Truncate(max(bytes, leastBytes)), image.Close()); err != nil {
+		return err
+	}
+	for _, cmd := range []*exec.Cmd{exec.Command("mkfs."+kind, "-q", image.Name()), exec.Command("mount", "-o", "loop", image.Name(), dir)} {
+		if output, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("%v: %w: %s", cmd, err, output)
+		}
+	}
+	return nil
 }
 
 func bindFolder(folder, dir string) error { return unix.Mount(folder, dir, "", unix.MS_BIND, "") }
@@ -75,7 +104,7 @@ func resizeVolume(dir string, bytes int64) error {
 // limitFiles lets a volume have so many more files and folders than it has now.
 func limitFiles(dir string, more uint64) error {
 	var stat unix.Statfs_t
-	if err := unix.Statfs(dir, &stat); err != nil {
+	if err := unix.Statfs(dir, &stat); err != nil || stat.Type != unix.TMPFS_MAGIC {
 		return err
 	}
 	return unix.Mount("", dir, "", unix.MS_REMOUNT, fmt.Sprintf("nr_inodes=%d", stat.Files-stat.Ffree+more))

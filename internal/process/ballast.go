@@ -23,6 +23,7 @@ type Ballast struct {
 	dir   string
 	files []ballastFile // by number; only the last is ever resized
 	size  int64
+	grain int64
 }
 
 type ballastFile struct {
@@ -46,7 +47,7 @@ func OpenBallast(dir string) (*Ballast, error) {
 		}
 	}
 	slices.Sort(numbers)
-	b := &Ballast{dir: dir}
+	b := &Ballast{dir: dir, grain: grainOf(dir)}
 	for _, number := range numbers {
 		b.add(number)
 	}
@@ -76,16 +77,19 @@ func (b *Ballast) takeLast() (last ballastFile) {
 // Size returns the space that the files hold.
 func (b *Ballast) Size() int64 { return b.size }
 
-// Resize takes or frees space.
+// Grain returns the size of the pieces in which space is freed, or 0.
+func (b *Ballast) Grain() int64 { return b.grain }
+
+// Resize takes or frees space. It may free up to a grain more.
 func (b *Ballast) Resize(bytes int64) (err error) {
-	if more := bytes - b.size; more > 0 {
+	if bytes > b.size {
 		last := b.takeLast()
 		defer b.add(last.number)
-		return allocate(b.path(last.number), last.size, more)
+		return allocate(b.path(last.number), last.size, bytes-b.size, b.grain)
 	}
 	for b.size > bytes && err == nil {
 		last := b.takeLast()
-		if keep := bytes - b.size; keep > 0 {
+		if keep := (bytes - b.size) / max(b.grain, 1) * max(b.grain, 1); keep > 0 {
 			err = os.Truncate(b.path(last.number), keep)
 		} else {
 			err = os.Remove(b.path(last.number))
@@ -113,10 +117,17 @@ func (b *Ballast) Adopt(path string) bool {
 	return true
 }
 
-func allocate(path string, offset, bytes int64) error {
+// allocate ends an extent at each multiple of the grain.
+func allocate(path string, from, to, grain int64) error {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(fallocate(file, offset, bytes), file.Close())
+	for end := to; from < to && err == nil; from = end {
+		if grain > 0 {
+			end = min(to, (from/grain+1)*grain)
+		}
+		err = fallocate(file, from, end-from)
+	}
+	return errors.Join(err, file.Close())
 }

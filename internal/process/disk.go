@@ -134,7 +134,7 @@ type table struct {
 	restedAt, writtenAt time.Time
 }
 
-func (t *table) Write(p []byte) (int, error) {
+func (t *table) Write(p []byte) (n int, _ error) {
 	now := time.Now()
 	if now.Sub(t.writtenAt) > 4*tableStint { // it has been waiting for something else
 		t.restedAt = now
@@ -147,9 +147,16 @@ func (t *table) Write(p []byte) (int, error) {
 		t.restedAt, t.unpaced = time.Now(), 0
 	}
 	t.unpaced += len(p)
-	n, err := t.buffer.Write(p)
+	// Only whole buffers go to the file. A half-filled page might be written back twice, and on btrfs the second time needs
+	// space that was never allocated.
+	for chunk := range slices.Chunk(p, tableBufferBytes) {
+		written, err := t.buffer.Write(chunk)
+		if n += written; err != nil {
+			return n, err
+		}
+	}
 	t.writtenAt = time.Now()
-	return n, err
+	return n, nil
 }
 
 func (t *table) flushed(then func() error) error {
@@ -178,10 +185,8 @@ type trickle struct {
 func (t *trickle) Write(p []byte) (n int, err error) {
 	for chunk := range slices.Chunk(p, tableBufferBytes) {
 		began := time.Now()
-		if t.written > 0 { // a length of 0 would mean the whole file
-			if _, err := t.file.SyncTo(t.written); err != nil {
-				return n, err
-			}
+		if err := writeBack(t.file, t.written); err != nil {
+			return n, err
 		}
 		if waited := time.Since(began); waited > uncongestedWait {
 			time.Sleep(t.yield() * min(waited-uncongestedWait, longestWait))
@@ -190,7 +195,7 @@ func (t *trickle) Write(p []byte) (n int, err error) {
 		if n, t.written = n+written, t.written+int64(written); err != nil {
 			return n, err
 		}
-		if _, err := t.file.SyncTo(t.written); err != nil {
+		if err := writeBack(t.file, t.written); err != nil {
 			return n, err
 		}
 	}

@@ -68,7 +68,7 @@ func expectWhole(t *testing.T, name string, block []byte) {
 	}
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -32,6 +32,20 @@ func openDirect(path string) (file, error) {
 	return directFile{f, info.Size()}, nil
 }
 
+// overwriteInPlace turns copy-on-write off for the files that will be made in a folder. On btrfs a segment that is used again would
+// else need new space, which a full disk lacks. That also turns off the file system's checksums, but the log has its own.
+func overwriteInPlace(dir string) {
+	const noCopyOnWrite = 0x00800000 // FS_NOCOW_FL
+	f, err := os.Open(dir)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	if flags, err := unix.IoctlGetUint32(int(f.Fd()), unix.FS_IOC_GETFLAGS); err == nil && flags&noCopyOnWrite == 0 {
+		_ = unix.IoctlSetPointerInt(int(f.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWrite)) // most file systems have no such flag, and need none
+	}
+}
+
 func (f directFile) Preallocate(offset, bytes int64) error {
 	if offset+bytes <= f.size {
 		return nil

@@ -5,3 +5,5 @@ package wal
 import "errors"
 
 func openDirect(string) (file, error) { return nil, errors.ErrUnsupported }
+
+func overwriteInPlace(string) {}

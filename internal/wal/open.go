@@ -71,6 +71,7 @@ func (l *Log) load(o Options) error {
 		}
 	}
 	if o.Direct && vfs.Root(d.fs) == vfs.Default {
+		overwriteInPlace(d.dir)
 		d.direct = true
 		if _, err := d.readFile(labelName); unsupported(err) {
 			d.direct = false
