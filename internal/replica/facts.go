@@ -115,16 +115,16 @@ type facts struct {
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration
 	requestedAt           [grid.MaxReplicas]time.Duration // when its present request to erase was first heard
 
-	news        *control.Facts // for the next entry
-	agreed      map[chore]agreement
-	outwaited   map[grid.MoveID][]int    // the replicas that were not near the end of a copy when their grace for that ran out
-	frozenAt    map[uint64]time.Duration // when it first saw each move frozen
-	reported    map[grid.MoveID]int64
-	reportedAt  time.Duration
-	hasReported bool  // on a majority's standings
-	checking    bool  // some replica has got on with verifying since the last report
-	stalled     chore // a copy that the leader has, and with which no majority is getting on
-	stalledAt   time.Duration
+	news       *control.Facts // for the next entry
+	agreed     map[chore]agreement
+	outwaited  map[grid.MoveID][]int    // the replicas that were not near the end of a copy when their grace for that ran out
+	frozenAt   map[uint64]time.Duration // when it first saw each move frozen
+	reported   map[grid.MoveID]int64
+	reportedAt time.Duration
+	reportedOn int   // how many replicas' standings that was
+	checking   bool  // some replica has got on with verifying since the last report
+	stalled    chore // a copy that the leader has, and with which no majority is getting on
+	stalledAt  time.Duration
 	credits
 	canvass         canvass
 	unhinderedAt    time.Duration // when no takeover was last kept from being stable for the sake of holders
@@ -406,8 +406,9 @@ func (f *facts) reportCopies() {
 		})
 		movingFrom[c.Source] = movingFrom[c.Source] || f.reported[c.Move] != before[c.Move]
 	}
-	if !f.hasReported { // what a new leader hears first is no progress
-		_, f.hasReported = ofMajority(f, func(int, *control.Standing) int { return 0 })
+	// What a leader hears first from a replica is no progress, though it may raise the majority's figure.
+	if heard := len(f.standings) - count(f.standings, nil); heard != f.reportedOn || heard < grid.Majority(len(f.standings)) {
+		f.reportedOn = heard
 		return
 	}
 	stalled, own := chore{}, f.standings[f.r.cfg.Self.Index]
@@ -512,7 +513,7 @@ func (f *facts) audit(from int, s *control.Standing) {
 	}
 }
 
-func count(values []uint64, v uint64) (n int) {
+func count[T comparable](values []T, v T) (n int) {
 	for _, other := range values {
 		if other == v {
 			n++
