@@ -73,6 +73,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.
 - [slow-leaders](slow-leaders.md): one rule by which a leader gives way, whatever slows it.
 - [a-nodes-surroundings](a-nodes-surroundings.md): blocked logs, idle connections, silent gateways and proxies.
+- [other-file-systems](other-file-systems.md): flushes on XFS, the reserve on btrfs, and quotas.
 - [hung-disks](hung-disks.md): noticing a disk that gives no error and no answer, in an idle group too.
 - [stolen-time](stolen-time.md): handing over the lead from a machine that is denied CPU time.
 - [a-cut-from-a-gateway](a-cut-from-a-gateway.md): reaching a leader through a follower or another gateway.

@@ -165,7 +165,8 @@ func (s *Space) measure() *measurement {
 	const unbounded = math.MaxInt64 / 4 // to which sizes can be added
 	m := &measurement{Usage: Usage{Available: unbounded, Reserve: s.maxReserve}, free: unbounded}
 	if disk, err := s.fs.GetDiskUsage(s.dir); err == nil {
-		m.free = s.quota.limit(int64(min(disk.AvailBytes, unbounded)), s.ballast.Size())
+		// A full XFS may report a few blocks less than none, as an unsigned number.
+		m.free = s.quota.limit(min(max(int64(disk.AvailBytes), 0), unbounded), s.ballast.Size())
 		// The reserve grows with its disk. It doesn't shrink with it, for then it is needed most.
 		s.reserve = min(max(s.reserve, int64(disk.TotalBytes/reserveShare), leastReserve), s.maxReserve)
 		m.Usage = Usage{Available: m.free + s.ballast.Size(), Reserve: s.reserve}

@@ -82,3 +82,9 @@ func TestClaimedSpaceCanBeWrittenAndIsGivenBack(t *testing.T) {
 		t.Fatalf("the ballast has %d bytes: %+v", disk.Ballast().Size(), space.Unclaimed())
 	}
 }
+
+func TestADiskThatReportsLessThanNothingIsFull(t *testing.T) {
+	if space := diskspace.New(emptyDisk{vfs.NewMem(), 1<<64 - 16<<10}, ".", 1<<20, nil); space.FreeBytes() != 0 {
+		t.Errorf("it has %d bytes free", space.FreeBytes())
+	}
+}

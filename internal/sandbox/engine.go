@@ -9,11 +9,11 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
-	"syscall"
 	"weak"
 
 	"golang.org/x/sync/singleflight"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/sandbox/native"
 )
 
@@ -41,7 +41,7 @@ var errClosed = errors.New("the sandbox is closed")
 // the others load it. Whoever can write there can run code in this process.
 func NewEngine(cacheDir string) (*Engine, error) {
 	if cacheDir != "" {
-		if err := os.MkdirAll(cacheDir, 0o700); err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) { // the cache only saves time
+		if err := os.MkdirAll(cacheDir, 0o700); err != nil && !diskspace.Full(err) { // the cache only saves time
 			return nil, fmt.Errorf("making the cache of compiled modules: %w", err)
 		}
 	}

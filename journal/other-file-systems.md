@@ -1,0 +1,32 @@
+# XFS, btrfs and quotas
+
+Every test of a full disk had run on tmpfs, and every benchmark on ext4. As root, `MERIDIAN_TEST_FILE_SYSTEM=btrfs go test -tags slow ./internal/e2e/fulldisk -disk 1024` now runs those tests on loop devices.
+All figures here are single runs on a crowded machine.
+
+## XFS
+
+Pebble's `SyncTo` is `sync_file_range` only on ext4, and `fdatasync` elsewhere. A table's writer called it twice for each 128 KiB. It now makes the system call itself.
+`BenchmarkTable` on a loop device went from 11 to 131 MB/s.
+
+A new test then failed now and then. A full XFS reported -4 free blocks, as an unsigned number, and the replica took its disk for boundless and left the reserve unused.
+
+## Btrfs
+
+With another program taking all free space, a group of three stopped within seconds. It took four changes, and the group went on only after the last.
+
+| cause | change | after it |
+|---|---|---|
+| A reused segment of the log is copied on write, so it needs new space | The log's folder has copy-on-write off | A full disk takes an overwrite |
+| The reserve's extents were 16 MiB, and none is freed until all of it is unused. Then the other program took nearly all of it | The reserve is allocated and cut in pieces of 256 KiB | The group still stopped |
+| A half-filled page of a table was written back twice, and the second time needed new space | Tables are written in whole buffers | Up to 30% of what was written was still lost to the other program |
+| Free space is reported late, so the reserve asked for too much back, and got none | It asks for exactly what the write left | About a tenth is lost, and `TestAGroupOutlivesAnotherProgramFillingItsDisks` passes |
+
+I first guessed that it would do not to start a half page's write-back. But btrfs flushes everything whenever anyone finds the disk full.
+
+**What is left.** Each piece costs a transaction, so a full btrfs takes only about 15 MB/s. In `TestOverwritingGoesOnOnAFullDisk` a replica that had to fetch a state never caught up
+with the flood, and the test's writes did not finish in time. `TestAGroupThatFillsItsOwnDisksServesAndFreesThem` fails only at its last step, which wants three quarters of the disk free: all that an empty one has.
+
+## Quotas
+
+`EDQUOT` is now a full disk wherever `ENOSPC` is. That alone would spend the reserve unseen, since a user's quota doesn't show in the free space. `quotactl` would tell, but the
+systemd unit's filter forbids it. So [after a refusal](../internal/diskspace/quota.go) the room is measured by allocating it. This is tested against a model of a quota only: the kernel at hand had none for XFS or tmpfs.
