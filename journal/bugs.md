@@ -115,3 +115,5 @@ because what a seed does changes with the code.
 | the check from outside, seeds 61017 and 61018 | `status` called the grid healthy while an overloaded service's calls waited 10 and 21 s at the gateways. | Waits of 5 s at any gateway, in a mailbox or in a stream make the group `degraded`: see [health](health.md#calls-that-wait-long). | `client`: `TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway`; `router`: `TestProbesTellOfCallsThatWaitLong`; `health`: `TestJudge` |
 | seed 9013806 | A leader that was denied CPU time handed over to a replica that lacked a copy, which handed back. Each new leader reported progress, so a move that could not be verified was never aborted. | A successor must have the copies. `TestALeaderThatIsDeniedCPUTimeDoesNotHandOverToOneThatLacksACopy` |
 | the check from outside, seed 75511 | A source kept its old copies for 35 s for a destination's absent replicas, though that filled its own disks, and it rejected 233 calls. | Released copies are freed at once when the disks are low. `TestALowDiskKeepsOnlyTheOldCopiesThatADestinationMayDependOn` |
+| a Go service that sold a seat twice, and generated functions | The engine compiled nine patterns of instructions wrongly, alike on every replica. | The rewriter emits other code for each: see [miscompiles](miscompiles.md). | `sandbox`: `TestASeatIsSoldOnce`; `rewrite`: `TestDetours` |
+| replaying a log on a corrected compiler | All replicas took themselves to have diverged, and could erase a sound state or checkpoint a wrong one. | See [a-wrong-build](a-wrong-build.md). | `sim`: `TestReplicasOnAWrongBuildDoNotVerifyEachOther` |
