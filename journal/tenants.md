@@ -37,6 +37,9 @@ One tenant has one service, another a thousand, and all have a backlog (`TestATh
 The wrong guess was that fair queueing would be enough. Slow services wait until the entries have made up for the last overrun, and the thousand kept making new overruns with their
 trials. Counting calls, the first test hid this: it showed 18 for the small tenant and 7 for the large.
 
+On real processes, with handlers of 8.8 ms, one service had 703 calls answered in 6 s and 500 services 474: their trials count too. With a quota of 0.1 cores each had 67, which is 0.098.
+Those are single runs on a busy machine.
+
 Two options were not built. Turns of a thousandth the length give the same shares, but a handler can't be cut short, so the small tenant still waits for a thousand of them.
 Equal parts of each round, with no memory between rounds, let a tenant that is in all seven crews overrun seven times.
 
@@ -58,3 +61,23 @@ Clients are refused sooner, before the mailbox, and those refusals cost the tena
 
 Each service counts in a record of its own space. Sums by group can't be added up, because the groups answer at different moments. So they list services, the gateway keeps
 the later epoch of each, and it asks again until it has as many as the table has.
+
+## What a call costs
+
+6c03027 against 5777c0b, alternately, on 32 cores: `cpu_us_per_call` with 2 groups of 7 and 500 services that have no tenant, for 10 s. Their calls carry a caller, and are checked like any.
+The machine's host starved the last pair of runs, in which both builds answered only three quarters of the services' calls.
+
+| | before | after | of the medians |
+|---|---|---|---|
+| clients' calls, 40,000 a second | 204.8, 200.0, 196.9, 197.1, 181.5 | 200.0, 200.8, 195.0, 188.8, 186.7 | −1.1% |
+| services' calls, 80,000 a second | 190.4, 170.9, 169.0, 170.7, 273.7 | 171.1, 170.3, 173.9, 174.7, 278.2 | +1.8% |
+
+Both differences are within the spread. A workload can't name a tenant, so the counting of usage and quotas was timed only in `BenchmarkCalmCall`, which is one replica's part of a call, in µs:
+
+| | before | no tenant | a tenant with quotas |
+|---|---|---|---|
+| a follower | 2.14 (2.12 to 2.81) | 3.01 (2.53 to 3.07) | 2.99 (2.50 to 3.30) |
+| a leader | 3.01 (2.57 to 3.09) | 3.10 (3.05 to 3.54) | 3.15 (2.81 to 3.65) |
+
+So a tenant costs no more than none. The follower's rise is not explained: if it were real, seven replicas would add 2.7% to a client's call, which the first table doesn't show.
+A profile finds 0.1 µs in the new functions, half of it in reading and checking the caller, and as much again in the benchmark's own encoding of the longer call.
