@@ -10,7 +10,7 @@ import (
 	"meridian/internal/wire"
 )
 
-// Beside the parts of modules, whose keys are longer, moduleSpace has the operator's budget, and the module of each arrival.
+// Beside the parts of modules, whose keys are longer, moduleSpace has the operator's budget, and the module and space of each arrival.
 var budgetKey = []byte{'b'}
 
 func arrivalKey(move grid.MoveID) []byte { return wire.Uint([]byte{'a'}, move) }
@@ -37,17 +37,22 @@ func (h *Host) loadModuleBudget() {
 }
 
 // pinModule has an arriving service's module loaded, and kept so until the move ends. The source doesn't freeze without it.
-func (h *Host) pinModule(move grid.MoveID, hash []byte) {
+func (h *Host) pinModule(a *arrival, hash []byte) {
 	if len(hash) == len(moduleHash{}) {
-		h.residences.pinned[move] = moduleHash(hash)
-		h.env.Store.Set(moduleSpace, arrivalKey(move), hash)
+		h.residences.pinned[a.move] = moduleHash(hash)
+		h.env.Store.Set(moduleSpace, arrivalKey(a.move), wire.Uint(wire.Bytes(nil, hash), a.service.space))
 	}
 }
 
-func (h *Host) loadPin(move grid.MoveID) {
-	if hash, ok := h.env.Store.Get(moduleSpace, arrivalKey(move)); ok {
-		h.residences.pinned[move] = moduleHash(hash)
+// loadPin returns the arrival's space, which may depend on its module.
+func (h *Host) loadPin(move grid.MoveID) store.SpaceID {
+	value, ok := h.env.Store.Get(moduleSpace, arrivalKey(move))
+	if !ok {
+		return arrivedSpace(move)
 	}
+	r := wire.Read(value)
+	h.residences.pinned[move] = readModuleHash(&r)
+	return store.SpaceID(r.Uint())
 }
 
 func (h *Host) unpinModule(move grid.MoveID) {

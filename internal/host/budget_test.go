@@ -58,3 +58,28 @@ func TestAnArrivalsModuleIsLoadedAndStaysSoUntilTheMoveEnds(t *testing.T) {
 	g.host.makeRoom(grid.ModuleMemory(0))
 	g.expect(state(), "false false")
 }
+
+func TestAmongManyModulesTheFirstServicesOfEachShareACrew(t *testing.T) {
+	g, together := newBench(t), defaults.Host.ServicesTogether.Get()
+	var hash moduleHash
+	for i := range defaults.Host.ManyModules.Get() {
+		hash = sha256.Sum256(fmt.Append(nil, i))
+		g.host.onModule(&control.Module{Hash: hash[:], Code: fmt.Append(nil, i)})
+	}
+	crews := map[int]bool{}
+	for move := range uint64(4) {
+		g.host.onExpect(&control.Expect{Move: move + 1, Service: 1, Source: 1, Module: hash[:]})
+	}
+	g.wait(time.Second)
+	g.restart()
+	for _, a := range g.host.arrivals {
+		crews[a.service.space.Part()] = true
+	}
+	for id := uint32(10); id < 100; id++ {
+		g.rows(&control.Row{Service: id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
+		if crews[g.host.rows[id].service.space.Part()] = true; int(id-10)+4 < together {
+			g.expect(len(crews), "1")
+		}
+	}
+	g.expect(len(crews), "7")
+}

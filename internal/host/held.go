@@ -120,7 +120,7 @@ func (h *Host) strays(move grid.MoveID, message []byte) bool {
 		return true
 	}
 	s := h.rows[to].service
-	return s != nil && s.space != arrivedSpace(move)
+	return s != nil && !arrivedBy(s.space, move)
 }
 
 // dropCopies is the destination's part after an abort.

@@ -10,12 +10,18 @@ import (
 // VerifiedCopies yields the moves whose copies this replica has verified, until they are settled, with their spaces.
 func (h *Host) VerifiedCopies(yield func(grid.MoveID, store.SpaceID) bool) {
 	for move, a := range h.arrivals {
-		if a.copy.state == copyVerified && !yield(move, arrivedSpace(move)) {
+		if a.copy.state == copyVerified && !yield(move, a.service.space) {
 			return
 		}
 	}
 	for move := range h.settling {
-		if !yield(move, arrivedSpace(move)) {
+		space := arrivedSpace(move)
+		for _, sp := range h.IdenticalSpaces() {
+			if arrivedBy(sp, move) {
+				space = sp
+			}
+		}
+		if !yield(move, space) {
 			return
 		}
 	}

@@ -97,6 +97,7 @@ type Host struct {
 	doubts     doubts
 	roll       roll
 	residences residences
+	affinity   affinity
 	compiling  map[moduleHash]struct{}
 
 	// The rest is this replica's own, and has no effect on the above.

@@ -339,10 +339,9 @@ func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 	a := &arrival{
 		move: move, source: grid.GroupID(r.Uint()), bytes: int64(r.Uint()), bytesPerSecond: int64(r.Uint()), load: math.Float64frombits(r.Fixed()),
 		paused: r.Bool(), inRounds: r.Bool(), stage: arrivalStage(r.Uint()), inLog: r.Bool(), through: r.Uint(),
-		service: h.newService(grid.ServiceID(r.Uint()), arrivedSpace(move)),
+		service: h.newService(grid.ServiceID(r.Uint()), h.loadPin(move)),
 	}
 	a.service.sum, a.recordBytes = readSum(r), int(r.Uint())
 	h.arrivals[move] = a
-	h.loadPin(move)
 	h.loadCopy(a, r)
 }

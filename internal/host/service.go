@@ -144,7 +144,7 @@ func readHead(r *wire.Reader) head {
 var headKey = []byte{tagHead}
 
 func (h *Host) create(id grid.ServiceID, row *control.Row) {
-	s := h.newService(id, bornSpace(id))
+	s := h.newService(id, h.placeByModule(bornSpace(id), row.Module))
 	s.unsaved, s.head = true, head{sweepAt: grid.Never, importing: row.Importing}
 	if s.importing {
 		// Its data may hold another service's tickets, maybe from another grid. Its own begin far from any of those.

@@ -159,6 +159,10 @@ type Host struct {
 	// ModuleBudget is the memory for a group's modules, unless an operator has set another. A Go module counts for about
 	// 10 MiB. With too little, nothing could be deployed: the simulated operator sets the smaller ones.
 	ModuleBudget Bytes `default:"8GiB" draw:"256MiB.."`
+	// ManyModules is the number of modules from which a group keeps the services of each in one crew.
+	ManyModules Count `default:"24" draw:"1.."`
+	// ServicesTogether is how many services of one module it keeps so.
+	ServicesTogether Count `default:"12" draw:"1.."`
 	// MaxPrograms is how many idle instances of modules are kept. Others are made again when needed.
 	MaxPrograms Count `default:"4096" draw:"1.."`
 	// ProgramBytes is the memory that modules and their instances may hold beyond what they count for in the budget.
@@ -167,6 +171,6 @@ type Host struct {
 	ModuleIdle Duration `default:"10s" draw:"1ms.."`
 	// ModuleTurn is how long a module stays loaded at least, while others wait for its place.
 	ModuleTurn Duration `default:"100ms" draw:"1ms.."`
-	// MaxLoans is how many of those a crew holds at once.
-	MaxLoans Count `default:"8" draw:"1.."`
+	// MaxLoans is how many instances a crew holds at once.
+	MaxLoans Count `default:"32" draw:"1.."`
 }
