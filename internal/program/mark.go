@@ -77,9 +77,11 @@ func (s *Store) Choose(data formats.Set) (path string, err error) {
 		return "", err
 	}
 	switch age := slices.Compare(formats.Current, mark.To); {
+	case slices.Compare(data, formats.Current) > 0 && slices.Compare(data, mark.To) > 0: // it has joined since a rollout, or lost its mark
+		return s.findBuild(data)
 	case age == 0 && !s.replaced(mark):
 		return "", nil
-	case age > 0 && (data == nil || slices.Compare(data, formats.Current) >= 0):
+	case age > 0 && (data == nil || slices.Equal(data, formats.Current)):
 		return "", nil
 	case mark.Program == "": // it has yet to hear the order that has brought this build
 		return s.findBuild(data)
@@ -104,7 +106,10 @@ func (s *Store) replaced(mark Mark) bool {
 }
 
 func (s *Store) findBuild(data formats.Set) (string, error) {
-	places := s.places(previousSuffix)
+	places, newer := s.places(previousSuffix), slices.Compare(data, formats.Current) > 0
+	if newer {
+		places = s.places(NextSuffix)
+	}
 	candidates := slices.Clone(places)
 	for _, sum := range s.kept() {
 		if found, _ := Hash(s.Path(sum)); found == sum {
@@ -115,6 +120,9 @@ func (s *Store) findBuild(data formats.Set) (string, error) {
 		if version, err := Inspect(path); err == nil && slices.Equal(version.Formats, data) {
 			return path, nil
 		}
+	}
+	if newer {
+		return "", fmt.Errorf("%w: put a build with the formats %v at %s", ErrMissing, data, strings.Join(places, " or "))
 	}
 	return "", fmt.Errorf("if this node has missed a rollout, put a build with the formats %v that can switch (for d62a20c, the bridge) "+
 		"at %s: it runs that until it has heard the order", data, strings.Join(places, " or "))

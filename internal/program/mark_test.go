@@ -52,3 +52,18 @@ func TestAHandoverIsOnlyForTheProcessThatWasGivenIt(t *testing.T) {
 		t.Error("it has taken another process's memory")
 	}
 }
+
+// The nodes of a group that is added after a rollout have no mark, and their machines may still start the old program.
+func TestNewerDataStartsTheProgramBesideThisOne(t *testing.T) {
+	folder, newer := topology.Folder(t.TempDir()), formats.Set{999}
+	s, next := OpenStore(folder), folder.Path(fileName+NextSuffix)
+	if path, err := s.Choose(newer); err == nil || !strings.Contains(err.Error(), next) {
+		t.Errorf("without that program, chose %q: %v", path, err)
+	}
+	if err := os.WriteFile(next, []byte("#!/bin/sh\necho '{\"formats\": [999]}'\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if path, err := s.Choose(newer); path != next {
+		t.Errorf("chose %q: %v", path, err)
+	}
+}
