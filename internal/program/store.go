@@ -1,6 +1,7 @@
 package program
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,7 +21,7 @@ import (
 //	start-SUM-FROM-TO    the Mark
 //	replaced-SUM         a program that a rollout has replaced, though it has the formats of the Mark
 //	fenced               a rollout has begun, so builds that can't switch are refused
-//	rollouts             what the node's upgrade.Agent has saved
+//	rollouts             what the node's upgrade.Agent has saved, in a topology.Reserve
 //
 // What decides which program starts is in the names of empty files: see formats.Mark.
 type Store struct {
@@ -169,8 +170,13 @@ func (s *Store) Prune(keep ...Sum) {
 	}
 }
 
-// Fence records that a rollout has begun.
-func (s *Store) Fence() error { return s.write(fencedFile, nil) }
+// Fence records that a rollout has begun, and sets aside the space for Save: a group that has halted can free none.
+func (s *Store) Fence() error {
+	if _, err := s.openRecord(); err != nil {
+		return err
+	}
+	return s.write(fencedFile, nil)
+}
 
 // Fenced reports whether Fence has ever been called.
 func (s *Store) Fenced() bool {
@@ -178,11 +184,35 @@ func (s *Store) Fenced() bool {
 	return err == nil
 }
 
-// Save is upgrade.Config's.
-func (s *Store) Save(data []byte) error { return s.write(savedFile, data) }
+const (
+	recordBytes = 512 << 10 // for all the rollouts that an agent remembers, of the largest grid
+	recordEnd   = "\n"      // follows the record, which may end with a zero
+)
 
-// Saved returns what Save was last given, or nil if that is lost.
+func (s *Store) record() *topology.Reserve {
+	return &topology.Reserve{Path: s.path(savedFile), SlotBytes: recordBytes}
+}
+
+// openRecord makes the file if there is none that it can read.
+func (s *Store) openRecord() (*topology.Reserve, error) {
+	record := s.record()
+	if _, err := record.Read(); err == nil {
+		return record, nil
+	}
+	return record, errors.Join(topology.MakeFolder(s.path("")), record.Create())
+}
+
+// Save is upgrade.Config's.
+func (s *Store) Save(data []byte) error {
+	record, err := s.openRecord()
+	if err != nil {
+		return err
+	}
+	return record.Write(append(slices.Clip(data), recordEnd...))
+}
+
+// Saved returns what Save was last given. If that is damaged, it returns the one before, or nil.
 func (s *Store) Saved() []byte {
-	data, _ := os.ReadFile(s.path(savedFile))
-	return data
+	data, _ := s.record().Read()
+	return bytes.TrimSuffix(data, []byte(recordEnd))
 }
