@@ -34,7 +34,7 @@ func rolloutCommand() *cobra.Command {
 		Long: `Rollout puts the grid on the build that runs this command, across formats if need be, and
 returns when it is ready. Each node first tries the new program on a copy of its data. Then
 all switch together: calls wait for a moment, and none fails. Moves get 20 s to finish, and
-are then aborted. Data is not converted back. An interrupted rollout can be run again.
+else start afresh. Data is not converted back. An interrupted rollout can be run again.
 
 On a local grid it brings each node the program, and starts those that are stopped. On other
 machines, first put it beside the old one, as /usr/local/bin/meridian.next. The command needs

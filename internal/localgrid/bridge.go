@@ -19,6 +19,7 @@ import (
 type bridge struct {
 	grid    *Grid
 	path    string  // of that build
+	via     string  // the build that the operator has named, if any
 	install bool    // it is to replace the grid's own program
 	nodes   []*Node // that are to run
 }
@@ -36,7 +37,7 @@ func (g *Grid) planBridge(via string, nodes []*Node) (b *bridge, err error) {
 			return nil, err
 		}
 		version, err := program.Inspect(via)
-		if err != nil {
+		if b.via = via; err != nil {
 			return nil, fmt.Errorf("--via: %w", err)
 		} else if b.install && !slices.Equal(version.Formats, needed) && !slices.Equal(formats.Current, needed) {
 			return nil, fmt.Errorf("%w, and %s is not their bridge: it has the formats %v, and they have %v", ErrNeedsBridge, via, version.Formats, needed)

@@ -1,6 +1,7 @@
 package localgrid
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func (g *Grid) BeginRollout(ctx context.Context, via string, leaveStopped bool, 
 	if err := program.Copy(program.Self(), r.staged()); err != nil {
 		return nil, err
 	}
-	for _, path := range []string{r.staged(), b.path} { // a node that is down needs both
+	for _, path := range slices.Compact([]string{r.staged(), b.path, cmp.Or(b.via, b.path)}) { // a node that is down may need them all
 		if err := g.handOut(path); err != nil {
 			return nil, err
 		}

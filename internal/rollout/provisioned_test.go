@@ -152,7 +152,14 @@ func TestNodesRunOnlyWhatTheAuthorityHasSignedAndWhatHasRehearsed(t *testing.T) 
 	stranger := must(pki.ParseAuthority(must(pki.NewAuthority())))
 	s.install(s.edited(s.next, func([]byte) []byte { return []byte("#!/bin/sh\necho no converter >&2; exit 1\n") }), s.launcher+".next")
 	staging := &apiv1.Staging{Program: must(program.Hash(s.launcher + ".next")).Bytes(), Formats: "99"}
+	replica := func() *apiv1.ReplicaStatus {
+		return must(c.Grid().Status(t.Context(), connect.NewRequest(new(apiv1.StatusRequest)))).Msg.Groups[0].Replicas[0]
+	}
+	deployed := replica().Applied
 	stage(s.plan.Sign, staging, apiv1.NodeRollout_STATE_FAILED, "no converter")
+	if r := replica(); r.Role != "unreachable" && r.Checkpoint < deployed {
+		t.Errorf("the rehearsal had the checkpoint at %d, which may lack the module that came by %d", r.Checkpoint, deployed)
+	}
 	staging.Fence = true
 	stage(stranger.Sign, staging, apiv1.NodeRollout_STATE_FAILED, "not signed by this grid's authority")
 	s.wantNoFence()

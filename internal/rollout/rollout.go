@@ -32,8 +32,6 @@ const (
 	requestTimeout = 5 * time.Second
 	// outageTimeout is how long the gateways, or the registry, may give no answer.
 	outageTimeout = time.Minute
-	// movesTimeout is how long moves get to finish, before those that are not committed are aborted.
-	movesTimeout = 20 * time.Second
 )
 
 // A Tolerance says which nodes a rollout may go on without. They follow once they run, and have the program.
@@ -213,28 +211,6 @@ func (r *Rollout) gatewayIsTooOld(ctx context.Context, url string) bool {
 	return connect.CodeOf(err) == connect.CodeUnimplemented
 }
 
-// prepare returns the order with its id and its signature, once no move is under way.
-func (r *Rollout) prepare(ctx context.Context, order *upgrade.Order) (*upgrade.Order, error) {
-	request := &apiv1.RolloutRequest{Step: &apiv1.RolloutRequest_Prepare{Prepare: control.Append(nil, order)}}
-	for began, first := time.Now(), true; ; first = false {
-		view, err := r.ask(ctx, request)
-		switch moves := view.GetRegistry().GetMoves(); {
-		case err != nil:
-			return nil, fmt.Errorf("waiting until no move is under way: %w", err)
-		case moves == 0:
-			order = orderIn(view)
-			order.Signature, err = r.Sign(order.Signed())
-			return order, err
-		case first:
-			r.Note("Moves under way: %d. They get %v to finish.", moves, movesTimeout)
-		case !request.AbortMoves && time.Since(began) > movesTimeout:
-			r.Note(`Aborting the moves that are not committed. Order them again afterwards: "meridian moves" lists them.`)
-			request.AbortMoves = true
-		}
-		process.Sleep(ctx, poll)
-	}
-}
-
 // carryOut gives a signed order, which the registry may have already, and waits for the nodes to obey it.
 func (r *Rollout) carryOut(ctx context.Context, order *upgrade.Order) (behind []string, err error) {
 	if _, err = r.ask(ctx, &apiv1.RolloutRequest{Step: &apiv1.RolloutRequest_Order{Order: control.Append(nil, order)}}); err == nil {
@@ -273,7 +249,7 @@ func (r *Rollout) look(ctx context.Context) (*apiv1.RolloutResponse, error) {
 		}
 		if time.Since(began) > outageTimeout {
 			stuck := slices.DeleteFunc(findLaggards(view.Nodes, stagingLag), func(l laggard) bool { return l.Order == 0 })
-			return nil, fmt.Errorf(`the registry doesn't answer: see "meridian status"%s`, indent(describe(stuck)))
+			return nil, fmt.Errorf(`the registry doesn't answer: see "meridian status", and "A stuck rollout" in docs/runbook.md%s`, indent(describe(stuck)))
 		}
 	}
 }
@@ -300,8 +276,10 @@ func retry[Q, A any](ctx context.Context, r *Rollout, call procedure[Q, A], requ
 			patience = outageTimeout
 		}
 		unknown := slices.Contains([]connect.Code{connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeCanceled}, connect.CodeOf(err))
-		if !unknown || ctx.Err() != nil || time.Since(began) > patience {
+		if !unknown || ctx.Err() != nil {
 			return answer, err
+		} else if time.Since(began) > patience {
+			return nil, fmt.Errorf("the grid has not answered for %v: %w", patience, err)
 		}
 	}
 }
@@ -310,7 +288,9 @@ func askOnce[Q, A any](ctx context.Context, call procedure[Q, A], request *Q) (*
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := call(ctx, connect.NewRequest(request))
-	if err != nil {
+	if err != nil && strings.HasSuffix(err.Error(), "404 Not Found") { // the client calls any answer that isn't the API's a doubt
+		return nil, connect.NewError(connect.CodeUnimplemented, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return response.Msg, nil

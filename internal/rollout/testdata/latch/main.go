@@ -8,7 +8,9 @@ import (
 	"meridian/sdk"
 )
 
-func init() { sdk.Serve(sdk.Service{Calls: sdk.Calls{"next": next, "wait": wait, "open": open}}) }
+func init() {
+	sdk.Serve(sdk.Service{Calls: sdk.Calls{"next": next, "wait": wait, "open": open, "fill": fill}})
+}
 func main() {}
 
 func next(c *sdk.Context, _ []byte) ([]byte, error) {
@@ -17,6 +19,15 @@ func next(c *sdk.Context, _ []byte) ([]byte, error) {
 	reply := []byte(strconv.Itoa(count + 1))
 	c.Put("count", reply)
 	return reply, nil
+}
+
+// fill gives the service 4 MiB, so that a move takes time.
+func fill(c *sdk.Context, _ []byte) ([]byte, error) {
+	value := make([]byte, 32<<10)
+	for i := range 128 {
+		c.Put(strconv.Itoa(i), value)
+	}
+	return nil, nil
 }
 
 func wait(c *sdk.Context, _ []byte) ([]byte, error) {

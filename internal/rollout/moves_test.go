@@ -1,0 +1,33 @@
+//go:build linux && slow
+
+package rollout_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAMoveThatARolloutAbortsIsOrderedAgainUnlessItWasPaused(t *testing.T) {
+	l := startLocal(t, 2)
+	l.run("", l.old, "deploy", "./testdata/latch", "--address", "paused", "--group", "0")
+	for _, address := range []string{"paused", "latch"} {
+		l.run("", l.old, "call", address, "fill")
+		l.run("", l.old, "move", address, "--to", "1", "--rate", "64KiB", "--no-wait")
+	}
+	l.eventually("both are copying", func() bool {
+		moves, _ := l.command(l.old, "moves").Output()
+		return strings.Count(string(moves), "copying") == 2
+	})
+	l.run("", l.old, "pause", "1")
+	output, err := l.command(l.next, "rollout").CombinedOutput()
+	for _, phrase := range []string{"of paused to group 1 was aborted: it was paused", "of latch to group 1 was aborted: it starts afresh"} {
+		if err != nil || !strings.Contains(string(output), phrase) {
+			t.Fatalf("want %q: %v\n%s", phrase, err, output)
+		}
+	}
+	l.run("", l.next, "pace", "3", "--rate", "100MiB")
+	l.eventually("the service has moved", func() bool {
+		where, _ := l.command(l.next, "where", "latch").Output()
+		return strings.Contains(string(where), "on group 1")
+	})
+}
