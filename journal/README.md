@@ -8,6 +8,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [how-state-travels](how-state-travels.md): rounds of sorted files and a late mirror, against two other designs.
 - [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
 - [consensus-model](consensus-model.md): checking those rules in every state of a small group, and the four flaws that it showed.
+- [upgrades-across-formats](upgrades-across-formats.md): halting each group at one entry, and when a replica may leave for the next build.
 - [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
 - [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
 - [crews](crews.md): running a group's services side by side, with the same result in any order.

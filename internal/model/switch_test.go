@@ -10,7 +10,7 @@ import (
 )
 
 // This is a model of one group's switch to a build of other formats (package upgrade, replica/switchover.go). It begins
-// when the order has been given, which no replica has heard. Any replica may crash at any time, and a minority may die for good.
+// when the order has been given, which no replica has heard. Any replica may crash at any time, and a minority may die for good, or be replaced.
 //
 // Raft is taken for granted: a leader needs a majority of its own build, and has every committed entry. The model in package
 // consensus has the rest. What a peer would say can be learned only while that peer is alive, and unless it is part of the
@@ -80,7 +80,8 @@ const (
 )
 
 type switcher struct {
-	dead bool
+	dead  bool
+	empty bool // it has lost its disk, and has yet to get both a state and word of the halt
 	// On its disk:
 	logged     bool // the halt entry
 	checkpoint haltState
@@ -181,7 +182,9 @@ func (m switching) progress(w *switchState, r switcher, offer switchOffer) {
 	for _, p := range w.replicas {
 		offer(!p.dead && p.switched && r.switched && holds(p) && !holds(r), "fetches a state", func(r *switcher, _ *switchState) { r.checkpoint = p.checkpoint })
 	}
+	offer(exchange(func(p switcher) bool { return p.knowsHalt }) > 0, "hears of the halt", func(r *switcher, _ *switchState) { r.heard, r.knowsHalt = true, true })
 	if r.switched {
+		offer(holds(r) && r.knowsHalt, "has recovered", func(r *switcher, _ *switchState) { r.empty = false })
 		offer(quorum && (holds(r) || m.without == fetchingIfMissed), "converts and serves", func(r *switcher, _ *switchState) { r.serving = true })
 		return
 	}
@@ -200,14 +203,15 @@ func (m switching) progress(w *switchState, r switcher, offer switchOffer) {
 	offer(r.applied != beforeHalt && (verified || m.without == verifyingHalt), "writes its checkpoint", func(r *switcher, _ *switchState) {
 		r.checkpoint, r.knowsHalt = r.applied, true
 	})
-	offer(exchange(func(p switcher) bool { return p.knowsHalt }) > 0, "hears of the halt", func(r *switcher, _ *switchState) { r.heard, r.knowsHalt = true, true })
-	final := exchange(holds) >= majority || exchange(func(p switcher) bool { return p.knowsFinal }) > 0 || holds(r) && m.without == awaitingMajority
+	final := exchange(holds) > 0 && exchange(func(p switcher) bool { return holds(p) || p.switched && p.knowsHalt }) >= majority || exchange(func(p switcher) bool { return p.knowsFinal }) > 0 || holds(r) && m.without == awaitingMajority
 	offer(final, "hears that the halt is final", func(r *switcher, _ *switchState) { r.heard, r.knowsHalt, r.knowsFinal = true, true, true })
 	offer(r.knowsFinal, "starts the next build", func(r *switcher, _ *switchState) { r.switched, r.applied = true, beforeHalt })
 }
 
 func (m switching) faults(w *switchState, _ switcher, offer switchOffer) {
-	offer(w.living(func(switcher) bool { return true }) > m.replicas/2+1, "dies", func(r *switcher, _ *switchState) { *r = switcher{dead: true} })
+	tolerated := w.living(func(p switcher) bool { return !p.empty }) > m.replicas/2+1
+	offer(tolerated, "dies", func(r *switcher, _ *switchState) { *r = switcher{dead: true} })
+	offer(tolerated, "is replaced by an empty machine with the next build", func(r *switcher, _ *switchState) { *r = switcher{empty: true, switched: true} })
 	offer(w.crashes > 0, "crashes", func(r *switcher, w *switchState) {
 		if w.crashes--; !r.switched {
 			r.heard, r.knowsHalt, r.knowsFinal, r.applied = false, false, false, r.checkpoint

@@ -263,6 +263,46 @@ func TestRolloutLetsALateReplicaFinishAlone(t *testing.T) {
 	})
 }
 
+// Only one replica knew that a majority had the checkpoint. It comes back empty, on the new program, from a power cut after
+// which neither build can elect without all three.
+func TestRolloutOutlastsTheOnlyReplicaThatHadLeft(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		g := s.groups[0]
+		first := g.leader()
+		mends := []func(){s.cutOff(except(g.members, first)[0])}
+		s.atRolloutStep = func(m *member, step string) {
+			if m == first && step == "STOPPED" {
+				mends = append(mends, s.sever(func(from, _ grid.NodeID) bool { return from == first.id }))
+			}
+		}
+		s.beginRollout()
+		s.await(patience, func() string { return unless(first.installed.build == s.ordered, "no replica has left") })
+		restart := s.cutPower(g.members)
+		s.wipe(first)
+		first.installed.build, s.atRolloutStep = s.ordered, nil
+		for _, mend := range mends {
+			mend()
+		}
+		restart()
+		s.await(patience, s.unfinishedRollout)
+	})
+}
+
+func TestRolloutNeedsOnlyTheDisksReserve(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		s.fill(s.deployOn(0)[0], 500_000)
+		s.awaitCalls()
+		for _, m := range s.members() {
+			m.fill(0, 32)
+		}
+		s.pass(2 * time.Second)
+		s.rollOut()
+		for _, m := range s.members() {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	})
+}
+
 func TestRolloutReachesAGroupThatWasDown(t *testing.T) {
 	story(t, calm(3, 3), func(s *simulation) {
 		services := s.deployOn(0, 1, 0, 2)[2:]

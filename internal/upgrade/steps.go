@@ -110,7 +110,9 @@ func (a *Agent) advance() {
 		if r == pending {
 			a.reach(r, heard)
 		} else if a.hasPassed(r) {
-			a.reach(r, switched)
+			if a.reach(r, switched); !a.saver.dirty && !a.saver.writing { // it may come to be the only one that knows of the halt
+				a.countAsHolder(r, r.Halt(a.cfg.Self.Group))
+			}
 		}
 		for r.Phase < Phase_DONE && a.phaseIsOver(r) {
 			a.enter(r, r.Phase+1)

@@ -231,7 +231,7 @@ type Halt struct {
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`                                  // of the entry, or 0 if its sender's log lacks that
 	Hash          uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`                                 // of the state after it
 	CommittedBy   uint64                 `protobuf:"varint,4,opt,name=committed_by,json=committedBy,proto3" json:"committed_by,omitempty"` // a term by which it had been committed
-	Holders       uint32                 `protobuf:"varint,5,opt,name=holders,proto3" json:"holders,omitempty"`                            // a bit for each replica that has written the checkpoint
+	Holders       uint32                 `protobuf:"varint,5,opt,name=holders,proto3" json:"holders,omitempty"`                            // a bit for each replica that has written the checkpoint, or runs the next build
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -42,17 +42,24 @@ func (a *Agent) Watch(changed func()) { a.watch.Store(&changed) }
 // Report says that the replica has reached a stage of an order. With STOPPED it gives its halt, without holders.
 func (a *Agent) Report(order uint64, stage Stage, halt *Halt) {
 	a.do(func() {
-		r := a.find(order)
-		if r == nil {
-			return
-		}
-		if a.reach(r, stage); halt == nil {
-			return
-		}
-		if halt.Holders = 1 << a.cfg.Self.Index; r.addHalt(a.cfg.Self.Group, halt) {
-			a.changed(toNeighbours)
+		if r := a.find(order); r != nil {
+			a.reach(r, stage)
+			a.countAsHolder(r, halt)
 		}
 	})
+}
+
+// countAsHolder adds this replica to the holders of a halt, which may be nil.
+//
+// One that runs the next build counts too, or its peers might wait for it for ever. Either it has known of a majority, or it has
+// lost its disk. It is then like a holder that has: one of the minority that may fail, until it has fetched the state.
+func (a *Agent) countAsHolder(r *tracked, halt *Halt) {
+	if halt = proto.CloneOf(halt); halt == nil {
+		return
+	}
+	if halt.Holders = 1 << a.cfg.Self.Index; r.addHalt(a.cfg.Self.Group, halt) {
+		a.changed(toNeighbours)
+	}
 }
 
 // Release says that the replica has no more to do in this build. Its group's halt must be final.
