@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/store"
 	"meridian/internal/wire"
 )
 
