@@ -2,34 +2,33 @@ package meridian_test
 
 import (
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 )
 
-// floors lists the packages from the top down. A package may import those on lower floors, and its own
-// subpackages. docs/architecture.md describes them.
+// floors lists the folders from the top down. A package may import those on lower floors, and those in its own
+// folder. docs/architecture.md describes them.
 var floors = []string{
-	"cmd tools deploy e2e examples",
+	"cmd tools deploy examples",
 	"cli",
-	"bench promises sim rollout",
-	"node localgrid history",
-	"gateway console provision archive witness workload client",
-	"admin transport replica",
-	"stall router balance health token pki pipeline consensus transfer guestbuild program",
-	"process",
-	"formats",
-	"host registry topology outcome",
-	"machine",
-	"stream upgrade",
-	"sandbox store wal world",
-	"timeline",
-	"grid limits diskspace connlimit",
-	"wire api sdk model admission knownbug",
+	"testing",
+	"node",
+	"gateway client",
+	"backup",
+	"replica",
+	"statemachine",
+	"sandbox upgrade",
+	"storage",
+	"platform",
+	"identity tracing",
+	"protocol",
+	"api sdk",
 }
 
-// pure packages run inside the simulation, so they may not reach for the real world.
-var pure = strings.Fields("admission host registry machine stream consensus transfer replica router balance health timeline stall upgrade")
+// pure packages run inside the simulation, so they may not reach for the real world. So are all in statemachine.
+var pure = strings.Fields("admission consensus handover transfer replica router balance health timeline stall upgrade")
 
 var impure = strings.Fields("os net/http syscall math/rand math/rand/v2 crypto/rand")
 
@@ -44,12 +43,12 @@ func TestImportsPointDown(t *testing.T) {
 		if fromFloor < 0 && paths[0] != "meridian" {
 			t.Errorf("%s is on no floor", paths[0])
 		}
-		for _, path := range paths[1:] {
-			if to, toFloor := locate(path); strings.HasPrefix(path, "meridian/") && to != from && toFloor <= fromFloor {
-				t.Errorf("%s imports %s, which is not below it", paths[0], path)
+		for _, imported := range paths[1:] {
+			if to, toFloor := locate(imported); strings.HasPrefix(imported, "meridian/") && to != from && toFloor <= fromFloor {
+				t.Errorf("%s imports %s, which is not below it", paths[0], imported)
 			}
-			if slices.Contains(pure, from) && slices.Contains(impure, path) {
-				t.Errorf("%s imports %s, so a simulation of it would not replay", paths[0], path)
+			if (from == "statemachine" || slices.Contains(pure, path.Base(paths[0]))) && slices.Contains(impure, imported) {
+				t.Errorf("%s imports %s, so a simulation of it would not replay", paths[0], imported)
 			}
 		}
 	}

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 // A service keeps each outcome until it is acknowledged, and takes no calls while it keeps too many. A flow's next call
@@ -82,7 +82,7 @@ func (l *link) resendAcks() {
 		if l.now-a.sentAt < 2*ackEvery {
 			continue
 		}
-		if delete(l.acks, tag); l.now-a.began < grid.OutcomeLife {
+		if delete(l.acks, tag); l.now-a.began < grid.OutcomeTTL {
 			l.sendAck(a)
 		}
 	}

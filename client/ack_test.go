@@ -3,8 +3,8 @@ package client
 import (
 	"testing"
 
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 func (a attempt) reply(bytes int) {

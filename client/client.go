@@ -30,7 +30,7 @@ import (
 	"connectrpc.com/connect"
 
 	"meridian/api/v1/apiv1connect"
-	"meridian/internal/outcome"
+	"meridian/internal/protocol/outcome"
 )
 
 // Config says how to reach a grid. Only Gateways and Token are needed.

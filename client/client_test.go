@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
-	"meridian/internal/wire"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/protocol/wire"
 )
 
 // A desk is a gateway at which the test answers each attempt by hand.
@@ -33,7 +33,7 @@ type attempt struct {
 	conn net.Conn
 }
 
-const patience = 30 * time.Second
+const waitLimit = 30 * time.Second
 
 func newDesk(t *testing.T, cfg Config) *desk {
 	d := &desk{T: t, attempts: make(chan attempt, 100), endings: make(chan string, 100)}
@@ -109,7 +109,7 @@ func (d *desk) next(want string) attempt {
 			d.Fatalf("got the attempt %q, want %q", got, want)
 		}
 		return a
-	case <-time.After(patience):
+	case <-time.After(waitLimit):
 		d.Fatalf("no attempt %q", want)
 		return attempt{}
 	}
@@ -123,7 +123,7 @@ func (d *desk) ended(wants ...string) {
 			if got != want {
 				d.Fatalf("got the ending %q, want %q", got, want)
 			}
-		case <-time.After(patience):
+		case <-time.After(waitLimit):
 			d.Fatalf("no ending %q", want)
 		}
 	}
@@ -221,7 +221,7 @@ func TestAnIdleFlowNeverGetsItsNameBack(t *testing.T) {
 	d.ended("a")
 	l := d.session.client.links[0]
 	l.lock()
-	l.now += flowLife
+	l.now += flowTTL
 	l.dropIdleFlows()
 	l.unlock()
 	d.call("b")
@@ -260,12 +260,12 @@ func TestTheTimeoutTellsWhatWasSentFromWhatWasNot(t *testing.T) {
 	if _, err := c.Call(t.Context(), "service", "a", nil); !errors.Is(err, ErrRefused) {
 		t.Fatal(err)
 	}
-	d := newDesk(t, Config{Timeout: patience})
+	d := newDesk(t, Config{Timeout: waitLimit})
 	d.call("a")
 	d.next("a 0/1/0")
 	l := d.session.client.links[0]
 	l.lock()
-	l.now += 2 * patience
+	l.now += 2 * waitLimit
 	l.sweepAll()
 	l.unlock()
 	d.ended("a outcome unknown timeout")
@@ -328,7 +328,7 @@ func TestACallThatHasOnlyBeenRefusedGetsAFreshStamp(t *testing.T) {
 		l.lock()
 		defer l.unlock()
 		for _, f := range l.flows {
-			f.first.stampedAt -= grid.OutcomeLife
+			f.first.stampedAt -= grid.OutcomeTTL
 		}
 	}
 	d := newDesk(t, Config{})
@@ -354,7 +354,7 @@ func TestAFlowThatItsServiceMayHaveForgottenBeginsAgain(t *testing.T) {
 	l := d.session.client.links[0]
 	l.lock()
 	for _, f := range l.flows {
-		f.ranAt -= grid.SessionLife
+		f.ranAt -= grid.SessionTTL
 	}
 	l.unlock()
 	d.call("b")
@@ -373,7 +373,7 @@ func TestANewCallWaitsToSeeWhetherAVeryOldOneEnds(t *testing.T) {
 		a, l := d.next("a 0/1/0"), d.session.client.links[0]
 		l.lock()
 		for _, f := range l.flows {
-			f.ranAt, f.first.stampedAt = -grid.SessionLife, -grid.SessionLife
+			f.ranAt, f.first.stampedAt = -grid.SessionTTL, -grid.SessionTTL
 		}
 		l.backAt = l.now + time.Hour // however slow this machine is
 		l.unlock()

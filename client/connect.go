@@ -20,8 +20,8 @@ import (
 	"connectrpc.com/connect"
 
 	"meridian/api/v1/apiv1connect"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 // connectTimeout covers a connection and its handshakes, with a gateway that is never silent for long.

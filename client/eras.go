@@ -1,9 +1,9 @@
 package client
 
 import (
-	"meridian/internal/grid"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 // A service gives its era with each outcome, and a call carries the last one that was known when it got its number. That matters only

@@ -15,12 +15,12 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/client"
-	"meridian/internal/guestbuild"
-	"meridian/internal/localgrid"
-	"meridian/internal/localgrid/gridtest"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
-	"meridian/internal/wire"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 // withdraw has one call of a new session expire at the service "own" for each stamp. Each leaves a mark there, as a forgotten session does.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"meridian/internal/outcome"
+	"meridian/internal/protocol/outcome"
 )
 
 // The three kinds of failure. Every error from a call is exactly one of them, by errors.Is.

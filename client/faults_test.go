@@ -18,14 +18,14 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/client"
-	"meridian/internal/grid"
-	"meridian/internal/guestbuild"
-	"meridian/internal/localgrid"
-	"meridian/internal/localgrid/gridtest"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 // patience only keeps a broken test from hanging. The simulation holds recovery to its deadlines.
-const patience = 2 * time.Minute
+const waitLimit = 2 * time.Minute
 
 // A rig is a real grid with two counters in each group: goN for the Go client, and httpN for plain HTTP.
 type rig struct {
@@ -121,7 +121,7 @@ func (r *rig) await(what string, done func() bool) {
 	r.Helper()
 	began := time.Now()
 	for ; !done(); time.Sleep(50 * time.Millisecond) {
-		if r.Failed() || time.Since(began) > patience {
+		if r.Failed() || time.Since(began) > waitLimit {
 			r.Fatalf("gave up waiting until %s", what)
 		}
 	}

@@ -15,9 +15,9 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/client"
-	"meridian/internal/guestbuild"
-	"meridian/internal/localgrid"
-	"meridian/internal/localgrid/gridtest"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 var chain uint64 // keeps the compiler from dropping the work
@@ -26,7 +26,7 @@ var chain uint64 // keeps the compiler from dropping the work
 // service can be no faster. Trials are short enough that some are not interrupted, however busy the machine is just then.
 func stepsIn(d time.Duration) int {
 	const steps = 50_000
-	fastest := patience
+	fastest := waitLimit
 	for range 2000 {
 		x, began := chain|1, time.Now()
 		for range steps {
@@ -50,7 +50,7 @@ func TestAFloodIsRefusedAndLeavesNothingRunning(t *testing.T) {
 		t.Cleanup(func() { c.Close() })
 		return c
 	}
-	patient, hasty := dial(patience), dial(5*time.Second)
+	patient, hasty := dial(waitLimit), dial(5*time.Second)
 	code, err := guestbuild.Dir(t.Context(), "testdata/slow")
 	must(t, err)
 	_, err = patient.Grid().Deploy(t.Context(), connect.NewRequest(&apiv1.DeployRequest{

@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 // A flow is the unfinished calls of one session to one service, in order. The first of them have numbers,
@@ -93,20 +93,20 @@ func (c *call) mayRun() bool { return c.tag != 0 || c.doubted }
 // clock for that, and would only refuse the stamp, which ends no doubt. Only the first call does, since a later one would
 // expire all before it, and it takes a gap to free the rest.
 func (l *link) withdraws(c *call) bool {
-	return c == c.flow.first && l.now-c.stampedAt > grid.OutcomeLife && (c.done == nil || c.refusal == outcome.BadStamp)
+	return c == c.flow.first && l.now-c.stampedAt > grid.OutcomeTTL && (c.done == nil || c.refusal == outcome.BadStamp)
 }
 
 // needsFreshStamp reports whether a call that no attempt can run has waited so long that the grid might find it too old. A stamp belongs
 // to an identity, so it gets a new one of those.
 func (l *link) needsFreshStamp(c *call) bool {
-	return !c.mayRun() && l.now-c.stampedAt > grid.OutcomeLife/2
+	return !c.mayRun() && l.now-c.stampedAt > grid.OutcomeTTL/2
 }
 
 const (
 	// attemptTimeout is how long one gateway may work on a call before the client thinks again.
 	attemptTimeout = 10 * time.Second
-	// flowLife is how long an idle flow is kept: well inside the time that a service remembers it.
-	flowLife = grid.SessionLife / 4
+	// flowTTL is how long an idle flow is kept: well inside the time that a service remembers it.
+	flowTTL = grid.SessionTTL / 4
 
 	// maxOverdue is where a flow stops sending once the client is half full, so that a dead group can't fill it with calls
 	// that may not be dropped. Calls whose replies are put off look the same, and a later call may be the one to bring those.
@@ -192,10 +192,10 @@ func (l *link) advance(f *flow) {
 	}
 	// The service may have forgotten a flow whose calls have long not reached it. It would hold the next number, and leave that in doubt.
 	// So after a long absence, a very old call gets one attempt's time to end. It gets no more, since its reply may wait for the next call.
-	if f.first != f.held && l.now-f.first.stampedAt > grid.OutcomeLife && l.now-l.backAt < attemptTimeout {
+	if f.first != f.held && l.now-f.first.stampedAt > grid.OutcomeTTL && l.now-l.backAt < attemptTimeout {
 		return
 	}
-	if f.closed || f.number > 0 && f.first == f.held && l.now-f.ranAt >= flowLife {
+	if f.closed || f.number > 0 && f.first == f.held && l.now-f.ranAt >= flowTTL {
 		if f.first != f.held {
 			return
 		}
@@ -272,9 +272,9 @@ func (l *link) send(c *call) {
 	l.attempts[c.tag], c.acksAll = c, c == f.first && c == f.last
 	c.orphaned = c == f.first && f.expired != 0 && f.expired == c.number-1
 	// The gateway gives up a little before the caller does, so that it can say if the call never left it.
-	patience := attemptTimeout
+	waitLimit := attemptTimeout
 	if left := c.deadline - l.now - 2*sweepEvery; c.done != nil && left > 0 {
-		patience = max(left, sweepEvery)
+		waitLimit = max(left, sweepEvery)
 	}
 	beginBy := c.beginBy
 	if l.withdraws(c) {
@@ -284,7 +284,7 @@ func (l *link) send(c *call) {
 		Tag: c.tag, Address: f.address, Method: c.payload[:c.methodLen], Body: c.payload[c.methodLen:],
 		Session: f.name, Number: c.number, Received: f.first.number - 1,
 		FirstSent: uint64(c.firstSent), Era: c.era, UsesEras: l.conn != nil && l.conn.takesEras, Deadline: beginBy,
-		Timeout: uint64(min(patience, attemptTimeout).Milliseconds()), Patience: uint64(patience.Milliseconds()),
+		Timeout: uint64(min(waitLimit, attemptTimeout).Milliseconds()), Patience: uint64(waitLimit.Milliseconds()),
 	})
 }
 
@@ -452,7 +452,7 @@ func (l *link) sweep(f *flow) {
 func (l *link) dropIdleFlows() {
 	clear(l.eras)
 	for key, f := range l.flows {
-		if f.first == nil && l.now-f.idleSince >= flowLife {
+		if f.first == nil && l.now-f.idleSince >= flowTTL {
 			f.session.raiseFloor(f.generation + 1)
 			delete(l.flows, key)
 		} else {

@@ -15,10 +15,10 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/client"
-	"meridian/internal/grid"
-	"meridian/internal/guestbuild"
-	"meridian/internal/localgrid"
-	"meridian/internal/localgrid/gridtest"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 func TestMain(m *testing.M) { gridtest.Main(m) }

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
-	"meridian/internal/wire"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/protocol/wire"
 )
 
 const (
@@ -46,7 +46,7 @@ type link struct {
 	lastError error       // why there is none
 	now       time.Duration
 	heardAt   time.Duration // when a gateway last sent a frame
-	backAt    time.Duration // when a connection last ended a silence of flowLife
+	backAt    time.Duration // when a connection last ended a silence of flowTTL
 	fruitful  time.Duration // when the connection was made, or last brought an outcome
 	flows     map[flowKey]*flow
 	eras      eras
@@ -212,7 +212,7 @@ func (l *link) tend() {
 			swept = l.now
 			l.sweepAll()
 		}
-		if l.now-dropped >= flowLife/2 {
+		if l.now-dropped >= flowTTL/2 {
 			dropped = l.now
 			l.dropIdleFlows()
 		}
@@ -301,7 +301,7 @@ func (l *link) serve(conn *connection) error {
 		l.unlock()
 		return errClosed
 	}
-	if l.conn, l.fruitful = conn, l.now; l.now-l.heardAt >= flowLife {
+	if l.conn, l.fruitful = conn, l.now; l.now-l.heardAt >= flowTTL {
 		l.backAt = l.now
 	}
 	for _, f := range l.busy {

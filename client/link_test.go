@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
-	"meridian/internal/wire"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/protocol/wire"
 )
 
 // Whatever a gateway sends, each caller is told exactly once, and only unfinished calls take room.

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
-	"meridian/internal/wire"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/protocol/wire"
 )
 
 // A model plays the gateways and one service to a real link, in any order that they may. An attempt that has timed out, or
@@ -248,7 +248,7 @@ func searchModel(t *testing.T, wasAhead bool) {
 			case roll < 99 && faults != 1:
 				m.expired = max(m.expired, m.step-m.IntN(20))
 			case roll == 99 && faults != 2:
-				m.pass(flowLife)
+				m.pass(flowTTL)
 			}
 			m.collect()
 		}

@@ -27,14 +27,14 @@ func (d *desk) poll(calls int) {
 }
 
 func TestLongPollsDoNotShutASessionOutOfItsService(t *testing.T) {
-	d := newDesk(t, Config{Timeout: patience})
+	d := newDesk(t, Config{Timeout: waitLimit})
 	d.poll(2 * maxOverdue)
 	d.call("wake")
 	d.next(fmt.Sprintf("wake 0/%d/0", 2*maxOverdue+1))
 }
 
 func TestASilentServiceDoesNotFillAClient(t *testing.T) {
-	d := newDesk(t, Config{Timeout: patience, MaxInFlight: 2 * maxOverdue})
+	d := newDesk(t, Config{Timeout: waitLimit, MaxInFlight: 2 * maxOverdue})
 	d.poll(maxOverdue)
 	for range 2 * maxOverdue {
 		d.call("more")

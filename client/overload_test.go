@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 func TestRefusedNumbersAreTakenBackOnceNoneOfThemCanRun(t *testing.T) {

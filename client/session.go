@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 // A Reply is what a service has answered.

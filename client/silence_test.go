@@ -14,8 +14,8 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 func TestAGatewayThatFallsSilentIsLeftWithinASecond(t *testing.T) {
@@ -66,7 +66,7 @@ func TestAProxysAnswerIsNotTakenForTheGrids(t *testing.T) {
 			http.Error(w, `{"message": "no"}`, status)
 		}))
 		defer proxy.Close()
-		c, err := New(Config{Gateways: []string{proxy.URL}, Timeout: patience})
+		c, err := New(Config{Gateways: []string{proxy.URL}, Timeout: waitLimit})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -12,9 +12,9 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/client"
-	"meridian/internal/guestbuild"
-	"meridian/internal/localgrid"
-	"meridian/internal/localgrid/gridtest"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 // The service runs without a pause, so nothing is stalled, and its backlog is at a gateway other than the one that is asked.
@@ -22,7 +22,7 @@ func TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway(t *testing.T) {
 	t.Parallel()
 	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 3, Gateways: 2})
 	dial := func(gateway int) *client.Client {
-		c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways()[gateway : gateway+1], Token: g.Token(), Timeout: patience})
+		c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways()[gateway : gateway+1], Token: g.Token(), Timeout: waitLimit})
 		must(t, err)
 		t.Cleanup(func() { c.Close() })
 		return c
@@ -52,7 +52,7 @@ func TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway(t *testing.T) {
 			t.Logf("after %v: %s", time.Since(began), lines)
 			return
 		}
-		if time.Since(began) > patience {
+		if time.Since(began) > waitLimit {
 			t.Fatalf("the grid is %v, with %d calls waiting in the group, and lists %q", status.Msg.Condition, status.Msg.Groups[0].Load.GetWaiting(), lines)
 		}
 	}

@@ -16,10 +16,10 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
 	"meridian/client"
-	"meridian/internal/grid"
-	"meridian/internal/guestbuild"
-	"meridian/internal/localgrid"
-	"meridian/internal/localgrid/gridtest"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 // A drill is a grid that a real Prometheus watches. The bank east, on group 0, transfers to west, on group 1, all

@@ -21,10 +21,10 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/localgrid/gridtest"
+	"meridian/internal/node/localgrid/gridtest"
 )
 
-const patience = 2 * time.Minute
+const waitLimit = 2 * time.Minute
 
 func TestMain(m *testing.M) { gridtest.Main(m) }
 
@@ -54,7 +54,7 @@ func (s *site) host(n int) string { return fmt.Sprint(s.network, n) }
 
 func (s *site) meridian(args ...string) []byte {
 	s.t.Helper()
-	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(s.t.Context(), waitLimit)
 	defer cancel()
 	var complaints strings.Builder
 	cmd := exec.CommandContext(ctx, gridtest.Binary(s.t), args...)
@@ -108,7 +108,7 @@ func (s *site) get(url string) string {
 	request := must(http.NewRequest(http.MethodGet, url, nil))
 	request.Header.Set("Authorization", "Bearer "+s.token)
 	var body []byte
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		if response, err := web.Do(request); err == nil {
 			body, _ = io.ReadAll(response.Body)
 			if response.Body.Close(); response.StatusCode == http.StatusOK {

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/localgrid"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/protocol/grid"
 )
 
 // All of Prometheus's durations are divided by one factor, so each rule sees as many samples as it does in
@@ -131,7 +131,7 @@ func eventually(t *testing.T, what string, holds func() (seen string, ok bool)) 
 		if ok {
 			return
 		}
-		if time.Since(began) > patience+scaled(5*time.Minute) {
+		if time.Since(began) > waitLimit+scaled(5*time.Minute) {
 			t.Fatalf("gave up waiting until %s:\n%s", what, seen)
 		}
 	}

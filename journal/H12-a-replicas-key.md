@@ -13,7 +13,7 @@ And a node believed any peer about its own replacement.
   them, since its directory is what tells them to stop.
 - A node believes that it has been replaced only from its own group or the registry. Any other's word makes it ask the registry.
 
-**The tests.** `TestARetiredGroupsKeyReadsNothing` and `TestOneReplicasKeyCannotStopTheNodesOfOtherGroups`, in `internal/e2e/misuse`.
+**The tests.** `TestARetiredGroupsKeyReadsNothing` and `TestOneReplicasKeyCannotStopTheNodesOfOtherGroups`, in `internal/testing/e2e/misuse`.
 
 **What it costs.** The saved offer has one more field (`savedFormat`). A replaced node that reaches only other groups is refused by them, but
 runs until it reaches its own or the registry.

@@ -10,8 +10,8 @@ the commands' own, and the password of the replicas' ports.
 the gateways have another key than the plan, whether it sees that in their folders or they refuse its token. `up`, `replace` and `add-group` sign a
 token of their own, which is kept nowhere. The replicas' ports take `authority/admin.secret`, which is no token, so the strongest token never goes to plain HTTP.
 
-**The tests.** In `internal/e2e`: `TestTokensThatWereEndedDoNotComeBackWithAReplacedGateway`, `TestEndingAllTokensLeavesTheOperatorANewOne` and
-`TestALocalGridStartsAfterItsFirstTokenIsRevoked`. In `internal/e2e/misuse`: `TestARevokedFirstTokenOpensNoReplica`.
+**The tests.** In `internal/testing/e2e`: `TestTokensThatWereEndedDoNotComeBackWithAReplacedGateway`, `TestEndingAllTokensLeavesTheOperatorANewOne` and
+`TestALocalGridStartsAfterItsFirstTokenIsRevoked`. In `internal/testing/e2e/misuse`: `TestARevokedFirstTokenOpensNoReplica`.
 
 **What it costs.** Whatever reads a replica's `/health` or profiles needs the new secret, which is `admin_secret` in a local grid's `grid.json`.
 

@@ -16,7 +16,7 @@ would do so until it is restarted, and believe the answers.
 Two stolen keys of different groups agree. And groups believe each other about services: that is [H30](H30-a-replicas-key-speaks-for-any-service.md).
 
 **The tests.** `TestOneReplicasKeyCannotDrawAnotherGroupsCalls`, `TestOneReplicasKeyCannotAnswerAnotherGroupsCalls`, `TestOneReplicasKeyCannotDrawCallsByALookup`, `TestAnAddressThatOnlyOneGroupHasIsNotUnknown`
-and, in `internal/host`, `TestAnotherGroupCannotSpeakForAClient` and `TestAMovesSourceCannotSpeakForTheClientsOfOtherServices`. `TestAReplyMayComeFromTheNextOwner` demanded that such a reply be believed at once. It now demands that it is not, and that the call gets it without waiting for the last owner.
+and, in `internal/statemachine/host`, `TestAnotherGroupCannotSpeakForAClient` and `TestAMovesSourceCannotSpeakForTheClientsOfOtherServices`. `TestAReplyMayComeFromTheNextOwner` demanded that such a reply be believed at once. It now demands that it is not, and that the call gets it without waiting for the last owner.
 
 **What it costs.** A lookup asks three groups. With the registry down, a gateway finds a new address only if two groups answer. If a move's destination answers a held call before the source has named it,
 that call takes one more round trip and commit. A stream's entry does less (`entryFormat`).

@@ -7,7 +7,7 @@ grid at that endpoint went on working, also with `--endpoint`. Likewise `add-gro
 
 **The fix.** A command that changes a local grid refuses an endpoint that is not that grid's, and the flags that name other machines. `--dir` still beats the environment, and `down`, like `up`, doesn't heed that.
 
-**The test.** `TestACommandForAnotherGridLeavesTheLocalOneAlone`, in `internal/e2e`.
+**The test.** `TestACommandForAnotherGridLeavesTheLocalOneAlone`, in `internal/testing/e2e`.
 
 **What it costs.** Nothing.
 

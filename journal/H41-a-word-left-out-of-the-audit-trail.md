@@ -6,7 +6,7 @@
 
 **The fix.** The gateway keeps such a record, and one of an export or an import, and sends it under one key until the registry has it.
 
-**The test.** `TestAWordThatIsGivenWhileTheRegistryIsDownIsAudited`, in `internal/admin`.
+**The test.** `TestAWordThatIsGivenWhileTheRegistryIsDownIsAudited`, in `internal/gateway/admin`.
 
 **What it costs.** The record has the time of its arrival. Up to 1,024 wait. No format changes.
 

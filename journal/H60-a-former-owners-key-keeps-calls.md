@@ -25,7 +25,7 @@ So either each call first waits for another group's word, or no move commits unt
 a gateway that is down would delay moves by 11 s, every freeze would wait for the slowest gateway, and the groups, which renew leases without the registry, would have to carry those promises. It was not built.
 The same key could still [forge calls to that service](H30-a-replicas-key-speaks-for-any-service.md) from any other.
 
-**The tests.** `TestAFormerOwnersKeyCannotKeepAServicesCalls` and `TestAMoveThatOvertakesTheRegistrysAnswerIsNoLie`, in `internal/router`. In the simulation only the gateways of wide seeds check.
+**The tests.** `TestAFormerOwnersKeyCannotKeepAServicesCalls` and `TestAMoveThatOvertakesTheRegistrysAnswerIsNoLie`, in `internal/gateway/router`. In the simulation only the gateways of wide seeds check.
 
 **What it costs.** Every 10 s, each gateway has the registry log an empty entry and read 1,024 rows, for each 1,024 services that it has called. No format changes.
 

@@ -8,7 +8,7 @@
 
 **What is left.** A group whose number was given out, and that never joined, counts as one that is down. So there the gateway still waits for the registry.
 
-**The test.** `TestAGatewayRestartsWithoutTheRegistryWhenTheFirstGroupsHaveGone`, in `internal/e2e`.
+**The test.** `TestAGatewayRestartsWithoutTheRegistryWhenTheFirstGroupsHaveGone`, in `internal/testing/e2e`.
 
 **What it costs.** Nothing.
 

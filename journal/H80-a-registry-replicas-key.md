@@ -25,6 +25,6 @@ That was not built. The key would still be an operator's, and could delete every
 
 If the lie is in the registry's log, the nodes hear it again, and no way back is known.
 
-**The test.** `TestARegistryReplicasKeyCannotEndTheNodesOfOtherGroups`, in `internal/e2e/misuse`, is marked as expected to fail.
+**The test.** `TestARegistryReplicasKeyCannotEndTheNodesOfOtherGroups`, in `internal/testing/e2e/misuse`, is marked as expected to fail.
 
 **Found by** an independent test of the security promises.

@@ -10,7 +10,7 @@ The same attack now leaves the replicas at 43 MB.
 
 **What is left.** A key that keeps raising a generation in its own group has a node rewrite that small file each time.
 
-**The tests.** `TestAPeerCannotNameMembersThatNoGridHas`, in `internal/transport`, and `TestTheRegistryCannotNameMembersThatNoGridHas`, in `internal/node`.
+**The tests.** `TestAPeerCannotNameMembersThatNoGridHas`, in `internal/platform/transport`, and `TestTheRegistryCannotNameMembersThatNoGridHas`, in `internal/node`.
 
 **What it costs.** Nothing.
 

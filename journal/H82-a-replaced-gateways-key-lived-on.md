@@ -10,7 +10,7 @@ about gateways, and that goes ahead of any frame. A gateway that is asked to rep
 **What is left.** A node that this gateway can't reach hears when it next can, or from the registry. So do all nodes about a replica, unless the new machine starts first: they take no gateway's word
 about replicas. No data depends on that, since the new machine waits for its peers. The help and the documents now say so.
 
-**The test.** `TestAReplacedGatewaysKeyEndsWithTheCommand`, in `internal/e2e/misuse`.
+**The test.** `TestAReplacedGatewaysKeyEndsWithTheCommand`, in `internal/testing/e2e/misuse`.
 
 **What it costs.** Replacing a gateway takes 0.7 s longer if some node is down.
 

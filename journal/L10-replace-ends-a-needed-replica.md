@@ -12,7 +12,7 @@ exited with 0, the machine ended for good, and no documented step brought the gr
   each other's victim.
 - `replace` asks the registry *before* it issues credentials, and writes nothing if it is refused or gets no answer.
 
-**The tests.** `TestAProvisionedGridDoesNotReplaceAReplicaThatItsGroupCannotSpare` and `TestReplacingLiveMachinesLeavesTheirGroupAMajority`, in `internal/e2e`.
+**The tests.** `TestAProvisionedGridDoesNotReplaceAReplicaThatItsGroupCannotSpare` and `TestReplacingLiveMachinesLeavesTheirGroupAMajority`, in `internal/testing/e2e`.
 
 **What it costs.** On a provisioned grid `replace` needs a gateway and the registry. Without them it takes `--unchecked`, and the operator vouches
 for the group; the next checked `replace` in that group tells the registry of it first. `SetReplicaRequest` has a new field, and the registry's

@@ -15,9 +15,9 @@ Two `replace` at once wiped a majority. An `add-group` during a `replace` was fo
 - These commands sign a token of their own with the plan's key. Only the plan's grid accepts that, whatever the environment or the flags say.
   And `--dir` beats the environment, as it does elsewhere.
 
-**The tests.** In `internal/e2e`: `TestAReplacementFromABackupOfThePlanEndsItsPredecessor`, `TestTwoReplacementsAtOnceLeaveTheirGroupAMajority`,
+**The tests.** In `internal/testing/e2e`: `TestAReplacementFromABackupOfThePlanEndsItsPredecessor`, `TestTwoReplacementsAtOnceLeaveTheirGroupAMajority`,
 `TestAGroupThatIsAddedDuringAReplacementKeepsItsDisks`, `TestReplacingInOneGridLeavesAnotherAlone` and `TestAGroupsNumberIsNotTakenTwice`.
-In `internal/provision`: `TestABackupOfThePlanGivesNothingOutAgain`.
+In `internal/node/provision`: `TestABackupOfThePlanGivesNothingOutAgain`.
 
 **What it costs.** `add-group --hosts` needs the grid to answer. These commands ignore `--token`, so the audit trail names `operator`.
 The registry's entries do something else (`entryFormat`).

@@ -13,8 +13,8 @@ same name was gone with its log, even a running one.
 - Of the other calls of `RemoveAll` outside the replica, one could take what it had not made: a failed `bench` preparation removed its target
   if that was a file, or a folder that it couldn't read. The rest remove their own temporary folders or caches, or are the faults of tests.
 
-**The tests.** `TestANewGridIsNotMadeOverTheNodesOfAnother` and `TestUpDoesNotFoundAReplicaThatHasRun` in `internal/e2e`;
-`TestNoNewNodeIsPutWhereAnotherHasBeen` and `TestWhatIsInTheWayIsSetAside` in `internal/provision`.
+**The tests.** `TestANewGridIsNotMadeOverTheNodesOfAnother` and `TestUpDoesNotFoundAReplicaThatHasRun` in `internal/testing/e2e`;
+`TestNoNewNodeIsPutWhereAnotherHasBeen` and `TestWhatIsInTheWayIsSetAside` in `internal/node/provision`.
 
 **What it costs.** A replaced disk takes up space until the operator removes it.
 

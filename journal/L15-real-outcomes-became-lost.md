@@ -7,7 +7,7 @@ whose replies were safe in their caller's old owner, which had yet to forward th
 takes the newest route.
 
 **The fix.** An outcome that has come ends its call at once, even if its handler must wait ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)). And `Lost` is now only a
-doubt, until the grid has been flushed twice with the caller in one place ([`host/doubts.go`](../internal/host/doubts.go) has the argument).
+doubt, until the grid has been flushed twice with the caller in one place ([`host/doubts.go`](../internal/statemachine/host/doubts.go) has the argument).
 One flush before the inquiries would not do: a move that commits afterwards opens a new way to overtake.
 
 A deleted service also answered `Lost` for calls that it knew it had not run. Now only one that was on the dead group does.

@@ -5,7 +5,7 @@ so 14 came before 13. Had their caller been deleted on a group that was retired 
 
 **The cause.** A call of such a service was dropped as soon as it had to wait for an earlier one. That the earlier one was lost was only a guess. The retirement had always made the same guess for the calls that were waiting just then.
 
-**The fix** (`doubtCalls`, in [`host/doubts.go`](../internal/host/doubts.go)). They wait, and the callee's group has the grid flushed twice, as it does before it believes that an outcome is lost. By then every call that
+**The fix** (`doubtCalls`, in [`host/doubts.go`](../internal/statemachine/host/doubts.go)). They wait, and the callee's group has the grid flushed twice, as it does before it believes that an outcome is lost. By then every call that
 a live group had has come. Only those that still wait are dropped. A callee that has moved meanwhile begins again.
 
 **The tests.** `TestCallsOfALostServiceThatAreOnlyOutOfOrderRun` in `host`, and `TestACallOfALostServiceWaitsForAnEarlierOneThatALiveGroupHas` in `sim`. Both fail without the fix.

@@ -5,7 +5,7 @@ of a call with a large reply was told `expired`.
 
 **The cause.** Both were deliberate. A reply that had no room in memory lost its body, and a deleted service's large outcomes were left out of the copy of its records.
 
-**The fix.** An outcome that has no room waits on the disk, in the group's custody ([`host/overflow.go`](../internal/host/overflow.go)). Its callee is told, and gives that caller no large
+**The fix.** An outcome that has no room waits on the disk, in the group's custody ([`host/overflow.go`](../internal/statemachine/host/overflow.go)). Its callee is told, and gives that caller no large
 reply for a second, so those calls are rejected before they have an effect. The same notice goes out when a [kept outcome](L8-failed-handlers-lose-timers-and-outcomes.md) is written to full
 disks or beyond its service's limit. Reserving room when a call is made was the other way: at 1 MiB a call, a group could have had 256 unanswered.
 
@@ -30,7 +30,7 @@ That mend held in six runs of 500 outcomes for three later epochs, among restart
 ## The rest
 
 Outcomes whose caller or callee the group had never heard of stayed in memory whatever their size, since an overflow needs a row. Now every outcome that waits for a row, and has no room, is
-[stowed](../internal/host/stow.go) on the disk like [a call](S16-calls-shed-after-an-outage.md), and keeps its place by a stub. All of them count as one holder, however many rows they wait for. That replaces the special case for later epochs
+[stowed](../internal/statemachine/host/spill.go) on the disk like [a call](S16-calls-shed-after-an-outage.md), and keeps its place by a stub. All of them count as one holder, however many rows they wait for. That replaces the special case for later epochs
 (`TestOutcomesOfServicesThatTheGroupHasNeverHeardOfWaitOnTheDisk`). `entryFormat` and `savedFormat` change.
 
 The delete that frees its space late was read against the promises. It takes effect at once, the group goes back to normal by itself, and the guarantees give the 5 minutes. Freeing sooner would

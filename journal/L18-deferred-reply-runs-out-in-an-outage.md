@@ -5,12 +5,12 @@ or had no majority, or it was frozen for a move that was then aborted, or its ou
 
 **The cause.** The deadline was 2 minutes of the group's steady time, whatever happened in them, and the sweep went before timers and mail.
 
-**The fix** ([`host/tickets.go`](../internal/host/tickets.go)). Outages are taken out of a service's reply clock (see "The rest"). And a ticket waits for the calls and
+**The fix** ([`host/tickets.go`](../internal/statemachine/host/tickets.go)). Outages are taken out of a service's reply clock (see "The rest"). And a ticket waits for the calls and
 overdue timers that descend from the handler which deferred it. Waiting for *any* unanswered call of the service was the simpler rule, but two services that have each forgotten
 to answer the other would then wait for ever. A client's session, and the record that its call was deferred, last as long as the ticket.
 
 **The tests.** `TestTheTimeForADeferredReplyDoesNotRunWhileItsServiceMayNot`, `TestADeferredReplyWaitsForItsCallAndThenHasItsTime`, `TestAReplyThatWaitsForNewsOutlastsAPauseOfItsGroup` and
-`TestAForgottenReplyEndsThoughItsServiceWaitsForOtherThings` in `host`; `internal/sim/deferred_outage_test.go`; `TestAnOutageOfTheCalleeDoesNotCostAReplyThatWasPutOff` and
+`TestAForgottenReplyEndsThoughItsServiceWaitsForOtherThings` in `host`; `internal/testing/sim/deferred_outage_test.go`; `TestAnOutageOfTheCalleeDoesNotCostAReplyThatWasPutOff` and
 `TestAPauseOfItsGroupDoesNotCostAReplyThatATimerIsToGive` on real processes. The simulation's audit accepted "no reply" for any deferred call. It now does so only if the service forgot the call,
 was deleted, or was asked to wait about as long as it may.
 
@@ -44,7 +44,7 @@ There are two new kinds of message: the protocol's version, and `entryFormat`.
 **Attacked again.** No way was found to keep a forgotten reply from ending, short of an outage that lasts. Two ways to end one by faults were made into tests.
 
 *An outcome in a group that its caller has left.* If that group was down, the callee saw nothing amiss, and the time ran out. Now a service with tickets asks its callees once, at its first pulse after a move, for
-[their copies](../internal/host/given.go) of the outcomes that it lacks (`recall`). That is an inquiry with no number, which settles nothing. So the reply is given during the outage
+[their copies](../internal/statemachine/host/given.go) of the outcomes that it lacks (`recall`). That is an inquiry with no number, which settles nothing. So the reply is given during the outage
 (`TestADeferredReplyOutlastsAnOutageOfAGroupThatItsServiceHasLeft`, `TestAskingForCopiesSettlesNoCall`). Outcomes that are on their way just then are sent twice. It changes `savedFormat`, `entryFormat` and the protocol's version.
 
 *That didn't help* if the callee had no copy, if the callee's group didn't hear the registry and so went on answering by the old route, or if it was the callee that had left the group which is down. The time now stands still in all three.
@@ -62,7 +62,7 @@ The tests of `host` had let time pass with one entry a second, which is a pause 
 
 *Hitches of a callee's group,* of under 2 s. To the caller they look like a long link. Taking a late acknowledgement for a late pulse was built and run first, and not kept: with a sound callee whose acknowledgements take 0.3 s or 0.6 s
 a forgotten reply ended after 3 min 24 s or 9 min 37 s, and six tests failed. Now a service that is asked after has a pulse too, with or without tickets, and answers with the latest four spans in which that was late
-([`host/hitches.go`](../internal/host/hitches.go)). The caller excuses them, and passes them on to its own callers. Each loses 62 ms at each hop, so no circle keeps one up, and 62 ms count before each, so a forgotten reply ends.
+([`host/hitches.go`](../internal/statemachine/host/hitches.go)). The caller excuses them, and passes them on to its own callers. Each loses 62 ms at each hop, so no circle keeps one up, and 62 ms count before each, so a forgotten reply ends.
 Of 166 pauses of 0.9 s, with 17 s between them in all, 22 s count: over a link of 0.3 s too, and 43 s three calls further up. Of 375 pauses of 0.4 s, with 37 s between them, 76 s count.
 `TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply` had only acknowledgements for a callee. It now has real groups, in lines and circles, and also demands that the reply ends in time afterwards, and every pulse with it.
 `TestALongLinkIsNoHitch` and `TestAForgottenReplyEndsThoughItsCalleesAlwaysHaveHitches` are new. A group that is asked makes two more entries a second, until 4 s after the last question, and a callee whose entries are always slow now delays
@@ -86,7 +86,7 @@ With pulses at random points, word of an outage went up a chain of nine. On real
 ## A time of the service's own
 
 **The problem.** Whenever the platform ends a call, it guesses that the service has forgotten it. No measure of time makes that guess always right. So the service gets the last word:
-`defer_until` names a time and a handler, and only that handler ends the call ([`host/timeouts.go`](../internal/host/timeouts.go)). It then doesn't matter what counted toward the time.
+`defer_until` names a time and a handler, and only that handler ends the call ([`host/timeouts.go`](../internal/statemachine/host/timeouts.go)). It then doesn't matter what counted toward the time.
 
 | option | |
 |---|---|

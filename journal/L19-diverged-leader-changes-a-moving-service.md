@@ -17,7 +17,7 @@ writes came from a diverged leader they don't add up to it, and the destination 
 aborts the move after 3 s.
 
 The other way was a second message to the registry, beside `Prepared`. That would overlap the two waits, but give the decision two inputs, and each failure
-a second order. Copies of held calls still leave at the freeze, so the destination now takes them before the seal too. `internal/model` has both changes.
+a second order. Copies of held calls still leave at the freeze, so the destination now takes them before the seal too. `internal/testing/model` has both changes.
 
 ## The tests
 

@@ -25,7 +25,7 @@ Every other place that gives up a state:
 **Rejected.** Taking the stable index as committed, so that no state stays one entry behind it. The index comes with no term, and a deposed
 leader may have another entry there.
 
-**Tests.** In `internal/sim`: `TestReplicasWithFullDisksKeepTheirStatesWhileTheyReplay`, `TestReplicasWithFullDisksKeepTheirStatesThroughStaggeredRestarts`,
+**Tests.** In `internal/testing/sim`: `TestReplicasWithFullDisksKeepTheirStatesWhileTheyReplay`, `TestReplicasWithFullDisksKeepTheirStatesThroughStaggeredRestarts`,
 `TestAStarvedReplicaKeepsItsStateUntilAMajorityWithANewerOneIsInTouch` and `TestAFullReplicaThatIsBehindTheLogKeepsItsStateUntilItIsSentAnother`.
 The mutant is `erase-on-the-stable-index-alone`.
 

@@ -17,7 +17,7 @@ its last table until its replicas next ask the registry. And it takes no retirem
 **What else a retired group can say.** It owns no service, so it runs no call. Its rows are hints, which an owner corrects, and an address is never used again. Whether a service is deleted is said by its owner, and revocations come only from the registry.
 It can still give a lease: see [L211](L211-a-drained-group-renews-an-old-gateways-lease.md).
 
-**The tests.** `TestAGatewayThatKnowsOnlyOldGroupsDeniesNoAddress` has both cases on real processes. In `internal/router`, `TestOnlyTheRegistryCanSayThatAnAddressIsUnknown` and `TestWithoutTheRegistryACallToAnUnknownAddressIsUnavailable`
+**The tests.** `TestAGatewayThatKnowsOnlyOldGroupsDeniesNoAddress` has both cases on real processes. In `internal/gateway/router`, `TestOnlyTheRegistryCanSayThatAnAddressIsUnknown` and `TestWithoutTheRegistryACallToAnUnknownAddressIsUnavailable`
 replace `TestWithoutTheRegistryEveryGroupConfirmsAnUnknownAddress`, which asked for the wrong answer: its router gets the same messages as the one above.
 
 **What it costs.** While a gateway can't reach the registry, a call to a mistyped address takes its whole timeout, is looked up twice a second meanwhile, and gets a 503 instead of a 404. That was so before when a group was down too. No format changes.

@@ -7,7 +7,7 @@ So it did after 34,000 keys that were each sent twice, and after 100,000 refused
 
 **The fix.** Each kind has a queue of its own, so only other keys push a key out.
 
-**The tests.** `TestOnlyOtherKeysPushAKeyOut` and `TestOldKeysAreForgotten`, in `internal/registry`.
+**The tests.** `TestOnlyOtherKeysPushAKeyOut` and `TestOldKeysAreForgotten`, in `internal/statemachine/registry`.
 
 **What it costs.** The registry's memos can take 128 MiB of disk, where they took 64. Its `stateFormat` changes.
 

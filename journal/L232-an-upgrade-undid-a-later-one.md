@@ -6,7 +6,7 @@
 
 **The fix.** An upgrade that is carried out refuses the earlier ones of that service which still wait. Of two deploys, or an upgrade and a delete, the one that is overtaken was refused already.
 
-**The test.** `TestAnUpgradeThatWasOvertakenDoesNotUndoTheLaterOne`, in `internal/registry`.
+**The test.** `TestAnUpgradeThatWasOvertakenDoesNotUndoTheLaterOne`, in `internal/statemachine/registry`.
 
 **What it costs.** Of two upgrades of one service at once, the first may be refused. The registry's entries do something else (`entryFormat`).
 

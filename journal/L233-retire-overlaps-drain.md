@@ -7,7 +7,7 @@ address never got an outcome, nor did its later ones, and `status` said healthy.
 
 **The fix.** The command names the version of the table that the gateway has checked. The registry refuses it if the group has owned a row that changed since. That also covers a gateway that is paused before it submits.
 
-**The test.** `TestARetirementIsRefusedIfTheGroupHasHadAServiceSinceItsCheck`, in `internal/registry`.
+**The test.** `TestARetirementIsRefusedIfTheGroupHasHadAServiceSinceItsCheck`, in `internal/statemachine/registry`.
 
 **What it costs.** Such a `retire` must be run again. The registry's commands and its state each have a new field.
 

@@ -10,7 +10,7 @@ A trace covers what was written, and not what the disk has made of it. A state t
 
 ## The fix
 
-Each checkpoint has the sum that the host has kept of every service's space ([`store/totals.go`](../internal/store/totals.go)). The sums come before the spaces, and the receiver adds up the pairs as they
+Each checkpoint has the sum that the host has kept of every service's space ([`store/totals.go`](../internal/storage/store/totals.go)). The sums come before the spaces, and the receiver adds up the pairs as they
 pass, across its own restarts and changes of sender. It takes no page that ends a space with another sum, so such a catch-up never ends, and nothing of it is loaded.
 It logs an error that names the sender if there was only one, and begins again with another peer, the leader if need be. That sender is asked again only when no other is left, or none has served for 15 s.
 

@@ -10,7 +10,7 @@ Pebble knows a table by its number and its size. Both branches had counted from 
 
 ## The fix
 
-Each opening skips a random span of up to 2³² file numbers ([`store/numbers.go`](../internal/store/numbers.go)). So a name stands for the same file in every backup, and whichever manifest wins describes
+Each opening skips a random span of up to 2³² file numbers ([`store/numbers.go`](../internal/storage/store/numbers.go)). So a name stands for the same file in every backup, and whichever manifest wins describes
 one state that the replica has had. This is no check, so it can't refuse a sound store.
 
 ## The test

@@ -6,7 +6,7 @@
 
 **The fix.** The reject is given like any other outcome. The caller's record is made first, since the copies belong to it. No other outcome is sent without a copy, but for `Lost` itself.
 
-**The test.** `TestARejectThatAnInquiryGaveIsGivenAgain`, in `internal/host`. `TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed` now finds two copies where it found one, and still that all are freed.
+**The test.** `TestARejectThatAnInquiryGaveIsGivenAgain`, in `internal/statemachine/host`. `TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed` now finds two copies where it found one, and still that all are freed.
 
 **What it costs.** About 80 bytes for each such call, until its caller has the reject. It changes what an entry does (`entryFormat`, which had been raised since the last release).
 

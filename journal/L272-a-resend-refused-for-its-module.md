@@ -6,7 +6,7 @@
 
 **The fix.** It is submitted all the same, with the module's hash, and gets the first copy's answer. If it is the first, and the registry lacks the module, the caller hears why the code was refused, and the key is remembered as refused. So no late copy can take effect after that.
 
-**The test.** `TestAResendIsAnsweredByItsKeyThoughItsModuleIsRefused`, in `internal/admin`.
+**The test.** `TestAResendIsAnsweredByItsKeyThoughItsModuleIsRefused`, in `internal/gateway/admin`.
 
 **What it costs.** Bad code with a key takes one entry in the registry's log, and is not refused while the registry is down. Like any refusal, this one uses up its key: a later copy whose code is accepted hears that the grid had no such module.
 

@@ -5,7 +5,7 @@ All groups were up. After 2 minutes the client was told `no_reply`. It was shown
 
 **The cause.** A service's own lines stop the time of its own tickets, and a group that is down stops that of all ([L251](L251-a-call-back-through-an-outage.md)). But `holdsUp` didn't look at lines, so the roll call didn't hear of this one.
 
-**The fix** (`waitsLongInLine`, in [`host/aside.go`](../internal/host/aside.go)). A group answers the roll while some call has been in a line for over a second. A line marks the messages that it has, with the time, and marks anew when those have gone. So no message needs a time of its own.
+**The fix** (`waitsLongInLine`, in [`host/aside.go`](../internal/statemachine/host/aside.go)). A group answers the roll while some call has been in a line for over a second. A line marks the messages that it has, with the time, and marks anew when those have gone. So no message needs a time of its own.
 
 Reporting any line would stop the time for lines in which nobody waits long. Reporting only a line whose *first* call has waited long would miss the case that a real grid can have: a long line that moves.
 

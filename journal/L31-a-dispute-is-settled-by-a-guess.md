@@ -10,7 +10,7 @@ The simulation's operator knows, so no seed showed it.
 In a tie nothing is answered. After 2 s both sides drop their memory and run the log again from their checkpoints, so a fault that doesn't repeat is gone, and the replica whose trace has changed says that it had diverged.
 If they differ again, a third replica is given the last witnessed state, runs the disputed entries itself, and decides. The runbook has no guess any more.
 
-**The tests.** `TestSettlingADisputeKeepsTheSoundState`, and for a fault that repeats `TestADisputedStateIsNotCopied`, in `internal/sim`. In half of the seeds a replica that diverges now does so each time that it runs that entry.
+**The tests.** `TestSettlingADisputeKeepsTheSoundState`, and for a fault that repeats `TestADisputedStateIsNotCopied`, in `internal/testing/sim`. In half of the seeds a replica that diverges now does so each time that it runs that entry.
 
 **What it costs.** A group in a tie used to serve on, rightly or not. Now its calls wait: for 2 s and a replay, or if the fault repeats until another replica is started.
 

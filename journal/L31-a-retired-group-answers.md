@@ -17,15 +17,15 @@ heard, and a restarted router was not told of the saved ones.
 | A gateway that starts waits for the registry | It does nothing for one that is cut off, and gives up calls after a restart while the registry is down. Not built. |
 | **A lease, from the registry or from most groups** | Chosen. It rests on no disk. |
 
-A gateway sends calls only for 10 s after it has asked which groups are retired, and has had an answer that a log confirmed ([`router/lease.go`](../internal/router/lease.go)). It asks the registry every 2 s. When that is
+A gateway sends calls only for 10 s after it has asked which groups are retired, and has had an answer that a log confirmed ([`router/lease.go`](../internal/gateway/router/lease.go)). It asks the registry every 2 s. When that is
 silent it asks the groups, and needs more than half. A group that any other names as retired is not counted and not called, until the registry says otherwise.
 `retire --dead` returns only when the other groups have heard, and the leases that were given before have ended. So those groups have also closed their streams, on which the retired one
 could have answered a service. A group that is added later is told of the retired ones.
 
 **When the retired groups are the majority,** a gateway that knows groups 0 to 2, and reaches only 0 and 1, can't tell whether those two were retired together, or the registry and group 2 are down. See below.
 
-**The tests.** In `internal/e2e`: `TestARestartedGatewayRemembersThatAGroupIsRetired`, `TestAGatewayThatMissedARetirementIsNotAnsweredByThatGroup`, `TestAGatewayThatIsCutOffWithARetiredGroupIsNotAnsweredByIt` and
-`TestAGatewayThatMissedARetirementCallsTheOtherGroupsWithoutTheRegistry`. In `internal/router`, those of `lease_test.go`.
+**The tests.** In `internal/testing/e2e`: `TestARestartedGatewayRemembersThatAGroupIsRetired`, `TestAGatewayThatMissedARetirementIsNotAnsweredByThatGroup`, `TestAGatewayThatIsCutOffWithARetiredGroupIsNotAnsweredByIt` and
+`TestAGatewayThatMissedARetirementCallsTheOtherGroupsWithoutTheRegistry`. In `internal/gateway/router`, those of `lease_test.go`.
 The gateways of [wide seeds](wide-seeds.md) have the lease too, and one of their trials retires a group that comes back.
 
 **What it costs.** When the registry *and* at least half of the groups are down or out of reach, a gateway stops sending calls after at most 10 s, and is not ready. With two groups, that is the registry and one of them.

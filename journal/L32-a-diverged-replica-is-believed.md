@@ -1,6 +1,6 @@
 # L32: a diverged replica is believed before its peers have compared
 
-**How it showed.** By reading, and in four stories of `internal/sim`. Each takes a divergence, so bad hardware or another bug.
+**How it showed.** By reading, and in four stories of `internal/testing/sim`. Each takes a divergence, so bad hardware or another bug.
 
 | | test |
 |---|---|

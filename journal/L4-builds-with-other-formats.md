@@ -5,12 +5,12 @@ came to lead, and wrote an entry that made all the old replicas exit. Logs then 
 
 **The cause.** That format was compared only when an entry was applied, after its commit. It was in neither the protocol's name nor any mark on the disk.
 
-**The fix.** [`formats`](../internal/formats/formats.go) gathers the version of every format that replicas keep or share, and builds are compared before they meet:
+**The fix.** [`formats`](../internal/replica/formats/formats.go) gathers the version of every format that replicas keep or share, and builds are compared before they meet:
 
 - The set is part of the name that TLS negotiates, so unlike builds exchange no frame. The side that is dialled logs which is the older.
 - It is the name of an empty file in the data folder ([`node/marks.go`](../internal/node/marks.go)), which is read before the node listens or opens anything.
   Data with no mark is of an older build, and is refused too. The store's own format was raised, so that those builds refuse a new disk before they open it.
-- `restart --binary` and `up` ask the program for its formats before they install it or stop a node ([`localgrid/formats.go`](../internal/localgrid/formats.go)).
+- `restart --binary` and `up` ask the program for its formats before they install it or stop a node ([`localgrid/formats.go`](../internal/node/localgrid/formats.go)).
 
 **The tests.** `e2e`: `TestABuildWithAnotherFormatOfEntriesDoesNotStopItsGroup`, with a real second build, at each of the three places.
 `node`: `TestDataOfAnotherReplicaOrBuildIsRefusedAndLeftUntouched`.

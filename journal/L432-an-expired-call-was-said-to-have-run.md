@@ -6,7 +6,7 @@
 
 **The fix.** An outcome has a route only if its code says that the call ran.
 
-**The test.** `TestAnExpiredCallIsNotSaidToHaveRunAnywhere`, in `internal/router`.
+**The test.** `TestAnExpiredCallIsNotSaidToHaveRunAnywhere`, in `internal/gateway/router`.
 
 **What it costs.** Nothing.
 

@@ -5,7 +5,7 @@ its 600 repeating timers. Nobody was told.
 
 **The cause.** The host took the timer or the unanswered call away before it ran the handler, and put it back only on full disks.
 
-**The fix** ([`host/failures.go`](../internal/host/failures.go)). A run now has a verdict. Only success or the handler's own reject ends a timer or an outcome.
+**The fix** ([`host/failures.go`](../internal/statemachine/host/failures.go)). A run now has a verdict. Only success or the handler's own reject ends a timer or an outcome.
 
 - A reject that follows `ErrNoRoom` is not the handler's own: `return c.Call(...)` is the usual way to write it, and neighbours can cause it.
 - The SDK traps on a timer or an outcome whose handler it doesn't know, so an upgrade that renames one loses nothing. A module that was built with an
@@ -18,7 +18,7 @@ its 600 repeating timers. Nobody was told.
 - A timer's handler may always use the room of the timer that has fired.
 - Kept outcomes count against their service's calls and stored bytes. An outcome's first call is exempt, or kept outcomes that each make a call would wait for each other.
 
-**The tests.** `internal/host/failed_continuations_test.go`; `TestABankThatHasReachedItsLimitOfStoredBytesLosesNoRefund` and `TestARefundThatIsKeptMovesWithItsBank`
+**The tests.** `internal/statemachine/host/failed_continuations_test.go`; `TestABankThatHasReachedItsLimitOfStoredBytesLosesNoRefund` and `TestARefundThatIsKeptMovesWithItsBank`
 in `sim`, where `TestSeedsWithHandlersThatTrap` also runs whole seeds with handlers that trap now and then; `TestNeighboursCannotMakeAServiceLoseItsTimersAndOutcomes` on real processes; `TestAnUnknownTimerOrOutcomeTraps` in `sandbox`.
 
 **What it costs.** A handler that always fails runs once a minute for each timer or outcome, at its service's expense. A service whose kept outcomes fill its share,

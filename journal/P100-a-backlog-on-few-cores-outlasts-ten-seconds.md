@@ -10,6 +10,6 @@ and calls then ended in every second, while 35 replicas kept the 9 cores about 9
 So to end them all in 10 s it could accept only as many as would fit if each took the longest that a handler may: some tens, where a group that is down is to be kept megabytes of calls.
 The misses above might be removed by making calls cheaper again. That was not tried.
 
-**The test.** `TestABacklogOfSlowCallsEndsWithinTenSeconds`, in `internal/sim`, is expected to fail. It shows the same cause on a simulated clock: 400 calls of 50 ms end 22 s after the outage. With 100 it passes.
+**The test.** `TestABacklogOfSlowCallsEndsWithinTenSeconds`, in `internal/testing/sim`, is expected to fail. It shows the same cause on a simulated clock: 400 calls of 50 ms end 22 s after the outage. With 100 it passes.
 
 **Found by** whoever ran the check from outside, who had written none of the code.

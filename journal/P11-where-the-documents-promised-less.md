@@ -1,7 +1,7 @@
 # P11: where the documents promised less than the design asked
 
 **How it showed.** A list of all promises found 15 places, W1 to W15, in which a document gave as a limit what is really a broken promise. Most became bugs with pages of their own.
-These are the rest. The tests that are called open are in `internal/sim/weakened_test.go`, and are expected to fail.
+These are the rest. The tests that are called open are in `internal/testing/sim/weakened_test.go`, and are expected to fail.
 
 | | the limit | verdict |
 |---|---|---|
@@ -20,14 +20,14 @@ Only taking deferred replies out of the API would end it.
 
 **W5.** A client that is cut off looks like one that has gone for good, and a client need never say that it has its outcome. On finite disks a service must in the end forget such outcomes, or refuse all new calls.
 So some bound stays, and `expired` is true: the call doesn't run again, and its effects stay. But the bound is now one of space. After its 5 minutes an outcome goes to a shelf on disk
-([`host/shelf.go`](../internal/host/shelf.go)), under its call's stamp, session and number. It no longer counts against new calls there, and outlasts its session. The oldest go when a service has 16 MiB of them, and
+([`host/shelf.go`](../internal/statemachine/host/shelf.go)), under its call's stamp, session and number. It no longer counts against new calls there, and outlasts its session. The oldest go when a service has 16 MiB of them, and
 nearly all when the disks are low or the service is deleted. An outcome now names its call's stamp, so a late resend is never given that of a later session with the same name.
 Tests: `TestAClientThatWasCutOffForLongStillGetsItsOutcome`, `TestAShelvedOutcomeMovesWithItsService`, and in `host` `TestAnUnacknowledgedOutcomeStaysUntilItsRoomIsNeeded` and
 `TestALateResendIsNotTakenForACallOfTheNextSessionWithItsName`. It costs 9 bytes for each outcome, a second write of one that is never acknowledged, and up to 16 MiB more to store and to move (`entryFormat`, `savedFormat`).
 
 **W6.** A resend to a deleted service of a dead group is now told `expired`, not "deleted" ([L22](L22-resend-to-a-lost-service.md)), and an outcome that still exists is waited for ([L15](L15-real-outcomes-became-lost.md)).
 `Lost` now takes the destruction of a whole group. If that owned the callee, nothing is left that knows the outcome, and no fix is possible. If it was only passing the outcome on, the callee now has a copy, which it sends
-when the caller inquires ([`host/given.go`](../internal/host/given.go)). Each call says up to which number its caller has had all outcomes, so most copies go before they reach the disk.
+when the caller inquires ([`host/given.go`](../internal/statemachine/host/given.go)). Each call says up to which number its caller has had all outcomes, so most copies go before they reach the disk.
 Tests: `TestAnOutcomeOutlivesTheGroupThatWasToPassItOn`, and in `host` `TestACalleeKeepsAnOutcomeUntilItsCallerHasIt` and `TestACallSaysWhichOutcomesItsCallerHasHad`.
 With handlers that do nothing, a call between two services took 2.1 to 2.3 µs of CPU in place of 0.8 to 1.3 (three runs each, on a busy machine). Copies move with their service, and go through its mirror. Calls have a new field
 (the protocol's version, `entryFormat`, `savedFormat`).
@@ -42,14 +42,14 @@ There are two new kinds of message (the protocol's version, `entryFormat`, `save
 Now a callee on full disks asks however few the copies are, once it has 16 KiB of them, and any callee asks about the rest when an answer has freed some (`TestSmallCopiesDoNotUseUpTheReserve`). On full disks that may be two small messages for each call.
 
 A deleted service kept no copies. Always carrying them into its new space was built and run first, and not kept: a service with 40 KB of copies that was deleted on full disks, while its caller was silent, still had
-all of its space an hour later. Next they were carried over if that left clients' calls their part of the reserve (five sixteenths), and were left behind otherwise ([`host/burial.go`](../internal/host/burial.go)). A deleted service also copies the
+all of its space an hour later. Next they were carried over if that left clients' calls their part of the reserve (five sixteenths), and were left behind otherwise ([`host/deletion.go`](../internal/statemachine/host/deletion.go)). A deleted service also copies the
 outcomes that it gives from then on. Tests: `TestAnOutcomeOutlivesItsCalleesDelete` and `TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace` in `host`, and `TestAnOutcomeThatARetiredGroupSwallowedIsSentAgainByADeletedService`.
 `TestRetiringItsCalleesGroupsLosesNoOutcomeOnItsWayToAServiceThatKeepsMoving` reaches the doubts with callees that are destroyed.
 It costs a second write of the copies at a delete, and their room until the callers have their outcomes. The same entries now leave another state (`entryFormat`, `savedFormat`).
 
 *Attacked.* The sums held in 500 seeds of the twins with more deletes, shorter pages and fuller disks. But a move in a burial could make replicas differ ([S185](S185-a-move-of-a-deleted-service-made-replicas-differ.md)), and deletes in one entry counted on the same space ([S186](S186-deletes-counted-on-the-same-space.md)). Both are fixed.
 
-That left a delete on disks that full. The store freed only whole spaces, so there either the copies went or the data stayed. Now it can drop ranges of a space ([`store/ranges.go`](../internal/store/ranges.go)), and no copy is left behind.
+That left a delete on disks that full. The store freed only whole spaces, so there either the copies went or the data stayed. Now it can drop ranges of a space ([`store/ranges.go`](../internal/storage/store/ranges.go)), and no copy is left behind.
 A deleted service whose copies don't fit is *stripped*: what it keeps is added up where it lies, a page at a time, and its data, shelves, timers and kept outcomes are dropped from around that. The checkpoint writes three deletions of ranges and one
 empty key for it, and cuts large ranges out of the tables as it does a large space. The service is then buried as before, once its copies fit or have gone. A delete whose copies fit is as it was.
 

@@ -8,7 +8,7 @@
 | One request had a page and a wrong digest. It was refused, and the page was written. With the right digest, its repeat was refused | They are two steps | A request with both is refused before either |
 | A call that ran and gave no reply, or whose outcome had expired, was UNKNOWN | Those two had no code | They are DEADLINE_EXCEEDED |
 
-**The tests.** `TestAnImportThatChangesSomethingSaysSo` in `internal/e2e`, and `TestOnlyTheTwoCodesOfDoubtStandForACallThatMayHaveRun` in `internal/gateway`.
+**The tests.** `TestAnImportThatChangesSomethingSaysSo` in `internal/testing/e2e`, and `TestOnlyTheTwoCodesOfDoubtStandForACallThatMayHaveRun` in `internal/gateway`.
 
 **What it costs.** The trail also has the imports whose digest was then refused. A client that sent the last page with the digest must send two requests, as the command always did.
 

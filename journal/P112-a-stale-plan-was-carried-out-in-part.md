@@ -8,7 +8,7 @@ A service that was just leaving its destination counted as in place.
 **The fix.** It looks at their moves too. A service that is missing, or bound elsewhere, makes the plan out of date. Moves that are as planned are waited for, and then the plan is judged afresh.
 The check is still the command's own, so an order that another operator gives in that very moment is not seen.
 
-**The test.** `TestAPlanIsCarriedOutWholeOrNotAtAll`, in `internal/e2e`.
+**The test.** `TestAPlanIsCarriedOutWholeOrNotAtAll`, in `internal/testing/e2e`.
 
 **What it costs.** One more request, if any of the services is moving.
 

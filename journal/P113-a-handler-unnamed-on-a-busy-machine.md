@@ -6,7 +6,7 @@
 
 **The fix.** The leader records the handler and its fuel, and the explanation judges it against the time in which the thread ran. The test is unchanged.
 
-**The test.** `TestAHandlerIsNamedThoughItsThreadMostlyWaitedForACPU`, in `internal/stall`.
+**The test.** `TestAHandlerIsNamedThoughItsThreadMostlyWaitedForACPU`, in `internal/tracing/stall`.
 
 **What it costs.** Nothing that was measured.
 

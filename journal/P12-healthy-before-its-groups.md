@@ -7,7 +7,7 @@ group had never had a leader. It happened in a few of 90 starts on a busy machin
 
 **The fix.** A gateway also shows the groups of its topology that the registry doesn't list yet. Then 90 of 90 starts passed.
 
-**The test.** `TestANewGridIsNotHealthyBeforeItsGroupsAre`, in `internal/e2e`.
+**The test.** `TestANewGridIsNotHealthyBeforeItsGroupsAre`, in `internal/testing/e2e`.
 
 **What it costs.** Nothing.
 

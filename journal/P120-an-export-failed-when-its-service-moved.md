@@ -7,7 +7,7 @@ And the command gave every `unavailable` the words of a request that has been se
 
 **The fix.** Each page's bookmark names the space, so only the first needs the table. An export that has begun therefore also outlasts a delete. One that fails says why, and that nothing was saved.
 
-**The tests.** `TestAnExportOutlastsAMoveOfItsService`, in `internal/e2e`, and `TestAnExportThatFailsAtOnceDoesNotSayThatItsTimeWasUp`, in `internal/cli`.
+**The tests.** `TestAnExportOutlastsAMoveOfItsService`, in `internal/testing/e2e`, and `TestAnExportThatFailsAtOnceDoesNotSayThatItsTimeWasUp`, in `internal/cli`.
 
 **What it costs.** Up to 10 bytes in each page (the protocol's version, which had been raised since the last release).
 

@@ -6,7 +6,7 @@
 
 **The fix.** `down` takes the lock and reads the plan again, and is refused like the others while another program has it. Ctrl-C stops what it can in any case, but then fails, and says that a node may still run.
 
-**The test.** `TestDownIsRefusedWhileTheGridIsBeingChanged`, in `internal/e2e`.
+**The test.** `TestDownIsRefusedWhileTheGridIsBeingChanged`, in `internal/testing/e2e`.
 
 **What it costs.** A command that is stuck has to be interrupted, or to time out, before `down` works.
 

@@ -10,7 +10,7 @@ A lost answer could always do that, and the wait for every group made it the usu
 **The fix.** A service that is open says so, and that it has changed since. The gateway then waits for the groups as it did for the first copy. The command takes that
 for a success if it has filled the service itself, and the answer is to a resend. An import that is run again later is told that the service has changed.
 
-**The test.** `TestAnImportWhoseServiceTakesCallsWhileItWaitsSucceeds`, in `internal/e2e`.
+**The test.** `TestAnImportWhoseServiceTakesCallsWhileItWaitsSucceeds`, in `internal/testing/e2e`.
 
 **What it costs.** Nothing. One rejection has a new text (`entryFormat`).
 

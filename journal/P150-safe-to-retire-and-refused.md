@@ -7,7 +7,7 @@ By reading, the same followed if the deleted service's move was aborted, or foun
 
 **The fix.** The registry's survey lists the groups that it takes for drained, by the test that it applies to `retire`. No other is called safe. The command line asks again, which moves the deleted service.
 
-**The test.** `TestADrainIsNotSafeWhileTheRegistryWouldRefuseToRetire`, in `internal/admin`.
+**The test.** `TestADrainIsNotSafeWhileTheRegistryWouldRefuseToRetire`, in `internal/gateway/admin`.
 
 **What it costs.** A new field of the survey, and one more pass over the table for each empty group that is being drained.
 

@@ -6,7 +6,7 @@
 
 **The fix.** The plan's check against the registry refuses it, before anything is touched, on any grid.
 
-**The test.** `TestAReplicaOfARetiredGroupIsNotReplaced`, in `internal/e2e`.
+**The test.** `TestAReplicaOfARetiredGroupIsNotReplaced`, in `internal/testing/e2e`.
 
 **What it costs.** Nothing.
 

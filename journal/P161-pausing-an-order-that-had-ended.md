@@ -6,7 +6,7 @@
 
 **The fix.** It fails if it has steered nothing.
 
-**The test.** `TestSteeringAnOrderThatHasEndedFails`, in `internal/e2e`.
+**The test.** `TestSteeringAnOrderThatHasEndedFails`, in `internal/testing/e2e`.
 
 **What it costs.** Nothing.
 

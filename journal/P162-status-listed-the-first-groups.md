@@ -6,7 +6,7 @@
 
 **The fix.** While the registry doesn't answer, the groups that it has addresses of stand in, without those that it knows to be retired. Both lists are on its disk, and a later group [introduces itself](S420-a-gateway-never-met-an-added-group.md).
 
-**The test.** `TestAGatewayThatHasNotHeardTheRegistryKnowsTodaysGroups`, in `internal/admin`, on real processes.
+**The test.** `TestAGatewayThatHasNotHeardTheRegistryKnowsTodaysGroups`, in `internal/gateway/admin`, on real processes.
 
 **What it costs.** While the registry doesn't answer, a group that has been provisioned and has not joined yet is listed too. So is one that was retired while this gateway was down, since it has not been told.
 

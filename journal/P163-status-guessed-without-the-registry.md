@@ -6,7 +6,7 @@
 
 **The fix.** The answer says that the registry was silent (`registry_silent`). The command and the console then say "unknown", and the two gauges are left out. The check from outside no longer takes such zeros for the end of its moves.
 
-**The test.** `TestStatusDoesNotGuessWhatOnlyTheRegistryKnows`, in `internal/e2e`.
+**The test.** `TestStatusDoesNotGuessWhatOnlyTheRegistryKnows`, in `internal/testing/e2e`.
 
 **What it costs.** One new field of the API.
 

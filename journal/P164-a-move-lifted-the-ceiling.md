@@ -6,7 +6,7 @@
 
 **The fix.** It forgets only the rate. The ceiling goes when the backlog does.
 
-**The test.** `TestAMoveDoesNotLiftTheCeilingOfABacklog`, in `internal/router`.
+**The test.** `TestAMoveDoesNotLiftTheCeilingOfABacklog`, in `internal/gateway/router`.
 
 **What it costs.** A service whose calls are being refused goes on having them refused during its move's stall.
 

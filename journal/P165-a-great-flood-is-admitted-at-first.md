@@ -9,6 +9,6 @@ D58 promises that what would wait too long is refused at once. On six cores the 
 
 **Open.** It was found too late for a fix to be built. A first window for every service would bound it, and would cost each burst to a fast service some round trips.
 
-**The test,** which is expected to fail, is `TestTheFirstMomentsOfAGreatFloodAreRefusedToo`, in `internal/router`.
+**The test,** which is expected to fail, is `TestTheFirstMomentsOfAGreatFloodAreRefusedToo`, in `internal/gateway/router`.
 
 **Found by** an independent tester, in the check of the promises.

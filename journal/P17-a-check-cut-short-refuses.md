@@ -7,7 +7,7 @@ Since [L20](L20-resent-command-is-done-again.md) such a refusal is kept under th
 
 **The fix.** If the request has ended, its check has no verdict. The answer is `unavailable`, and nothing goes to the registry.
 
-**The test.** `TestACheckThatIsCutShortRefusesNothing`, in `internal/admin`.
+**The test.** `TestACheckThatIsCutShortRefusesNothing`, in `internal/gateway/admin`.
 
 **What it costs.** Nothing.
 

@@ -10,7 +10,7 @@ With such a flush under way, a replica was still there 3 minutes after the signa
 Nothing else was slow: a replica without a majority, one whose peers were paused, one that had never had a leader, and one that had just been retired took 0.1 to 1.1 s. A gateway with an open call to a group that was down took 5 s,
 and one that had given notice to a load balancer 8 s.
 
-**The test.** `TestANodeWhoseDiskHangsEndsWhenItIsToldTo`, in `internal/e2e`.
+**The test.** `TestANodeWhoseDiskHangsEndsWhenItIsToldTo`, in `internal/testing/e2e`.
 
 **What it costs.** Nothing. A thread that the kernel holds in a write can still outlast its process's exit.
 

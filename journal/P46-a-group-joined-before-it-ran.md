@@ -6,7 +6,7 @@
 
 **The fix.** The gateway refuses to add a group that was reserved, unless it serves within 10 s. A local grid reserves none, and waits for the nodes itself.
 
-**The test.** `TestAGroupThatIsNotRunningDoesNotJoin`, in `internal/e2e`. `TestAGroupsNumberIsNotTakenTwice` now starts the groups that it lets in.
+**The test.** `TestAGroupThatIsNotRunningDoesNotJoin`, in `internal/testing/e2e`. `TestAGroupsNumberIsNotTakenTwice` now starts the groups that it lets in.
 
 **What it costs.** Nothing. No format changes.
 

@@ -6,7 +6,7 @@
 
 **The fix.** `restart` leaves out the groups that any node knows to be retired, and refuses a node of one that is named. `up` doesn't count them.
 
-**The test.** `TestRetiredNodesAreNotReportedAsRestarted`, in `internal/e2e`.
+**The test.** `TestRetiredNodesAreNotReportedAsRestarted`, in `internal/testing/e2e`.
 
 **What it costs.** Nothing.
 

@@ -10,7 +10,7 @@ began by reading every node's folder.
 `up` installs its own program only if no node runs, and puts the old one back if no replica starts. If some nodes fail it leaves the others
 running, and says which: with `--detach` it then exits with 1. A node whose folder can't be read is known from the plan, so it can be replaced.
 
-**The tests.** In `internal/e2e`: `TestARestartWithAProgramThatCannotRunIsUndone`, `TestARestartWithAProgramThatFailsOnlyAsANodeIsUndone`,
+**The tests.** In `internal/testing/e2e`: `TestARestartWithAProgramThatCannotRunIsUndone`, `TestARestartWithAProgramThatFailsOnlyAsANodeIsUndone`,
 `TestALocalGridStartsDespiteOneBrokenReplica` and `TestANodeWhoseFolderIsLostCanBeReplaced`.
 
 **What it costs.** An `up` that fails may leave processes running, until `down`. It waits up to 15 s for the other nodes after one has failed.

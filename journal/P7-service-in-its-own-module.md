@@ -7,7 +7,7 @@
 **The fix.** If the module can't find `meridian/sdk`, it is built with a temporary copy of its `go.mod` that names the SDK, and an overlay that
 supplies the files. So it can use its other packages and its dependencies, none of its files changes, and the same source still gives the same bytes.
 
-**The tests.** `TestAServiceInItsAuthorsOwnModuleIsBuilt` in `internal/e2e`, and `TestAModuleOfItsAuthorsGetsTheSDKAndIsLeftAsItWas` in `internal/guestbuild`.
+**The tests.** `TestAServiceInItsAuthorsOwnModuleIsBuilt` in `internal/testing/e2e`, and `TestAModuleOfItsAuthorsGetsTheSDKAndIsLeftAsItWas` in `internal/sandbox/guestbuild`.
 
 **What it costs.** One `go list` for each build in a module. Such a build uses neither a `vendor` folder nor a workspace.
 

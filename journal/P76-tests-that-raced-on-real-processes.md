@@ -16,7 +16,7 @@
 | `TestACounterGoesOnCounting`, `TestAPortInUseIsNamedAndLosesNothing` | They asked for port 7100, which the pages' test uses. | They keep their own. |
 | the first of those, `TestAnOperatorsDay`, `TestACallPastItsDeadlineIsRejected`, the pages, and the first test of a restart above | They asked `status` or `top` once, which leave out a node that takes 0.7 s to answer. | They ask until all of the same phrases show at once. |
 
-**CI is shorter.** The two long runs of `internal/promises` have the tag `slow`, and four tests of `misuse` that mostly wait run side by side.
+**CI is shorter.** The two long runs of `internal/testing/blackbox` have the tag `slow`, and four tests of `misuse` that mostly wait run side by side.
 
 **What it costs.** `flip-late` takes 4 s longer.
 

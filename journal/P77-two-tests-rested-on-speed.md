@@ -1,6 +1,6 @@
 # P77: tests on real processes that rested on the machine's speed
 
-**How it showed.** With ten tests of `internal/e2e` at once on four cores, beside two other packages, four failed.
+**How it showed.** With ten tests of `internal/testing/e2e` at once on four cores, beside two other packages, four failed.
 
 **The causes.**
 

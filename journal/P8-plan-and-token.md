@@ -8,7 +8,7 @@ address, which holds a token for five years, into whatever log took its output.
 **The fix.** The plan signs a token of its own, and the replicas' secret is in `authority/`. `up` prints the address only on a terminal, and otherwise
 names `meridian console`. `up --json` still prints all of `grid.json`, for the programs that ask for it.
 
-**The tests.** `TestABackupOfTheAuthorityIsEnoughToReplaceAMachine` and `TestACounterGoesOnCounting`, in `internal/e2e`.
+**The tests.** `TestABackupOfTheAuthorityIsEnoughToReplaceAMachine` and `TestACounterGoesOnCounting`, in `internal/testing/e2e`.
 
 **What it costs.** Nothing.
 

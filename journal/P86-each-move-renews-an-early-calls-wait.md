@@ -10,7 +10,7 @@ So while a service moves at least every 5 s, the call waits until its own timeou
 
 **What it costs.** A byte in each call from a gateway, so the protocol and the entries' format change. After an outage of over 5 s, a call that had overtaken one at another gateway may be told `gap` at once.
 
-**The test.** `TestAnEarlyCallIsRefusedThoughItsServiceKeepsMoving`, in `internal/sim`.
+**The test.** `TestAnEarlyCallIsRefusedThoughItsServiceKeepsMoving`, in `internal/testing/sim`.
 
 **Attacked.** It held. The Go client concludes nothing from how long a call has waited: while an earlier call is open it sends the later one again. Its model answers every early call with `gap` at once, and its 5,000 seeds also pass with `unknown_session`.
 

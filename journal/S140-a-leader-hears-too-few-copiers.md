@@ -5,7 +5,7 @@ Only two replicas have cut links, and four have the copy. Yet each move to that 
 
 **The cause.** The leader counts only the copies of the replicas that it hears. It could commit, and reach every other group, so no rule had it give way.
 
-**The fix** (`otherCopier`, in `replica/facts.go`). A leader gives way if it has a copy itself, the majority's have not got on for 6 s, and it doesn't hear all replicas. It picks any follower that has the copy too.
+**The fix** (`otherCopier`, in `replica/observations.go`). A leader gives way if it has a copy itself, the majority's have not got on for 6 s, and it doesn't hear all replicas. It picks any follower that has the copy too.
 
 **The tests.** `sim`: `TestALeaderThatHearsTooFewCopiersGivesWay`, which fails without the fix, and `TestAMoveThatNoLeaderHasCopiersForIsAborted`. The excuse has gone, and the wide seeds catch the mutant `lead-on-with-too-few-copiers`.
 

@@ -21,7 +21,7 @@ hide the bug. `TestCallsThatManyGroupsHeldThroughAnOutageAreNotRejected` (`e2e`)
 
 **The cause.** No rule at the senders can keep the sum within the receiver's memory without closing healthy streams: they don't know what else waits there, and crews send side by side.
 
-**The fix** ([`host/stow.go`](../internal/host/stow.go)). A call that has no room in memory is written to the disk, and a stub keeps its place in the mailbox, among the early calls or among the parked ones. So order, inquiries
+**The fix** ([`host/spill.go`](../internal/statemachine/host/spill.go)). A call that has no room in memory is written to the disk, and a stub keeps its place in the mailbox, among the early calls or among the parked ones. So order, inquiries
 and the estimate of the wait are as they were. If the service leaves, its stowed calls follow as the stream has room. A call is shed only on disks so full that no service may grow.
 
 **The tests.** `TestCallsFromTheFirstSecondOfAnOutageAllRun` has the marked test's callers, and demands that each of their calls runs, whole and in order, within the bound on memory.

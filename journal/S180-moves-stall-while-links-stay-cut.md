@@ -9,7 +9,7 @@ and one of the others couldn't reach the source. The move was aborted after 30 s
 
 **What it costs.** As for S140: if the replicas that it doesn't hear are dead, the lead is handed over in vain every 6 s. No format changes.
 
-**The test.** `TestALeaderThatHearsTooFewVerifiersGivesWay`, in `internal/sim`, which fails without the fix.
+**The test.** `TestALeaderThatHearsTooFewVerifiersGivesWay`, in `internal/testing/sim`, which fails without the fix.
 
 **Two more of those 300 seeds failed**, and have no test. They don't replay with `meridian sim`, since the trials had been changed.
 

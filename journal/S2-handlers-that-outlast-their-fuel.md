@@ -50,7 +50,7 @@ can begin 180 scans in a handler, or use 700 keys, where it could 4,000. It chan
 **A crowd.** Offenders that were not yet known each got one long step, up to seven in an entry. With the worst module, on 4 cores for the whole grid, a neighbour waited 1.2 s beside 7 services
 that began at once, and 13 s beside 70. No price can do much about that, and suspecting a whole module would punish its honest services.
 
-So a group that has lately had a long step, and has over eight services waiting, runs handlers on trial ([`host/trials.go`](../internal/host/trials.go)): with the fuel of 0.2 ms, then 0.75, then 3. A run that needs more is undone, and its
+So a group that has lately had a long step, and has over eight services waiting, runs handlers on trial ([`host/trials.go`](../internal/statemachine/host/trials.go)): with the fuel of 0.2 ms, then 0.75, then 3. A run that needs more is undone, and its
 call, outcome or timer is put back as it was. After three the service counts as slow, and gets all of its fuel when it is a slow service's turn. Only fuel decides, so replicas agree.
 `TestANeighbourDoesNotWaitForALongStepOfEachOfACrowd` has lost its mark, `TestEveryKindOfHandlerOfACrowdIsPutBackAndRunsOnce` tries calls, clients, timers and outcomes through restarts, and half of the twins' seeds now run on trial.
 A neighbour still waits for the first entry's seven, for one trial of each of the crowd, and for the long steps that get their half of the time meanwhile.

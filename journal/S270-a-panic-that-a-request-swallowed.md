@@ -7,7 +7,7 @@ The lane stayed marked as running, so the router never ran again, and nothing re
 
 **The fix.** A panic on a lane ends the process, whoever's goroutine it is on, and says where it was.
 
-**The test.** `TestAPanicOnALaneEndsTheProcessWhoeverRanIt`, in `internal/process`.
+**The test.** `TestAPanicOnALaneEndsTheProcessWhoeverRanIt`, in `internal/platform/process`.
 
 **What it costs.** One deferred call each time that a caller runs a lane. That was not measured.
 

@@ -6,7 +6,7 @@
 
 **The fix.** It is not slowed during a stall, and ends one with no debt, but it gets no new credit.
 
-**The test.** `TestAHeavyWriterMovesToAGroupThatKeepsStalling`, in `internal/sim`.
+**The test.** `TestAHeavyWriterMovesToAGroupThatKeepsStalling`, in `internal/testing/sim`.
 
 **What it costs.** A service that has written over 32 MiB during an outage is slowed as soon as that is over, until its changes have been sent. Before, it could write 32 MiB more first. What an entry does changes (`entryFormat`).
 

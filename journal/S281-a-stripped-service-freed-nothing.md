@@ -7,9 +7,9 @@
 **The cause.** Its copies didn't fit, so it was stripped ([P11](P11-where-the-documents-promised-less.md), W6). That frees only the tables that hold no kept key. The move had written two: one began with the copies, and the other ended with the records.
 A compaction would have freed them, but had no space. The tests counted keys and tables, not bytes.
 
-**The fix.** An intake ends its table when 1 MiB of keys with the same first byte have followed others, and again where those keys end ([`store/ranges.go`](../internal/store/ranges.go)). So only about 1 MiB at each end of a service's data shares a table with anything else.
+**The fix.** An intake ends its table when 1 MiB of keys with the same first byte have followed others, and again where those keys end ([`store/ranges.go`](../internal/storage/store/ranges.go)). So only about 1 MiB at each end of a service's data shares a table with anything else.
 
-**The test.** `TestTheBytesOfADroppedRangeAreFreedAfterAMoveOrARestore`, in `internal/store`, measures the files. In the tester's case the delete now frees 46 to 49 MiB, and the reserve is whole again.
+**The test.** `TestTheBytesOfADroppedRangeAreFreedAfterAMoveOrARestore`, in `internal/storage/store`, measures the files. In the tester's case the delete now frees 46 to 49 MiB, and the reserve is whole again.
 
 **What it costs.** Up to two more tables for each such stretch of keys. No format changes.
 
@@ -27,7 +27,7 @@ That is still freed only by a compaction, or by the burial once the copies fit o
 Cutting can't mend that: a table for each service in each checkpoint would be thousands of files. Two other ways were weighed, and not built. Letting a compaction go deeper into the reserve does nothing alone, since Pebble counts only what is left of a cut table, and so picks none for it.
 And whatever writes the kept keys anew needs room for the copies, which is just what a stripped service lacks.
 
-**Attacked.** The intake's fix held. `TestACrashDuringAnIntakeOfSeveralTablesIsHarmless` cuts the power before each sync of a move's intake and of a restore, about 95 in all, while they land several tables at a time. Each resumed copy was whole.
+**Attacked.** The intake's fix held. `TestACrashDuringAnIngestOfSeveralTablesIsHarmless` cuts the power before each sync of a move's intake and of a restore, about 95 in all, while they land several tables at a time. Each resumed copy was whole.
 On real processes, deleting two services of 40 MiB on full disks, with 27 MiB of the reserve left, freed 82 MiB.
 
 **Attacked again.** On real processes, 7 GB were written in place to large services under 51 moves, 14 deletes and 52 kills, each in the middle of writing several tables, some of a whole group or with a wiped disk. All 173 read-backs of every key of a service matched. In three runs on full disks, deleting two such services while their caller's group was paused freed 78 to 108 MiB a replica, and the other services were whole after restarts.

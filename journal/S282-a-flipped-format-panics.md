@@ -6,10 +6,10 @@ The bug is older than that fix, and needs no intake.
 **The cause.** No checksum covers the number of a table's format. With its lowest bit flipped it names a format with columns, and Pebble panics when it opens such a table and finds no schema.
 So the node ended at each start, where other damage makes it fetch its state again. No wrong answer was given.
 
-**The fix.** The store writes one format of table. A read of a table's end that names another now fails as damage ([`store/footer.go`](../internal/store/footer.go)), both for Pebble and where the store opens a table itself.
+**The fix.** The store writes one format of table. A read of a table's end that names another now fails as damage ([`store/footer.go`](../internal/storage/store/footer.go)), both for Pebble and where the store opens a table itself.
 Recovering from the panic would not have done, since Pebble also opens tables on its own goroutines.
 
-**The tests.** `TestAFlippedBitInATablesFormatIsReportedAsDamage` and `TestEveryBitOfACopysFooterCostsAtMostThatCopy`, in `internal/store`, panic without it. `TestOnlyTheEndOfAFileIsTakenForAFooter` shows that no value can pass for one.
+**The tests.** `TestAFlippedBitInATablesFormatIsReportedAsDamage` and `TestEveryBitOfACopysFooterCostsAtMostThatCopy`, in `internal/storage/store`, panic without it. `TestOnlyTheEndOfAFileIsTakenForAFooter` shows that no value can pass for one.
 A real node with that bit flipped in its tables rebuilt its state and caught up.
 
 **Siblings.** None was found. About 49,000 bits of a small store were flipped, one at a time: the last 1,000 bytes of three tables (footer, metaindex, properties and index), all of the manifest, the options and Pebble's empty log, and the names of both markers.

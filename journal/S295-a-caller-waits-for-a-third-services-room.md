@@ -9,7 +9,7 @@ None of its next 120 calls to the same callee ran in 68 s. All ran afterwards, i
 with ten such callees, one group's outage filled a healthy group's disks. Then a bystander's writes were rejected, and up to 84 of 1,000 calls, whose replies ended as "no reply". That is worse than a wait. A bound for the whole group would only put the wait off,
 and would still add to what a group that is down costs the others' disks. The reply has to be somewhere, or its call must wait.
 
-**The test,** which is expected to fail, is `TestACallerDoesNotWaitForTheRoomOfAThirdService`, in `internal/host`.
+**The test,** which is expected to fail, is `TestACallerDoesNotWaitForTheRoomOfAThirdService`, in `internal/statemachine/host`.
 
 **Attacked.** By reading, nothing of the withheld replies is left in the host. On real processes the outage that had filled a healthy group's disks left 1,158 of 1,280 MiB free, all 1,000 replies arrived whole, and a bystander's 16 writes all succeeded.
 

@@ -5,7 +5,7 @@ answers no read and deletes nothing, until it is given space. Nothing is lost. O
 
 **The cause.** Every checkpoint held all that waited, beside the last copy. With more than about half a reserve none fitted, and the log couldn't be cut.
 
-**The fix.** The slices of a stream of over 256 KiB, and what waits behind them, are *pieces* of the store ([`stream/save.go`](../internal/stream/save.go), [`store/pieces.go`](../internal/store/pieces.go)).
+**The fix.** The slices of a stream of over 256 KiB, and what waits behind them, are *pieces* of the store ([`stream/save.go`](../internal/statemachine/stream/save.go), [`store/pieces.go`](../internal/storage/store/pieces.go)).
 A checkpoint writes those that are new, deletes those that have gone, and only names the rest. What it leaves depends on the streams alone, so images stay equivalent. A replica asks for a checkpoint once an eighth of
 the reserve is unwritten, so a backlog is written while there is space.
 

@@ -7,7 +7,7 @@ its caller waits, and its ticket counts against the share of the service that fo
 
 **Open.** Nothing ties a call to the ticket that it will serve, so the grid sees the same in both cases. A bound on the time that lines may excuse would end this, and bring L301 back for waits beyond it.
 
-**The test,** which is expected to fail, is `TestAForgottenReplyEndsBesideALongLineThatIsAlwaysRefilled`, in `internal/host`.
+**The test,** which is expected to fail, is `TestAForgottenReplyEndsBesideALongLineThatIsAlwaysRefilled`, in `internal/statemachine/host`.
 
 **Attacked.** It was shown on real processes with a timer that only panics with the words for a lack of room. That lasted for 50 s, and a forgotten reply in another group ended after 175 s instead of 120.
 

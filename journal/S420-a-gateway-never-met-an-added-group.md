@@ -10,7 +10,7 @@ That gives the group no vote on a lease. [Replacements](S430-a-gateway-never-fou
 
 **What is left.** Such a gateway still needs [the word of all first groups](L31-a-retired-group-answers.md) that are not retired, before it sends any call.
 
-**The test.** `TestAGatewayMeetsAnAddedGroupWithoutTheRegistry`, in `internal/admin`, on real processes.
+**The test.** `TestAGatewayMeetsAnAddedGroupWithoutTheRegistry`, in `internal/gateway/admin`, on real processes.
 
 **What it costs.** Those probes. While a gateway is down, those replicas dial it and ask the registry for its address, every 2 s.
 

@@ -6,7 +6,7 @@
 
 **The fix.** [S420's rule](S420-a-gateway-never-met-an-added-group.md), for every replica that the grid didn't begin with: a replacement, too, greets every gateway every 2 s. Its address is in its certificate.
 
-**The test.** `TestAGatewayFindsARegistryThatWasReplacedWhileItWasDown`, in `internal/admin`, on real processes.
+**The test.** `TestAGatewayFindsARegistryThatWasReplacedWhileItWasDown`, in `internal/gateway/admin`, on real processes.
 
 **What it costs.** Those probes.
 

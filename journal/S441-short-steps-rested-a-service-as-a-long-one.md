@@ -5,9 +5,9 @@
 **The cause.** A service whose step has [held up its group](charges.md) rests for a time that goes with the square of the overtime. But overtime is logged in ever larger sums, and a sum of many steps was taken for one.
 In that seed a step has a hitch of up to 200 ms now and then. The service rested for 20 to 57 s. Meanwhile thousands of resends gathered, whose steps had more hitches, so it rested again. An honest service with a cold cache could be rested for seconds in the same way.
 
-**The fix** ([`host/charges.go`](../internal/host/charges.go)). It rests for its overtime times the `HoldUp`s in that, as before, but beyond four only those in its *longest step* count.
+**The fix** ([`host/charges.go`](../internal/statemachine/host/charges.go)). It rests for its overtime times the `HoldUp`s in that, as before, but beyond four only those in its *longest step* count.
 
-**The test.** `TestManyShortStepsDoNotRestAServiceAsOneLongStepDoes`, in `internal/host`. The seed passes.
+**The test.** `TestManyShortStepsDoNotRestAServiceAsOneLongStepDoes`, in `internal/statemachine/host`. The seed passes.
 
 **What it costs.** A service that holds up its group with many short steps now rests for at most four times as long as it did that. Its debt and its factor are as before. The log has one more field (`entryFormat`).
 

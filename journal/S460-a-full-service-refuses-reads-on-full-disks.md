@@ -7,6 +7,6 @@ Why those outcomes don't go was not shown. They may be of replies that are put o
 
 **Open.** It was found too late for an attempt. It has not been seen on real processes.
 
-**The test,** which is expected to fail, is `TestAServiceThatIsFullOfOutcomesAnswersAReadOnFullDisks`, in `internal/sim`. It replays the seed.
+**The test,** which is expected to fail, is `TestAServiceThatIsFullOfOutcomesAnswersAReadOnFullDisks`, in `internal/testing/sim`. It replays the seed.
 
 **Found by** a [seed](wide-seeds.md).

@@ -6,7 +6,7 @@
 
 **The fix** ([`replica/gateways.go`](../internal/replica/gateways.go)). The silence must also be two probes long. With the defaults, of 3 s and 1 s, nothing changes.
 
-**The test.** `TestAForgottenReplyEndsThoughGatewaysProbeSeldom`, in `internal/sim`. The seed passes.
+**The test.** `TestAForgottenReplyEndsThoughGatewaysProbeSeldom`, in `internal/testing/sim`. The seed passes.
 
 **What it costs.** Nothing.
 

@@ -7,7 +7,7 @@ rebuilt from a peer, and had 200 MiB free beside its reserve.
 **The cause.** Once one compaction had been refused space, *all* waited until there was enough for that one, which may be as large as the store. Small checkpoints went on, and each of those adds a table that overlaps the others.
 An iterator holds all of them. Ten checkpoints a second are as meant: a low disk asks for one at each 16th of a reserve of log, and rejected calls pass through the log too.
 
-**The fix** ([`store/space.go`](../internal/store/space.go)), in the order in which a growing pile meets it:
+**The fix** ([`store/space.go`](../internal/storage/store/space.go)), in the order in which a growing pile meets it:
 
 | tables at level 0 | |
 |---|---|

@@ -10,14 +10,14 @@ Replicas log from the control lane. With the followers' pipes full, the line "fo
 |---|---|
 | Make standard error non-blocking | The flag is shared with every process that has the pipe, and does nothing for a file on a hung disk. |
 | A queue that drops new lines when it is full | It would lose the last words, which say why the node ended. |
-| **A queue that drops the oldest, and counts them** | Chosen ([`process/log.go`](../internal/process/log.go)). An exit or an exec waits up to 1 s for it. |
+| **A queue that drops the oldest, and counts them** | Chosen ([`process/log.go`](../internal/platform/process/log.go)). An exit or an exec waits up to 1 s for it. |
 
 The command's final error has to go through the queue too, or a node that can't start would hang on saying so. A panic is still written by the runtime itself, and can block. To its peers that is a paused process.
 
 ## Idle connections
 
 The health port had no bound. The gateway's bounds were on memory, and added up to more than any limit on files. The peers' port stopped accepting at 512 handshakes, so 512 silent
-connections kept real peers out for 5 s at a time. A bound that stops accepting only moves the harm, so all three now use [one pool](../internal/connlimit/connlimit.go) that closes the longest idle.
+connections kept real peers out for 5 s at a time. A bound that stops accepting only moves the harm, so all three now use [one pool](../internal/platform/connlimit/connlimit.go) that closes the longest idle.
 A connection is spared for its first moments, or a crowd of honest peers would close each other's handshakes.
 
 ## A paused gateway

@@ -30,7 +30,7 @@ ask, because it doesn't yet know which slices its log holds.
 
 The router found out after 1 to 4 s. Now the leader answers `Busy`, and the router's existing throttle sends the calls again as fast as others are answered.
 
-| in the simulation, from the end of the fault (`internal/sim/streams_test.go`) | before | the test's limit now |
+| in the simulation, from the end of the fault (`internal/testing/sim/streams_test.go`) | before | the test's limit now |
 |---|---|---|
 | a full window is lost | no progress in 60 s | 0.5 s |
 | 100 slices meet a queue of 1 KiB | 2.3 s | 0.7 s |

@@ -24,7 +24,7 @@ whose waits depend on no other group. The figures are medians over four groups, 
 The machines differ as much as the settings do, so this is weak evidence, though it points the same way twice. `eight-groups`, cut to 26 s, then stalled for 101 and 201 ms, against 140, 275 and 293.
 An earlier series had run each entry's crews on one core, so that there would be no threads to wake. That was clearly worse: one group fell 7.5 s behind.
 
-**The choice** is `SCHED_BATCH` with long slices ([`process/background_linux.go`](../internal/process/background_linux.go)). Unlike a low priority it starves nothing, which is why
+**The choice** is `SCHED_BATCH` with long slices ([`process/background_linux.go`](../internal/platform/process/background_linux.go)). Unlike a low priority it starves nothing, which is why
 [priorities were rejected](pacing-copies.md#the-cpus) before.
 
 ## Wrong guesses

@@ -1,6 +1,6 @@
 # Holding a backlog at the gateway, and refusing there
 
-The figures are from scripts in `internal/router/overload_test.go`, where a service of a fixed capacity runs on a simulated clock,
+The figures are from scripts in `internal/gateway/router/overload_test.go`, where a service of a fixed capacity runs on a simulated clock,
 unless they say otherwise.
 
 **The problem.** The router sent all that it was given, and slowed down only when a mailbox was full. At 300 calls a second, with a timeout

@@ -47,7 +47,7 @@ renewals they do too.
 On real processes: a group of five, one service of 3,815 MiB in values of 2 KiB, and 3,000 scattered writes a second. A follower
 is wiped 12 s into the traffic, and its sender is killed halfway.
 
-    go test ./internal/bench -v -run TestCatchUpOutlivesItsSender -catch-up-mib 3815
+    go test ./internal/testing/bench -v -run TestCatchUpOutlivesItsSender -catch-up-mib 3815
 
 All five replicas shared one disk, on a machine of 32 cores that was busy with other work. There were two runs, and no control.
 Times count from the wiped replica's start.

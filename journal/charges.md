@@ -6,13 +6,13 @@ Charges decide the order of turns, and so outcomes, so they can't depend on what
 
 ## Measuring it
 
-`internal/host/attack_test.go` describes a hostile module and its client as data, and assembles the module. `search_test.go`
+`internal/statemachine/host/attack_test.go` describes a hostile module and its client as data, and assembles the module. `search_test.go`
 runs that on the real sandbox, host and store, with checkpoints and restarts. It compares the thread's CPU time with the charge,
 and the live heap with what the limits count.
 
 ```
-go test ./internal/host -run KnownAttacks -attacks       # with -overtime, the leader's measurements are charged too
-go test ./internal/host -run SearchFor -search 10m -timeout 1h
+go test ./internal/statemachine/host -run KnownAttacks -attacks       # with -overtime, the leader's measurements are charged too
+go test ./internal/statemachine/host -run SearchFor -search 10m -timeout 1h
 ```
 
 Single runs on a machine with a load of 150 to 240, which stretches CPU time too. *Ratio* is time over charge in the attack's
@@ -54,7 +54,7 @@ deletion. That is a short search. A ratio over a whole attack can also hide a ba
 
 What is the same on all replicas has a price: the old values that a handler replaces, outcomes that are read, sent again or
 dropped, and records that are made, looked at or copied. Housekeeping stops after 2 ms of that, and goes on in a later step. So
-does the deletion of a service, which copies its records to a new space a page at a time (`host/burial.go`). Dropping only its
+does the deletion of a service, which copies its records to a new space a page at a time (`host/deletion.go`). Dropping only its
 data's range would have been quicker, but bulk reads don't understand deleted ranges. That is now done [on full disks](P11-where-the-documents-promised-less.md), with slower reads.
 
 A cache miss can't have a price. A flat one that covered it would have doubled a calm call's charge. So a handler's first

@@ -207,7 +207,7 @@ Someone who wrote none of these read them. None had to be put back.
 | the twins' comparison has the condemned groups | Stricter. |
 ## The check from outside, once more
 
-Someone who wrote none of the code read the changes to `internal/promises` from `7c6faa3` to `6fe6ca8`, against [the list of promises](../docs/promise-list.md). One is taken back, and three are tightened.
+Someone who wrote none of the code read the changes to `internal/testing/blackbox` from `7c6faa3` to `6fe6ca8`, against [the list of promises](../docs/promise-list.md). One is taken back, and three are tightened.
 
 | change | is it as strict as before? |
 |---|---|
@@ -306,7 +306,7 @@ Someone who wrote none of these checked them. Two were mended.
 | `TestAValidModuleIsNotCalledInvalidWhenItsCodeCannotBeMapped` | Stricter. It fails if the system's error is blamed on the module. |
 | `status` and `top` are asked until they show what is wanted | The phrases are the same, but one answer that lacks them is let pass. No promise is made of a single answer on a busy machine. That a restart waits for its node is still shown by `TestARestartWithAProgramThatFailsOnlyAsANodeIsUndone`, which fails if it doesn't. |
 | the rest of [P65](P65-sweeps-by-hand-outran-a-writer.md), [P66](P66-tests-that-rested-on-a-quiet-machine.md), [P76](P76-tests-that-raced-on-real-processes.md) and P77 (read only) | Yes. They wait for a premise, or try again to reach it, and then demand what they did. `flip-late` and the move whose destination fills up have their old rates back before anything is judged. `TestOneTokenCannotUseUpTheGridsAddresses` is stricter. |
-| the tag `slow` | The pattern in `.ci/run` matches every test in the files that have it, the two from `internal/promises` among them. |
+| the tag `slow` | The pattern in `.ci/run` matches every test in the files that have it, the two from `internal/testing/blackbox` among them. |
 
 ## Deleted callees, hitches and lost services' calls
 

@@ -8,13 +8,13 @@ There are now two checks, written by someone who didn't write the fix: one in th
 
 ## In the simulation
 
-After every step of a replica, [`sim/holders.go`](../internal/sim/holders.go) checks that its group's committed state could be rebuilt without any
+After every step of a replica, [`sim/holders.go`](../internal/testing/sim/holders.go) checks that its group's committed state could be rebuilt without any
 minority: from one survivor's checkpoint, the survivors' flushed entries, and for each takeover a verified copy on that survivor's disk or
 the source's. It reads the logs and the stores, and knows nothing of the stable index. It takes 7% of a seed's CPU time, in a profile of 45
 seeds. Three quarters of that is reading the store after each change to it.
 
 **The check alone was not enough.** Seeds hardly ever reached such a state: only 12 in 100 had a replica miss a copy at all. So a quarter
-of the seeds now begin with one move in which a minority can't fetch the copy and the holders fall behind ([`sim/laggards.go`](../internal/sim/laggards.go)).
+of the seeds now begin with one move in which a minority can't fetch the copy and the holders fall behind ([`sim/laggards.go`](../internal/testing/sim/laggards.go)).
 The usual faults follow, as before, and meet a group that has yet to recover. `Move.LingerTime` is now drawn in most seeds, since at 35 s it hides an early release.
 
 | on the code of `f5dafe7` | seeds | failed | the first |
@@ -50,7 +50,7 @@ What the check doesn't see:
 
 ## The model
 
-[`model/holders_test.go`](../internal/model/holders_test.go) has a destination whose log is Verified, perhaps the seal, the takeover, and Settled. Its replicas flush, apply,
+[`model/holders_test.go`](../internal/testing/model/holders_test.go) has a destination whose log is Verified, perhaps the seal, the takeover, and Settled. Its replicas flush, apply,
 checkpoint, restart, truncate, are rebased, fetch states and copies, and are wiped or damaged, any number of times. In every state it checks that any minority could be lost.
 It then really loses each minority, restarts the others with any commit index and leader that they might have, and checks that the rules lead them to the end.
 

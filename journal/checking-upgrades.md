@@ -10,8 +10,8 @@ successor made by raising a number shows that the real d62a20c's disks, clients 
 | | what it shows | why or why not |
 |---|---|---|
 | Disks of d62a20c as test data | that one checkpoint opens | A clean stop of d62a20c writes no last checkpoint, so most of what matters is in the log, which only the bridge can run. Each disk also holds 2 MB of module. Not taken. It will be worth having for the first converter. |
-| The outside check (`internal/promises`) with a rollout among its faults | all the promises | Its service and client are built from this tree, so it says nothing of old programs, and its service uses imports that d62a20c refuses. |
-| Build d62a20c and the bridge from history, and the service and its callers with d62a20c's SDK and client | the very steps that an operator takes | Taken: `internal/e2e/upgrade`. |
+| The outside check (`internal/testing/blackbox`) with a rollout among its faults | all the promises | Its service and client are built from this tree, so it says nothing of old programs, and its service uses imports that d62a20c refuses. |
+| Build d62a20c and the bridge from history, and the service and its callers with d62a20c's SDK and client | the very steps that an operator takes | Taken: `internal/testing/e2e/upgrade`. |
 
 There is no converter yet, since no stored layout has changed: each addition is a new kind of key or an optional field, whose absence
 means what d62a20c did. Only the format of entries has risen. `machine.Converter` is where one goes, and the simulation runs one.

@@ -17,7 +17,7 @@ The same profile did not support a change that had seemed likely from reading th
 |---|---|
 | A larger cache | A replica is to stay within 1 GiB, and services have up to 4 GB. |
 | Correct the digest later, in the background | The size is needed at once, for the quota, and the digest at the seal. Both would become part of the checkpoint's work. Not built. |
-| **Keep the key, the length and the digest of a value that is evicted** | Chosen ([`store/summary.go`](../internal/store/summary.go)). It changes nothing that is replicated. |
+| **Keep the key, the length and the digest of a value that is evicted** | Chosen ([`store/summary.go`](../internal/storage/store/summary.go)). It changes nothing that is replicated. |
 
 A summary takes about 50 bytes, so half of the cache holds those of five million keys. Only a handler that is rolled back needs the old value itself, and then it is read from the disk,
 which still has it because no checkpoint is cut within an entry. A write is charged the same whether the replica had the value or the summary.

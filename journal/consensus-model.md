@@ -81,7 +81,7 @@ not shown to be needed for the two invariants:
 ## Bounds
 
 A search starts with a leader in term 1 and one entry that only it has. No search below has a finding. The times are for 6 cores
-of a loaded machine. `go test ./internal/consensus` runs eleven smaller searches, of 1,906,066 states in all, and the mutants, in 9 s on 2 cores.
+of a loaded machine. `go test ./internal/replica/consensus` runs eleven smaller searches, of 1,906,066 states in all, and the mutants, in 9 s on 2 cores.
 
 | replicas | campaigns | more entries | restarts | bad disks | power cuts | rebuilds | states (`-large`) | time |
 |---|---|---|---|---|---|---|---|---|

@@ -61,9 +61,9 @@ one dead replica of seven and three damaged copies left a group waiting for `tru
 | Write "closed cleanly" to the disk | That rolls back with the disk. |
 | **The process remembers where its log ended** | Chosen. Closing and opening stay as they were. |
 
-The memory is the header of the last durable frame, with the term and the vote ([`wal/mark.go`](../internal/wal/mark.go)). It is kept only if the replica was steady, and no flush of its log had
+The memory is the header of the last durable frame, with the term and the vote ([`wal/mark.go`](../internal/storage/wal/mark.go)). It is kept only if the replica was steady, and no flush of its log had
 failed. If the log then opens whole and ends with that frame, the new life is steady at once, like one that has only lost its state. It still has to be admitted, and to catch up, before it counts
-toward commits or answers. [`consensus/trust.go`](../internal/consensus/trust.go) has the argument. Nothing in it is about copies, so a replica whose whole store is damaged goes on counting too.
+toward commits or answers. [`consensus/trust.go`](../internal/replica/consensus/trust.go) has the argument. Nothing in it is about copies, so a replica whose whole store is damaged goes on counting too.
 
 My first guess was to leave the term and the vote to the disk, as after a crash. But a candidate counts its own vote before that is flushed, so it could have won a term, and then
 voted in the same term as a steady replica. That was found by argument: the model leaves out writes that aren't flushed.

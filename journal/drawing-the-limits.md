@@ -12,7 +12,7 @@ The simulation had passed 30,000 seeds when real processes showed three ways for
 
 ## How a limit is declared
 
-Every bound and timeout is a field in `internal/limits`, with its default and its range in a tag. Code compares through the field,
+Every bound and timeout is a field in `internal/platform/limits`, with its default and its range in a tag. Code compares through the field,
 which in a simulation also records that the limit took effect. Outside one that costs a load, and a test for nil when the limit is
 reached; it was not measured. Only this design was built. The others were rejected by argument:
 
@@ -58,7 +58,7 @@ backlog, the registry's memory of responses, and its waits for a module. Each de
 
 ## It finds the three bugs
 
-`go run ./internal/sim/mutants NAME` takes a fix out, and runs seeds from 1. The unbroken system passed seeds 1 to 400 at that commit.
+`go run ./internal/testing/sim/mutants NAME` takes a fix out, and runs seeds from 1. The unbroken system passed seeds 1 to 400 at that commit.
 
 | fix taken out | seeds | caught as |
 |---|---|---|
@@ -94,6 +94,6 @@ simulated time. `ChaseGrace` and `ChaseSilence` were each reached by one seed, w
 
 A seed now completes about 6 moves, where it completed 10, since more are aborted and the operator has other things to do. The other mutants have not been run again.
 
-`internal/limits/fixed_test.go` lists the numbers that are not limits, each with its reason. The limits of the store, the log, the
+`internal/platform/limits/fixed_test.go` lists the numbers that are not limits, each with its reason. The limits of the store, the log, the
 transport and the gateway's front door are not drawn, except for the sizes in `replica.Tuning`. A limit that is a period, or the size
 of a batch, counts as reached whenever it is used.

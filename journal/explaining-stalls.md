@@ -24,7 +24,7 @@ A watchdog's late timer shows a process that did not run, and the lanes record t
 added to a lane later is named without a new hook.
 
 **How well it explains.** All figures here are from a 32-core machine that others were loading, to a load average of 90 to 170.
-The planted causes are tests in `internal/stall/grid_test.go`, on real processes. One run of each:
+The planted causes are tests in `internal/tracing/stall/grid_test.go`, on real processes. One run of each:
 
 | planted | wait | charged to it |
 |---|---|---|
@@ -81,7 +81,7 @@ So the cost is probably about 2%, and should be measured again on a quiet machin
 | Each node keeps the spans around moves, on its disk | In an order of 500 that is all of them, and an explanation still needs those nodes to exist. |
 | The registry's leader explains | It has no router, and doesn't know clients' calls. |
 | Explain at the moment when the move ends | A move of 4 GB lasts a minute, so its worst wait may be forgotten by then. And that moment is the busiest of a large order. |
-| **Each gateway follows the moves, and the registry keeps the longest that it is given** | chosen ([`admin/longest.go`](../internal/admin/longest.go)) |
+| **Each gateway follows the moves, and the registry keeps the longest that it is given** | chosen ([`admin/longest.go`](../internal/gateway/admin/longest.go)) |
 
 One question to each node every 2 s finds the slow calls of all moving services together. Only a call that is still its move's longest after 10 s, or at the
 end, is explained. The command changes nothing if it is repeated, so it takes no memo, and no gateway has to be elected. `bench` times other calls than the
@@ -99,5 +99,5 @@ grid samples, so it asks for its own, 15 s after each.
 **The way between a gateway and a leader** is timed with no change to any frame. A frame of calls is known by its first attempt, which only rises, so each end records at
 most one in a millisecond. A frame of answers is known by a digest of its first bytes. They have a ring of their own, so they push out no entries.
 
-**Names.** A lane's long function is still recorded by its name in Go, which needs no hook. A [table](../internal/stall/activities.go) puts that in an operator's words, and a test
+**Names.** A lane's long function is still recorded by its name in Go, which needs no hook. A [table](../internal/tracing/stall/activities.go) puts that in an operator's words, and a test
 fails if a function in the table is renamed.

@@ -41,7 +41,7 @@ No limit, duration, workload or seed has changed.
 
 | tests | change | why it is as strict |
 |---|---|---|
-| those in `internal/sim` that have subtests | `t.Parallel` on the parent | Their subtests were parallel already, and run on a simulated clock. |
+| those in `internal/testing/sim` that have subtests | `t.Parallel` on the parent | Their subtests were parallel already, and run on a simulated clock. |
 | `TestEveryMutantStillFitsTheCode` | `go/types` in place of `go build` | It checks the same packages with the same edits, and now also that each edited file is part of the program. Both ways found that `leave-timers-behind` had stopped compiling, with the same message. A new test holds the check against the compiler. |
 | those of `hostile` that use `try`, all of `fulldisk`, the grids of `stall`, the quick grids of `client`, and `added_group_test.go` and `drain_test.go` in `admin` | `StartWarm` | None is about compiling. A grid's nodes shared one cache already, which the gateway's check filled during the deployment. So only the deployment is shorter. The tests of loading modules, and all of `e2e`, still start with an empty cache. |
 | the tests in those two files of `admin` | `t.Parallel` | Each has its own grid, and waits for conditions with two minutes of patience. |
@@ -50,7 +50,7 @@ No limit, duration, workload or seed has changed.
 
 ## What failed, and what was not built
 
-- **A flat hash table for the models' states.** Half of `internal/model`'s time is in one map. Linear probing took 44.5 s of CPU, against 45.2, and was taken out again.
+- **A flat hash table for the models' states.** Half of `internal/testing/model`'s time is in one map. Linear probing took 44.5 s of CPU, against 45.2, and was taken out again.
   The wrong guess was that the map's extra indirections were the cost.
 - **A hot spot in the simulation.** There is none. The largest function is `memmove`, with 7%, and allocating takes 17%. Compiling modules takes 4%.
 - **A setting that shortens the product's timeouts for tests.** The tests that sleep through one take 95 to 140 s and under 10 s of CPU. Side by side they end long before the longest test, so CI would gain nothing,

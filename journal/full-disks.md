@@ -23,7 +23,7 @@ All figures here are from a machine with a load of 90 to 160 on 32 cores, so the
 ## The design
 
 The reserve is 512 MiB of allocated files, or an eighth of a smaller disk. A write that fails with ENOSPC is given just its size from
-the reserve, and is repeated. [`diskspace/rank.go`](../internal/diskspace/rank.go) lists who must leave how much. The order follows from
+the reserve, and is repeated. [`diskspace/rank.go`](../internal/storage/diskspace/rank.go) lists who must leave how much. The order follows from
 who frees what. A checkpoint frees the log and dropped services, so only writes that can't be repeated rank above it. A compaction gives back
 what it takes, so it may borrow three quarters of the reserve. A writer that is refused does no harm: a checkpoint is written again, a
 compaction is cancelled and waits, a copy waits while its move is aborted, and a follower drops entries, which the leader sends again.

@@ -1,7 +1,7 @@
 # Hostile services and clients, on real processes
 
 The aim: no mix of services and clients takes a replica above 1.5 GiB, or a neighbour's wait above 100 ms, and each offender can
-be moved and deleted within 5 s. `internal/e2e/hostile` tries that, and was written by someone who had not written the mechanism.
+be moved and deleted within 5 s. `internal/testing/e2e/hostile` tries that, and was written by someone who had not written the mechanism.
 **In the last run of every case, memory held, no neighbour was refused, no move was aborted, and deletion held. Many waits are still
 over 100 ms, and moves of many heavy writers take over 5 s.** The tests demand the first three, and only report the times.
 
@@ -9,8 +9,8 @@ Each case has a grid of its own. Two neighbours in the offenders' group get 100 
 One of them calls a service in the group to which the offenders are later moved. The attack goes on until they have been deleted.
 
 ```sh
-go test -count=1 -v ./internal/e2e/hostile -replicas 7 -attack 8s -timeout 1h | grep -v '^==='
-go test -count=1 -v ./internal/e2e/hostile -more -attack 5s -run TestMore -timeout 1h | grep -v '^==='
+go test -count=1 -v ./internal/testing/e2e/hostile -replicas 7 -attack 8s -timeout 1h | grep -v '^==='
+go test -count=1 -v ./internal/testing/e2e/hostile -more -attack 5s -run TestMore -timeout 1h | grep -v '^==='
 ```
 
 ## The figures

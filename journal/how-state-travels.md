@@ -15,7 +15,7 @@ waits in the source's store, and then passes through two logs and 14 machine lan
 What was built is the second design with its rounds turned off. A stream of writes that bypasses the logs was not built.
 
 **Rounds of sorted files, and then a late mirror.** A checkpoint already writes just what has changed since the last, sorted. A hard link keeps that table
-([`store/increment.go`](../internal/store/increment.go)), so tracking a service writes nothing twice. The destination's replicas pull the base and then these, a key only once in
+([`store/increment.go`](../internal/storage/store/increment.go)), so tracking a service writes nothing twice. The destination's replicas pull the base and then these, a key only once in
 each round, and the mirror covers only the last round.
 
 I first meant an entry of the log to name a cut, at which all replicas would make a checkpoint, so that each could give the same pages. That is not needed. A page may be of any

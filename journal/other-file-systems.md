@@ -1,6 +1,6 @@
 # XFS, btrfs and quotas
 
-Every test of a full disk had run on tmpfs, and every benchmark on ext4. As root, `MERIDIAN_TEST_FILE_SYSTEM=btrfs go test -tags slow ./internal/e2e/fulldisk -disk 1024` now runs those tests on loop devices.
+Every test of a full disk had run on tmpfs, and every benchmark on ext4. As root, `MERIDIAN_TEST_FILE_SYSTEM=btrfs go test -tags slow ./internal/testing/e2e/fulldisk -disk 1024` now runs those tests on loop devices.
 All figures here are single runs on a crowded machine.
 
 ## XFS
@@ -29,4 +29,4 @@ with the flood, and the test's writes did not finish in time. `TestAGroupThatFil
 ## Quotas
 
 `EDQUOT` is now a full disk wherever `ENOSPC` is. That alone would spend the reserve unseen, since a user's quota doesn't show in the free space. `quotactl` would tell, but the
-systemd unit's filter forbids it. So [after a refusal](../internal/diskspace/quota.go) the room is measured by allocating it. This is tested against a model of a quota only: the kernel at hand had none for XFS or tmpfs.
+systemd unit's filter forbids it. So [after a refusal](../internal/storage/diskspace/quota.go) the room is measured by allocating it. This is tested against a model of a quota only: the kernel at hand had none for XFS or tmpfs.

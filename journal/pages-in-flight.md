@@ -15,7 +15,7 @@ Only the last was built.
 | The sender streams until it is told to stop | It needs acknowledgements, timers and its own pacing, beside those of the receiver. |
 | **The receiver says how many pages it has room for, and the sender remembers how far it has got** | |
 
-In that design ([`transfer/window.go`](../internal/transfer/window.go)) every fetch is still complete in itself: it names the next page that is needed, by number and by key.
+In that design ([`transfer/window.go`](../internal/replica/transfer/window.go)) every fetch is still complete in itself: it names the next page that is needed, by number and by key.
 The sender's cursor only keeps it from sending a page twice. So either end may crash as before, and all timers stay with the receiver.
 
 - **Memory.** A receiver has one page in flight for each copy, and 12 more for all of them together. A page is at most 1 MiB.

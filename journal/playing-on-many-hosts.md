@@ -16,7 +16,7 @@ These were weighed, and only the last was built.
 | The hosts talk through a service on the grid | The grid is what the faults break, it is replaced for the control, and those calls would be in the figures |
 | **A board of data on the first host** | It is one more port, and the play ends if that host dies. It has the generator, so the run would end anyway |
 
-Each host goes through the same steps (`internal/bench/trial.go`). It writes to the board that it has got to a step, or what it has
+Each host goes through the same steps (`internal/testing/bench/trial.go`). It writes to the board that it has got to a step, or what it has
 measured, and waits only for the keys that its own next step needs. A heartbeat each second tells of a failure, and gives the
 difference between the clocks, so the traffic starts together on hosts whose clocks disagree.
 
@@ -52,5 +52,5 @@ In the second, the run itself spent 28 s on loading, settling and reading back, 
 
 `--binary` was expected to run `367d431` as it is. Its nodes start, but its gateways speak version 1 of the pipeline, and the
 client only version 2. A second protocol in the client would serve nothing but this comparison. Instead, change five lines of that commit's
-`internal/pipeline/pipeline.go`: name version 2, skip two numbers before a call's body, and put a zero after an outcome's code. Give `prepare --module`
+`internal/protocol/pipeline/pipeline.go`: name version 2, skip two numbers before a call's body, and put a zero after an outcome's code. Give `prepare --module`
 that commit's module, which doesn't import `call_by`. `smoke` then runs with its control. That build can't explain a wait, so its stalls have no causes.

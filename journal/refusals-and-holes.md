@@ -1,6 +1,6 @@
 # When a call may be called refused, and what a client does with the hole
 
-All of this was reasoned, and is held by scripted tests in `internal/router` and `client`. Nothing here was measured.
+All of this was reasoned, and is held by scripted tests in `internal/gateway/router` and `client`. Nothing here was measured.
 
 **The problem.** A refusal promises that a call didn't run and won't. But the router resends, and a group's "busy"
 or "gap" speaks of one attempt only.

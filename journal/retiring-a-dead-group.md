@@ -13,7 +13,7 @@ names the one before.
 | Callers give up on their unanswered calls | They can't tell which were lost, and one that was only slow would run after its outcome. Not tried. |
 | **Callers ask their callees** | Chosen. The callee knows the last call that it ran, so it can reject the rest truthfully. |
 
-[`host/retire.go`](../internal/host/retire.go) has the rules. A model with 3 calls and 2 retirements finds no fault in 30,566
+[`host/retire.go`](../internal/statemachine/host/retire.go) has the rules. A model with 3 calls and 2 retirements finds no fault in 30,566
 states, and finds one without each of three rules. One of those is that a callee that has rejected a call unseen keeps that
 caller's record for ever: the call may be in a third group that is down, and arrive at any time.
 

@@ -1,6 +1,6 @@
 # When the router resends
 
-Reasoned, and held by the scripts in `internal/router/router_test.go`. The intervals were chosen, not tuned.
+Reasoned, and held by the scripts in `internal/gateway/router/router_test.go`. The intervals were chosen, not tuned.
 The portions after "busy", and the walk of a queue, have since been replaced: see [backlog-at-the-gateway](backlog-at-the-gateway.md).
 
 **The problem.** Any frame may be lost, and only the gateway can send it again. Resending late adds to the stall of a

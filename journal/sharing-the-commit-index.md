@@ -23,7 +23,7 @@ Only the last was built. The others were rejected by argument.
 - **Let any replica tell any other of a commit, by index and the entry's term.** An old leader that is still in office may replace that
   entry in the hearer's log (figure 8 of the Raft paper), after the hearer has begun to apply it. The claim needs the term *by which* the
   entry was committed.
-- **Followers tell the leader, in their answers to its heartbeats** (`internal/consensus/commit.go`). Chosen. The answer carries the
+- **Followers tell the leader, in their answers to its heartbeats** (`internal/replica/consensus/commit.go`). Chosen. The answer carries the
   leader's own term, so the leader is sure to hold the entry. It costs no message and no field: a heartbeat's answer had an unused one.
 
 A state proves a commit too, and may be ahead of every log's commit index. So a checkpoint records the term by which its entries were

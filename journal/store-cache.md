@@ -4,7 +4,7 @@ Every handler reads and writes through the cache, on every replica. Pebble answe
 when a key is absent and 14 µs when it is present (store-tuning.md), so the working set has to be
 above it, and has to stay there through several checkpoints a second.
 
-Figures are single runs of `internal/store/bench_test.go` on a shared 32-core machine, with 12-byte
+Figures are single runs of `internal/storage/store/bench_test.go` on a shared 32-core machine, with 12-byte
 keys and 256-byte values.
 
 ## The shape

@@ -8,7 +8,7 @@ wakes a goroutine to write it, and costs two reads, since Go tries the socket ag
 
 ## Options
 
-`go test -bench Round -cpu 4 ./internal/transport`: a hub sends to its peers and waits for each one's answer, all in one
+`go test -bench Round -cpu 4 ./internal/platform/transport`: a hub sends to its peers and waits for each one's answer, all in one
 process. The figures are µs of CPU for one exchange, both ends together: the median of three runs of 0.4 s, taken
 alternately on a 32-core virtual machine that was busy with other work (load 10). The range is in brackets.
 
@@ -31,7 +31,7 @@ that variant is started on demand rather than parked on a channel.
   comparison. The price: if a peer's last bytes and its close arrive together, the close is noticed only at our next
   write, which is at most a sweep away.
 
-A Brief lane follows the same reasoning. `go test -bench Do ./internal/process`: 97 ns to run a function inline, 630 ns
+A Brief lane follows the same reasoning. `go test -bench Do ./internal/platform/process`: 97 ns to run a function inline, 630 ns
 to hand it to the lane's goroutine and hear back, and that is with the threads already awake.
 
 ## Idle connections

@@ -20,9 +20,9 @@ Only the last was built.
 | More connections to one sender | They gain little, as above. |
 | Divide the space into a few long ranges | Each needs its own table and its own place in the record of progress, and its own handling of refusals. |
 | Guess boundaries at the receiver, from the keys of the last page | Keys that are text, or that come in clusters, make stripes empty or huge. |
-| **Short stripes, of which the second is kept in memory** | [`transfer/stripe.go`](../internal/transfer/stripe.go). Pages are still written in order, and the second stripe can be forgotten at any time. |
+| **Short stripes, of which the second is kept in memory** | [`transfer/stripe.go`](../internal/replica/transfer/stripe.go). Pages are still written in order, and the second stripe can be forgotten at any time. |
 
-The sender finds a stripe's end by bisecting the keys, with Pebble's estimate of the bytes in a range, which reads only indices ([`store/split.go`](../internal/store/split.go)).
+The sender finds a stripe's end by bisecting the keys, with Pebble's estimate of the bytes in a range, which reads only indices ([`store/split.go`](../internal/storage/store/split.go)).
 
 There are two senders and not three, because two reach the ceiling of 160 MiB/s. Also, a replica of the source that has diverged unnoticed spoils every copy that it has a part in.
 That is now up to four of seven, so such a move may be aborted where before it went on.

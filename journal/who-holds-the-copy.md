@@ -29,11 +29,11 @@ None of these is a matter of speed, so they were compared by argument, and only 
 
 The last is the stable checkpoint of PBFT, and TigerBeetle has the same rule for overwriting its log. Here it counts what a replica has applied
 and has in its own log, not what it has checkpointed, since it can replay the rest from its own disk. So a source frees its copy as soon as it did
-before, and no checkpoint is forced. [`consensus/stable.go`](../internal/consensus/stable.go) has the three rules and the argument.
+before, and no checkpoint is forced. [`consensus/stable.go`](../internal/replica/consensus/stable.go) has the three rules and the argument.
 
 ## What follows for a copy
 
-A replica that lacks a copy no longer has a lesser kind of state. It is only late, and [`host/copy.go`](../internal/host/copy.go) has it fetch
+A replica that lacks a copy no longer has a lesser kind of state. It is only late, and [`host/copy.go`](../internal/statemachine/host/copy.go) has it fetch
 the copy again. To join a move that has gone on without it, it needs the source's writes since the index of its copy. There were three ways:
 
 | | why not |

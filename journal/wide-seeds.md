@@ -8,7 +8,7 @@ its handlers don't fail, and its network may deliver a frame twice, so that no g
 ## What a wide seed adds
 
 `meridian sim --wide` runs a second kind of seed, so that the ordinary ones keep their faults and workload. It draws the same setup, and begins with one or two *trials*
-([`trials.go`](../internal/sim/trials.go)). A trial starts on a grid whose replicas are all ready, so it knows what is promised, and demands that while the trouble lasts. Then come the ordinary faults, for half as long.
+([`trials.go`](../internal/testing/sim/trials.go)). A trial starts on a grid whose replicas are all ready, so it knows what is promised, and demands that while the trouble lasts. Then come the ordinary faults, for half as long.
 
 | trial | what must hold meanwhile, beside all that always must |
 |---|---|
@@ -24,7 +24,7 @@ its handlers don't fail, and its network may deliver a frame twice, so that no g
 | a minority can't fetch a move's copy, another is lost at the commit, and the one holder is long out of touch | once that is back, the group answers without the lost or the source |
 | all clocks are ahead while services run calls and forget them, and then the true time comes to those stamps | those calls, sent again among fresh ones with [eras](eras.md), don't run |
 
-Their gateways have the [lease](L31-a-retired-group-answers.md). The gateway's side of `retire --dead` can't run in the simulation, so [`presumed_dead.go`](../internal/sim/presumed_dead.go) takes the same steps.
+Their gateways have the [lease](L31-a-retired-group-answers.md). The gateway's side of `retire --dead` can't run in the simulation, so [`presumed_dead.go`](../internal/testing/sim/presumed_dead.go) takes the same steps.
 
 In half of them some handlers trap, after up to three writes. In a quarter some last up to 0.9 s.
 
@@ -50,7 +50,7 @@ The checks were narrowed several times after they had failed. Each was then held
 | narrowing | verdict |
 |---|---|
 | a move may be aborted if its destination's leader has cut links | It hid [S140](S140-a-leader-hears-too-few-copiers.md), and has gone. The trial now aims at that case, and moves a service to every group |
-| a paused move's full destination need only answer reads | Timers may wait for space, so that is right. But a reject for full disks passed as an answer. Now a read must get its reply, there and on disks that stay full, until the reserves are down to where the runbook says `busy`. At first that had no such end, and seeds 122 and 15040162 failed: a simulated disk never gets a table's space back, so some 130 checkpoints use up its 1 MiB. Only `internal/e2e/fulldisk` shows that reads go on for long |
+| a paused move's full destination need only answer reads | Timers may wait for space, so that is right. But a reject for full disks passed as an answer. Now a read must get its reply, there and on disks that stay full, until the reserves are down to where the runbook says `busy`. At first that had no such end, and seeds 122 and 15040162 failed: a simulated disk never gets a table's space back, so some 130 checkpoints use up its 1 MiB. Only `internal/testing/e2e/fulldisk` shows that reads go on for long |
 | no low limits on records while links stay cut | Gone |
 | an export asks the registry for the owner | Right: a gateway does |
 | a dead group's deleted service gets an heir with no move | Right: its epoch must still rise by exactly one |
@@ -63,7 +63,7 @@ A group that reports a dispute is still helped by an operator who knows which re
 
 ## It can fail
 
-`go run ./internal/sim/mutants` hunts these with wide seeds, from 1. Each takes out the fix of one bug, or breaks one rule. A seed replays only at its own commit: these are from `b724f89`, where they pass without the mutant.
+`go run ./internal/testing/sim/mutants` hunts these with wide seeds, from 1. Each takes out the fix of one bug, or breaks one rule. A seed replays only at its own commit: these are from `b724f89`, where they pass without the mutant.
 Only seeds that begin with the fitting trial were tried, which is every tenth.
 
 | bug | mutant | caught by seed | as |
@@ -93,7 +93,7 @@ L15's mutant also takes out the callees' copies of outcomes. With those in place
 
 Seed 3172 found a bug that two changes made together, before either was merged. A handler that was cut short put its caller's record back as it had been, though the copies of
 outcomes that this record names had been erased. They were erased again, so the service's digest was wrong for good, and no move of it could be verified.
-`internal/host/given_test.go` has the case.
+`internal/statemachine/host/given_test.go` has the case.
 
 About 3,700 wide seeds were run while the code changed, and none showed lost data or a wrong answer. At `a9434d1`, seeds 1 to 200 and 329 from 5,000 pass. One takes about 2 s.
 

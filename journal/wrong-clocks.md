@@ -23,7 +23,7 @@ Give each job its own time, and take safety away from all of them.
 | a service's calendar | the wall time, or else steady time at 15/16 | never | handlers' `Now`, and timers |
 
 A service keeps the newest stamp of any session that it has forgotten, and runs nothing at or below it. That is the whole argument
-for "never twice" ([`host/clients.go`](../internal/host/clients.go)). The wall time is a fact in the entry, logged only when it
+for "never twice" ([`host/clients.go`](../internal/statemachine/host/clients.go)). The wall time is a fact in the entry, logged only when it
 has moved a millisecond against steady time, so most entries are no larger.
 
 Steady time stands still while a group is down. At first a leader took the highest steady time of any replica, so that a restart

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian/internal/bench"
-	"meridian/internal/localgrid"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/testing/bench"
 )
 
 func benchCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian/internal/bench"
+	"meridian/internal/testing/bench"
 )
 
 func benchPrepareCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian/client"
-	"meridian/internal/grid"
+	"meridian/internal/protocol/grid"
 )
 
 // slowCall is how long a call may take before we say that we are still waiting.

@@ -11,8 +11,8 @@ import (
 	apiv1 "meridian/api/v1"
 )
 
-// completionPatience is how long a shell may hang on a grid that doesn't answer.
-const completionPatience = 2 * time.Second
+// completionTimeout is how long a shell may hang on a grid that doesn't answer.
+const completionTimeout = 2 * time.Second
 
 // completeFromGrid offers what list returns, or nothing if the grid can't be asked.
 func completeFromGrid(list func(ctx context.Context, r *remote, typed string) ([]string, error)) cobra.CompletionFunc {
@@ -22,7 +22,7 @@ func completeFromGrid(list func(ctx context.Context, r *remote, typed string) ([
 			return nil, cobra.ShellCompDirectiveNoFileComp
 		}
 		defer r.close()
-		ctx, cancel := context.WithTimeout(cmd.Context(), completionPatience)
+		ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
 		defer cancel()
 		all, _ := list(ctx, r, typed)
 		for _, offer := range all {

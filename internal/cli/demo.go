@@ -15,13 +15,13 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/client"
-	"meridian/internal/bench"
-	"meridian/internal/localgrid"
-	"meridian/internal/outcome"
-	"meridian/internal/workload"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/testing/bench"
+	"meridian/internal/testing/workload"
 )
 
-// The demo's story, in seconds of traffic.
+// The demo's scenario, in seconds of traffic.
 const (
 	demoHot   = 5
 	demoOrder = 10
@@ -82,7 +82,7 @@ type demo struct {
 	replicas int
 	out      io.Writer
 	client   *client.Client
-	telling  atomic.Bool // the story is under way, and needs no other commentary
+	telling  atomic.Bool // the scenario is under way, and needs no other commentary
 	moved    bool
 }
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/bench"
+	"meridian/internal/testing/bench"
 )
 
 func TestTheDemoPassesOnlyIfItShowedWhatItSetOutTo(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/archive"
-	"meridian/internal/grid"
+	"meridian/internal/backup/archive"
+	"meridian/internal/protocol/grid"
 )
 
 func exportCommand() *cobra.Command {

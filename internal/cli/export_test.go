@@ -15,7 +15,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
-	"meridian/internal/archive"
+	"meridian/internal/backup/archive"
 )
 
 func TestAnExportOntoALinkReplacesItsTarget(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian/internal/localgrid"
+	"meridian/internal/node/localgrid"
 )
 
 // addSharedFlags gives every command the flags that find a grid, and --json.

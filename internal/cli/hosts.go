@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian/internal/provision"
+	"meridian/internal/node/provision"
 )
 
 // hostFlags take hosts from the command line, a file, or both.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian/internal/provision"
+	"meridian/internal/node/provision"
 )
 
 // provisionOn provisions one group of three on the hosts of a file. It returns that group's hosts, and the command's warnings.

@@ -14,11 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian/internal/formats"
+	"meridian/internal/identity/topology"
 	"meridian/internal/node"
-	"meridian/internal/process"
-	"meridian/internal/program"
-	"meridian/internal/topology"
+	"meridian/internal/node/program"
+	"meridian/internal/platform/process"
+	"meridian/internal/replica/formats"
 )
 
 func nodeCommand() *cobra.Command {

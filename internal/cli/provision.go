@@ -16,13 +16,13 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
 	"meridian/client"
-	"meridian/internal/grid"
+	"meridian/internal/identity/topology"
 	"meridian/internal/node"
-	"meridian/internal/provision"
-	"meridian/internal/topology"
+	"meridian/internal/node/provision"
+	"meridian/internal/protocol/grid"
 )
 
-const announcePatience = 30 * time.Second
+const announceTimeout = 30 * time.Second
 
 func provisionCommand() *cobra.Command {
 	var spec provision.Spec
@@ -145,7 +145,7 @@ func changeGrid(cmd *cobra.Command, do func(context.Context, hold) error, replac
 		return err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(cmd.Context(), announcePatience)
+	ctx, cancel := context.WithTimeout(cmd.Context(), announceTimeout)
 	defer cancel()
 	listed, err := c.Grid().Directory(ctx, connect.NewRequest(new(apiv1.DirectoryRequest)))
 	unchecked, _ := cmd.Flags().GetBool("unchecked")

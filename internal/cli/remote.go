@@ -21,9 +21,9 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
 	"meridian/client"
-	"meridian/internal/localgrid"
-	"meridian/internal/outcome"
-	"meridian/internal/provision"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/node/provision"
+	"meridian/internal/protocol/outcome"
 )
 
 const resendPause = 250 * time.Millisecond

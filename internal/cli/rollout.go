@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian/client"
-	"meridian/internal/formats"
-	"meridian/internal/localgrid"
-	"meridian/internal/program"
-	"meridian/internal/provision"
-	"meridian/internal/rollout"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/node/program"
+	"meridian/internal/node/provision"
+	"meridian/internal/node/rollout"
+	"meridian/internal/replica/formats"
 )
 
 const buildTheBridge = `Such nodes must first run the bridge, a build with their formats that can switch. In a clone of Meridian's repository:

@@ -16,7 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian/internal/process"
+	"meridian/internal/platform/process"
 )
 
 // section is one heading of "meridian help" and the commands under it.

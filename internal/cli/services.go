@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/guestbuild"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 func deployCommand() *cobra.Command {

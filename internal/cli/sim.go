@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian/internal/limits"
-	"meridian/internal/sim"
+	"meridian/internal/platform/limits"
+	"meridian/internal/testing/sim"
 )
 
 func simCommand() *cobra.Command {
@@ -43,11 +43,11 @@ the steps of that.`,
 			if !cmd.Flags().Changed("seed") {
 				return sweepSeeds(cmd, sweep, coverage)
 			}
-			var story io.Writer
+			var scenario io.Writer
 			if log {
-				story = cmd.ErrOrStderr()
+				scenario = cmd.ErrOrStderr()
 			}
-			result := sweep.RunSeed(cmd.Context(), seed, story)
+			result := sweep.RunSeed(cmd.Context(), seed, scenario)
 			if errors.Is(result.Err, sim.ErrInterrupted) {
 				return cmd.Context().Err()
 			}

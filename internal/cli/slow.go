@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/timeline"
+	"meridian/internal/tracing/timeline"
 )
 
 func slowCommand() *cobra.Command {

@@ -9,15 +9,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian/internal/grid"
-	"meridian/internal/localgrid"
-	"meridian/internal/topology"
+	"meridian/internal/identity/topology"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/protocol/grid"
 )
 
 const (
 	gatewayPort = 7100
-	// localPatience bounds a wait for nodes to be ready. It allows for one that has gigabytes to catch up on.
-	localPatience = 10 * time.Minute
+	// localTimeout bounds a wait for nodes to be ready. It allows for one that has gigabytes to catch up on.
+	localTimeout = 10 * time.Minute
 )
 
 // report prints a result that didn't come from the API: v if JSON is wanted, or else the text.
@@ -31,11 +31,11 @@ func report(cmd *cobra.Command, v any, format string, args ...any) error {
 
 // readiness returns a context for waiting on nodes.
 func readiness(cmd *cobra.Command) (context.Context, context.CancelFunc) {
-	patience := localPatience
+	waitLimit := localTimeout
 	if cmd.Flags().Changed("timeout") {
-		patience, _ = cmd.Flags().GetDuration("timeout")
+		waitLimit, _ = cmd.Flags().GetDuration("timeout")
 	}
-	return context.WithTimeout(cmd.Context(), patience)
+	return context.WithTimeout(cmd.Context(), waitLimit)
 }
 
 func upCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"meridian/internal/grid"
+	"meridian/internal/protocol/grid"
 )
 
 // arguments checks a command's arguments against their names, written as in

@@ -12,11 +12,11 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
-	"meridian/internal/admin"
-	"meridian/internal/grid"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
-	"meridian/internal/token"
+	"meridian/internal/gateway/admin"
+	"meridian/internal/identity/token"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 const (

@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"meridian/internal/admin"
-	"meridian/internal/admission"
-	"meridian/internal/grid"
-	"meridian/internal/outcome"
-	"meridian/internal/token"
+	"meridian/internal/gateway/admin"
+	"meridian/internal/identity/token"
+	"meridian/internal/platform/admission"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
 )
 
 const (

@@ -19,10 +19,10 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
 	"meridian/client"
-	"meridian/internal/admin"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
-	"meridian/internal/token"
+	"meridian/internal/gateway/admin"
+	"meridian/internal/identity/token"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 // The roles that the API's documentation promises, written out apart from the table that enforces them.

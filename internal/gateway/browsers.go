@@ -6,7 +6,7 @@ import (
 
 	"github.com/rs/cors"
 
-	"meridian/internal/grid"
+	"meridian/internal/protocol/grid"
 )
 
 // preflightSeconds is for how long a browser may go on calling after its origin has been taken off a tenant's list.

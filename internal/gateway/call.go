@@ -15,10 +15,10 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/grid"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
-	"meridian/internal/router"
+	"meridian/internal/gateway/router"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/outcome"
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
 )
 
 // post makes a call, and describes its reply, or its problem as "KIND CODE" and perhaps "retryable".

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meridian/internal/token"
-	"meridian/internal/topology/fliptest"
+	"meridian/internal/identity/token"
+	"meridian/internal/identity/topology/fliptest"
 )
 
 func TestADamagedListOfRevokedTokensIsNoList(t *testing.T) {

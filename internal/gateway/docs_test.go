@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"meridian/internal/outcome"
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
+	"meridian/internal/protocol/outcome"
 )
 
 func httpPage(t *testing.T) string {

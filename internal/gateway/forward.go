@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"meridian/api/v1/apiv1connect"
-	"meridian/internal/pipeline"
-	"meridian/internal/process"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/pipeline"
 )
 
 const (

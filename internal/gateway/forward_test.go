@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
 )
 
 // forwardWhileOpen makes a call that has no identity, and has its gateway forward to another while the call is open.

@@ -29,13 +29,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/admin"
-	"meridian/internal/grid"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
-	"meridian/internal/router"
-	"meridian/internal/timeline"
-	"meridian/internal/token"
+	"meridian/internal/gateway/admin"
+	"meridian/internal/gateway/router"
+	"meridian/internal/identity/token"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/tracing/timeline"
 )
 
 // Config is what a gateway is told at its start. The fields from Dir on are optional.

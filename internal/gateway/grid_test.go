@@ -16,13 +16,13 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/client"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/process"
-	"meridian/internal/registry/request"
-	"meridian/internal/router"
-	"meridian/internal/token"
-	"meridian/internal/wire"
+	"meridian/internal/gateway/router"
+	"meridian/internal/identity/token"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/registry/request"
 )
 
 // A testGrid plays two groups and the registry, of one replica each, to real gateways. Every address that

@@ -11,12 +11,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/grid"
-	"meridian/internal/health"
+	"meridian/internal/gateway/health"
+	"meridian/internal/protocol/grid"
 )
 
-// statusLife keeps scrapers, however many, from asking every replica more often than this.
-const statusLife = time.Second
+// statusTTL keeps scrapers, however many, from asking every replica more often than this.
+const statusTTL = time.Second
 
 // gridMetrics turns the grid's status into metrics, so that one gateway is enough to scrape. Every gateway
 // reports the same grid: aggregate them with max. No label names a service.
@@ -48,7 +48,7 @@ func (m *gridMetrics) Collect(out chan<- prometheus.Metric) {
 func (m *gridMetrics) current() *apiv1.StatusResponse {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if time.Since(m.read) >= statusLife {
+	if time.Since(m.read) >= statusTTL {
 		m.status = nil
 		if response, err := m.gateway.admin.Status(m.gateway.ctx, connect.NewRequest(new(apiv1.StatusRequest))); err == nil {
 			m.status = response.Msg

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
 )
 
 func TestHeadersAreHeldToTheirLimit(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/pipeline"
-	"meridian/internal/router"
+	"meridian/internal/gateway/router"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/pipeline"
 )
 
 func TestAnIdentityMayEndWithAnEra(t *testing.T) {

@@ -23,10 +23,10 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
-	"meridian/internal/connlimit"
-	"meridian/internal/grid"
-	"meridian/internal/pipeline"
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
+	"meridian/internal/platform/connlimit"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/pipeline"
 )
 
 // These count bytes and requests, and stop the router where that matters, so the machine's speed changes nothing.

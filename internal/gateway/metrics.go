@@ -5,8 +5,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"meridian/internal/outcome"
-	"meridian/internal/router"
+	"meridian/internal/gateway/router"
+	"meridian/internal/protocol/outcome"
 )
 
 // metrics describes one gateway. No label takes its value from a client: there is none for an address, a method

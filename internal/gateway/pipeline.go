@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
-	"meridian/internal/router"
-	"meridian/internal/wire"
+	"meridian/internal/gateway/router"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/protocol/wire"
 )
 
 const (

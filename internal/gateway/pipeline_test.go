@@ -20,9 +20,9 @@ import (
 	"time"
 
 	"meridian/client"
-	"meridian/internal/grid"
-	"meridian/internal/pipeline"
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/pipeline"
 )
 
 // Each service has one caller, so its nth call has run once and in order exactly if the reply is n.

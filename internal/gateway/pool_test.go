@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
 )
 
 func TestALargePoolIsToldWhichOfItsConnectionsEnd(t *testing.T) {

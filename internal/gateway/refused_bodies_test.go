@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
 )
 
 // A client that is over a limit is not thereby a sender of pings: what follows on its connection is read at once.

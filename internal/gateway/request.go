@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/admin"
+	"meridian/internal/gateway/admin"
 )
 
 // What a request to the API can make a gateway hold.

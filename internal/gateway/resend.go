@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian/internal/outcome"
-	"meridian/internal/pipeline"
-	"meridian/internal/process"
-	"meridian/internal/router"
-	"meridian/internal/wire"
+	"meridian/internal/gateway/router"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/protocol/wire"
 )
 
 // resend gets, from the successor, the outcome of a call that the router has given back. While an earlier attempt may run,

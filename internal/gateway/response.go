@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/admission"
-	"meridian/internal/grid"
+	"meridian/internal/platform/admission"
+	"meridian/internal/protocol/grid"
 )
 
 const (

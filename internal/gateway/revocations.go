@@ -12,11 +12,11 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/registry/request"
-	"meridian/internal/token"
-	"meridian/internal/topology"
+	"meridian/internal/identity/token"
+	"meridian/internal/identity/topology"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/request"
 )
 
 const (
@@ -25,8 +25,8 @@ const (
 	revocationsFormat = 1
 	// firstListWait is how long a request waits for a new gateway's first list.
 	firstListWait = 5 * time.Second
-	// savePatience is how long the end of a revoked token may wait for the disk.
-	savePatience = revocationPoll / 4
+	// saveTimeout is how long the end of a revoked token may wait for the disk.
+	saveTimeout = revocationPoll / 4
 )
 
 // revocations is the gateway's copy of the registry's list of revoked tokens.
@@ -136,7 +136,7 @@ func (r *revocations) saveApart(running *sync.WaitGroup) error {
 	case err := <-r.saving:
 		r.saving, r.dirty = nil, r.dirty || err != nil
 		return err
-	case <-time.After(savePatience):
+	case <-time.After(saveTimeout):
 		return nil
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meridian/internal/grid/control"
-	"meridian/internal/registry/request"
+	"meridian/internal/protocol/control"
+	"meridian/internal/statemachine/registry/request"
 )
 
 // Whatever the file holds and the registry answers, no older list brings a token back, and a restart

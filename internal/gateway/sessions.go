@@ -6,20 +6,20 @@ import (
 	"sync"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
+	"meridian/internal/protocol/grid"
 )
 
 const (
-	maxPooled  = 256 << 10
-	pooledLife = grid.SessionLife / 4 // well inside the time that a service remembers a session
-	poolSweep  = 30 * time.Second
+	maxPooled = 256 << 10
+	pooledTTL = grid.SessionTTL / 4 // well inside the time that a service remembers a session
+	poolSweep = 30 * time.Second
 )
 
 // A sessionPool lends identities to calls that come without one. A session carries one call at a time, and
 // comes back only if that call has had its turn or was refused as overloaded, so one call's failure never
 // leaves a gap before another's. A session for each call would do as much, but its record would stay in the
-// service for SessionLife; here each call's acknowledgement frees the outcome of the one before.
+// service for SessionTTL; here each call's acknowledgement frees the outcome of the one before.
 type sessionPool struct {
 	mu    sync.Mutex
 	idle  map[borrower][]pooledSession // oldest first
@@ -42,7 +42,7 @@ func (p *sessionPool) take(to borrower, claims *token.Claims, now time.Time) poo
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if idle := p.idle[to]; len(idle) > 0 {
-		if s := idle[len(idle)-1]; now.Sub(s.used) < pooledLife {
+		if s := idle[len(idle)-1]; now.Sub(s.used) < pooledTTL {
 			p.idle[to] = idle[:len(idle)-1]
 			p.count--
 			return s
@@ -72,7 +72,7 @@ func (p *sessionPool) sweep(now time.Time) {
 	}
 	p.swept, p.count = now, 0
 	for to, idle := range p.idle {
-		idle = slices.DeleteFunc(idle, func(s pooledSession) bool { return now.Sub(s.used) >= pooledLife })
+		idle = slices.DeleteFunc(idle, func(s pooledSession) bool { return now.Sub(s.used) >= pooledTTL })
 		if p.idle[to] = idle; len(idle) == 0 {
 			delete(p.idle, to)
 		}

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"meridian/internal/connlimit"
+	"meridian/internal/platform/connlimit"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
 )
 
 // An endless connection always has more to be read.

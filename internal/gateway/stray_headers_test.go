@@ -8,8 +8,8 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/outcome"
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
+	"meridian/internal/protocol/outcome"
 )
 
 func TestACallDoesNotRunWithAHeaderThatWouldBeIgnored(t *testing.T) {

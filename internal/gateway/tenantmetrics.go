@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/admin"
-	"meridian/internal/token"
+	"meridian/internal/gateway/admin"
+	"meridian/internal/identity/token"
 )
 
 // usageTimeout leaves a scrape the time for its other metrics while the registry is down.

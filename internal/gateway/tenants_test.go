@@ -8,7 +8,7 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/token"
+	"meridian/internal/identity/token"
 )
 
 // The roles that docs/tenants.md promises, written out apart from the table that enforces them. All else is refused.

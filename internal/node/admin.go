@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"meridian/internal/connlimit"
-	"meridian/internal/topology"
+	"meridian/internal/identity/topology"
+	"meridian/internal/platform/connlimit"
 )
 
 const maxAdminConnections = 512

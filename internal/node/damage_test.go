@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"meridian/internal/grid"
-	"meridian/internal/topology"
-	"meridian/internal/topology/fliptest"
+	"meridian/internal/identity/topology"
+	"meridian/internal/identity/topology/fliptest"
+	"meridian/internal/protocol/grid"
 )
 
 var founders = []topology.Member{member(0, 1, "a:1"), member(1, 1, "b:1"), member(2, 1, "c:1")}

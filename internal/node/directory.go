@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"meridian/internal/grid"
-	"meridian/internal/topology"
+	"meridian/internal/identity/topology"
+	"meridian/internal/protocol/grid"
 )
 
 var (
@@ -150,8 +150,8 @@ type lateSave struct {
 	done chan error
 }
 
-// savePatience is how long a gateway's connections may wait for its disk.
-const savePatience = time.Second
+// saveTimeout is how long a gateway's connections may wait for its disk.
+const saveTimeout = time.Second
 
 var errSlowDisk = errors.New("the disk has yet to take it")
 
@@ -178,7 +178,7 @@ func (d *directory) save(learned map[topology.Name]topology.Member) error {
 	select {
 	case err := <-done:
 		return err
-	case <-time.After(savePatience):
+	case <-time.After(saveTimeout):
 		d.late = &lateSave{of, done}
 		return errSlowDisk
 	}

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"syscall"
 
-	"meridian/internal/process"
+	"meridian/internal/identity/topology"
 	"meridian/internal/replica"
-	"meridian/internal/topology"
+	"meridian/internal/storage/disk"
 )
 
 // Found makes the first disk of a new group's replica. It works once for each folder: a replica that has
@@ -113,6 +113,6 @@ func replicaConfig(folder topology.Folder, config *topology.Config) replica.Conf
 	t.CopyBytesPerSecond = cmp.Or(given.CopyBytesPerSecond, t.CopyBytesPerSecond)
 	return replica.Config{
 		Self: config.ID(), Replicas: config.Grid.Replicas, OldDisks: config.Grid.OldDisks,
-		FS: process.Disk(), Dir: folder.Path(config.Data), Log: slog.New(slog.DiscardHandler), Tuning: t,
+		FS: disk.FS(), Dir: folder.Path(config.Data), Log: slog.New(slog.DiscardHandler), Tuning: t,
 	}
 }

@@ -9,21 +9,21 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/process"
-	"meridian/internal/provision"
-	"meridian/internal/registry/request"
-	"meridian/internal/topology"
+	"meridian/internal/identity/topology"
+	"meridian/internal/node/provision"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/request"
 )
 
 const (
 	// The registry is asked this often if nothing is amiss: rarely, but before the connection is closed.
 	directoryInterval = time.Minute
 	// While some peer can't be reached it is asked more often: quickly at first, in case the peer is new.
-	minDirectoryGap   = 100 * time.Millisecond
-	maxDirectoryGap   = 2 * time.Second
-	directoryPatience = time.Second
+	minDirectoryGap  = 100 * time.Millisecond
+	maxDirectoryGap  = 2 * time.Second
+	directoryTimeout = time.Second
 )
 
 // A follower keeps a directory up with the registry's. Nothing waits for it: it matters only for a group
@@ -94,7 +94,7 @@ func (f *follower) ask(ctx context.Context, replica uint16) bool {
 			f.directory.log.Error("can't save the registry's directory", "error", err)
 		}
 		return ok
-	case <-time.After(directoryPatience):
+	case <-time.After(directoryTimeout):
 	case <-ctx.Done():
 	}
 	return false

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/registry/request"
-	"meridian/internal/topology"
+	"meridian/internal/identity/topology"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/request"
 )
 
 // Whatever the registry answers, what a node learns from it is what the node knows after a restart.

@@ -10,20 +10,20 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/console"
 	"meridian/internal/gateway"
-	"meridian/internal/grid"
-	"meridian/internal/process"
-	"meridian/internal/program"
-	"meridian/internal/provision"
-	"meridian/internal/router"
+	"meridian/internal/gateway/console"
+	"meridian/internal/gateway/router"
+	"meridian/internal/identity/token"
+	"meridian/internal/identity/topology"
+	"meridian/internal/node/program"
+	"meridian/internal/node/provision"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
-	"meridian/internal/token"
-	"meridian/internal/topology"
 )
 
 const (
-	shutdownPatience = 5 * time.Second // for requests that are under way
+	shutdownTimeout = 5 * time.Second // for requests that are under way
 	// lease must be the same at all gateways, since the one that retires a group waits for the others' to end.
 	lease = 10 * time.Second
 )
@@ -98,7 +98,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		return nil
 	}
 	g.GiveNotice()
-	grace, cancelGrace := context.WithTimeout(context.Background(), shutdownPatience)
+	grace, cancelGrace := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancelGrace()
 	return errors.Join(g.Shutdown(grace), <-served)
 }

@@ -6,17 +6,17 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/process"
-	"meridian/internal/provision"
-	"meridian/internal/registry/request"
-	"meridian/internal/router"
+	"meridian/internal/gateway/router"
+	"meridian/internal/node/provision"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/request"
 )
 
 const (
-	registryPatience = 5 * time.Second
-	registryRetry    = 100 * time.Millisecond
-	introduceEvery   = 2 * time.Second
+	registryTimeout = 5 * time.Second
+	registryRetry   = 100 * time.Millisecond
+	introduceEvery  = 2 * time.Second
 )
 
 // addFirstGroups tells the registry, which starts empty, of the groups that the grid began with. Every
@@ -53,7 +53,7 @@ func (n *node) introduce(ctx context.Context) {
 // submit reports whether the registry has decided on a command, either way.
 func submit(ctx context.Context, r *router.Router, command *request.Command) bool {
 	done := make(chan error, 1)
-	r.Submit(grid.Registry, command.Encode(), registryPatience, func(response []byte, err error) {
+	r.Submit(grid.Registry, command.Encode(), registryTimeout, func(response []byte, err error) {
 		if err == nil {
 			_, err = request.Decode(response, nil)
 		}

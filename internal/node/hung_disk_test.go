@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/topology"
+	"meridian/internal/identity/topology"
+	"meridian/internal/protocol/grid"
 )
 
 func TestAGatewayGoesOnMeetingNodesWhileItsDiskHangs(t *testing.T) {

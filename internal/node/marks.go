@@ -11,10 +11,11 @@ import (
 	"slices"
 	"strings"
 
-	"meridian/internal/formats"
-	"meridian/internal/program"
+	"meridian/internal/identity/topology"
+	"meridian/internal/node/program"
+	"meridian/internal/protocol/versions"
 	"meridian/internal/replica"
-	"meridian/internal/topology"
+	"meridian/internal/replica/formats"
 )
 
 // ownerPrefix begins the name of an empty file that says whose data a folder holds. See formats.Mark for why it is a name.
@@ -36,7 +37,7 @@ type marks struct {
 	data  string
 	owner string
 	// from are the formats that this build has been ordered to take over from, if it has.
-	from formats.Set
+	from versions.Set
 	// fenced says that the node was fenced when it started. An emptied disk gets that mark again.
 	fenced bool
 }
@@ -108,11 +109,11 @@ func (m marks) check() error {
 	return nil
 }
 
-func (m marks) compare(set formats.Set) error {
+func (m marks) compare(set versions.Set) error {
 	if m.from != nil && slices.Equal(set, m.from) {
 		return nil
 	}
-	if err := formats.Compare("the data in "+m.data, set, "this build", formats.Current); err != nil {
+	if err := versions.Compare("the data in "+m.data, set, "this build", formats.Current); err != nil {
 		return fmt.Errorf("%w: %w. Run the build that wrote it", errForeign, err)
 	}
 	return nil
@@ -144,7 +145,7 @@ func writeMarks(folders []string, names ...string) error {
 }
 
 // newest returns the latest formats that any of the folders is marked with, or nil.
-func (m marks) newest() (newest formats.Set) {
+func (m marks) newest() (newest versions.Set) {
 	for _, dir := range m.folders() {
 		sets, _ := formats.Marked(dir)
 		newest = slices.MaxFunc(append(sets, newest), slices.Compare)
@@ -156,7 +157,7 @@ func (m marks) newest() (newest formats.Set) {
 // so nothing is synced: after a power cut the node's program.Mark still starts this build.
 func (m marks) takeOver() error {
 	for _, dir := range m.folders() {
-		if old := filepath.Join(dir, m.from.Mark()); m.from != nil && exists(old) {
+		if old := filepath.Join(dir, formats.MarkOf(m.from)); m.from != nil && exists(old) {
 			if err := os.Rename(old, filepath.Join(dir, formats.Mark())); err != nil {
 				return err
 			}

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
-	"meridian/internal/formats"
-	"meridian/internal/grid"
-	"meridian/internal/provision"
+	"meridian/internal/node/provision"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/replica"
+	"meridian/internal/replica/formats"
 )
 
 func foundedMarks(t *testing.T, ids ...grid.NodeID) (all []marks) {

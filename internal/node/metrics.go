@@ -6,11 +6,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"meridian/internal/grid/control"
-	"meridian/internal/transport"
+	"meridian/internal/platform/transport"
+	"meridian/internal/protocol/control"
 )
 
-const scrapePatience = 2 * time.Second
+const scrapeTimeout = 2 * time.Second
 
 // labels are the only ones that a node's metrics have, so a grid's series grow with its nodes and with
 // nothing else: not with its services, nor with its pairs of groups.
@@ -47,7 +47,7 @@ func (m replicaMetrics) Collect(out chan<- prometheus.Metric) {
 	s.gauge("replica_group_size", "Replicas in this replica's group.", float64(m.config.Grid.Replicas))
 	s.counter("replica_reopens_total", "Times that the replica has stopped on an error and been opened again.", m.reopens.Load())
 	s.health(m.askHealth(false))
-	if load := m.ask(&control.Question{Kind: &control.Question_Load{Load: &control.LoadQuestion{}}}, scrapePatience).Load; load != nil {
+	if load := m.ask(&control.Question{Kind: &control.Question_Load{Load: &control.LoadQuestion{}}}, scrapeTimeout).Load; load != nil {
 		s.load(load)
 	}
 }

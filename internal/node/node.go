@@ -19,16 +19,17 @@ import (
 	"syscall"
 	"time"
 
-	"meridian/internal/formats"
-	"meridian/internal/grid"
-	"meridian/internal/pki"
-	"meridian/internal/process"
-	"meridian/internal/program"
+	"meridian/internal/identity/pki"
+	"meridian/internal/identity/topology"
+	"meridian/internal/node/program"
+	"meridian/internal/platform/process"
+	"meridian/internal/platform/transport"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/versions"
+	"meridian/internal/replica/formats"
 	"meridian/internal/sandbox"
-	"meridian/internal/timeline"
-	"meridian/internal/topology"
-	"meridian/internal/transport"
-	"meridian/internal/world"
+	"meridian/internal/tracing/timeline"
 )
 
 // A node is what replicas and gateways have in common. It outlasts the lives of a replica that reopens.
@@ -64,8 +65,8 @@ type life struct {
 	ready func() bool
 }
 
-// stopPatience has room for a gateway's notice and its last requests, and ends before systemd's does.
-const stopPatience = 20 * time.Second
+// stopTimeout has room for a gateway's notice and its last requests, and ends before systemd's does.
+const stopTimeout = 20 * time.Second
 
 // Run runs the node of a folder until ctx ends, and then stops it cleanly. The configuration is the
 // folder's, with whatever the caller has overridden.
@@ -111,9 +112,9 @@ func (n *node) runUntilStopped(ctx context.Context) error {
 	select {
 	case err := <-ended:
 		return err
-	case <-time.After(stopPatience):
+	case <-time.After(stopTimeout):
 		return fmt.Errorf("node %v has not stopped cleanly in %v, and %w: suspect its disk. It was stopping for this: %w",
-			n.config.ID(), stopPatience, errHung, context.Cause(ctx))
+			n.config.ID(), stopTimeout, errHung, context.Cause(ctx))
 	}
 }
 
@@ -188,7 +189,7 @@ func (n *node) isGateway() bool { return n.config.ID().Group == grid.Gateways }
 // checkDisk returns a successor if the disk needs another program. It refuses data that is not this node's before any peer
 // hears of it, and that is checked again once the data is locked.
 func (n *node) checkDisk() error {
-	var data formats.Set
+	var data versions.Set
 	var refusal error
 	if !n.isGateway() {
 		marks, err := newMarks(n.folder, n.config)
@@ -241,6 +242,7 @@ func (n *node) connect(stop func(error)) error {
 	n.retirees = openRetirees(n.folder, n.log)
 	n.upgrader, n.surveyor = newUpgrader(n, credentials), newSurveyor(n)
 	n.transport = transport.New(transport.Config{
+		Formats:     formats.Current,
 		Credentials: credentials, Directory: n.directory, Retired: n.retirees.has, Node: n, Foreign: n.upgrader.greet, Log: n.log,
 	})
 	n.directory.changed, n.directory.replaced = n.transport.Refresh, stop

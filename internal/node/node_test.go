@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/provision"
-	"meridian/internal/topology"
+	"meridian/internal/identity/topology"
+	"meridian/internal/node/provision"
+	"meridian/internal/protocol/grid"
 )
 
 // Whole nodes are tested as processes, in the packages localgrid and deploy.

@@ -9,13 +9,14 @@ import (
 	"slices"
 	"strings"
 
-	"meridian/internal/formats"
-	"meridian/internal/grid"
-	"meridian/internal/program"
+	"meridian/internal/identity/topology"
+	"meridian/internal/node/program"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/versions"
 	"meridian/internal/replica"
+	"meridian/internal/replica/formats"
 	"meridian/internal/sandbox"
-	"meridian/internal/store"
-	"meridian/internal/topology"
+	"meridian/internal/storage/store"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 // converts a copy of the last checkpoint, and leaves the modules in use compiled in the node's cache.
 func Rehearse(folder topology.Folder, config *topology.Config, r program.Rehearsal) error {
 	if slices.Compare(r.From, formats.Current) > 0 {
-		return formats.Compare("the running build", r.From, "this one", formats.Current)
+		return versions.Compare("the running build", r.From, "this one", formats.Current)
 	}
 	if config.ID().Group == grid.Gateways {
 		ctx, cancel := context.WithCancel(context.Background())

@@ -12,21 +12,22 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/host"
-	"meridian/internal/process"
+	"meridian/internal/identity/topology"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/replica"
 	"meridian/internal/sandbox"
-	"meridian/internal/topology"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/storage/disk"
+	"meridian/internal/storage/diskspace"
 )
 
 const (
-	minReopenWait    = 50 * time.Millisecond
-	maxReopenWait    = 10 * time.Second
-	handOverPatience = 3 * time.Second
-	admissionPoll    = 50 * time.Millisecond
+	minReopenWait   = 50 * time.Millisecond
+	maxReopenWait   = 10 * time.Second
+	handOverTimeout = 3 * time.Second
+	admissionPoll   = 50 * time.Millisecond
 )
 
 // A keeper keeps a replica open. When it stops, the keeper opens it again, and the replica heals itself.
@@ -82,7 +83,7 @@ func (k *keeper) openReserve() error {
 	if sharesDisk(k.config, k.data.Name()) {
 		return nil
 	}
-	ballast, err := process.OpenBallast(filepath.Join(k.data.Name(), reserveDir))
+	ballast, err := disk.OpenBallast(filepath.Join(k.data.Name(), reserveDir))
 	if err != nil {
 		return fmt.Errorf("opening the disk's reserve: %w", err)
 	}
@@ -221,7 +222,7 @@ func (k *keeper) handOver(r *replica.Replica) {
 	r.HandOver(func() { close(done) })
 	select {
 	case <-done:
-	case <-time.After(handOverPatience):
+	case <-time.After(handOverTimeout):
 		k.log.Warn("stopping without having handed over")
 	}
 }
@@ -244,23 +245,23 @@ func (k *keeper) askHealth(proveDisks bool) *control.Health {
 	if !last.Ready && last.Role != "leader" { // it may not have opened yet, and only a leader's answer says more
 		return last
 	}
-	if health := k.ask(q, scrapePatience).Health; health != nil {
+	if health := k.ask(q, scrapeTimeout).Health; health != nil {
 		return health
 	}
 	last = proto.CloneOf(k.health())
-	last.Ready, last.WaitingFor = false, cmp.Or(last.WaitingFor, fmt.Sprintf("its disk or a processor: it has not answered in %v", scrapePatience))
+	last.Ready, last.WaitingFor = false, cmp.Or(last.WaitingFor, fmt.Sprintf("its disk or a processor: it has not answered in %v", scrapeTimeout))
 	return last
 }
 
 // ask returns an empty report if the replica is closed, or too busy to answer in time.
-func (k *keeper) ask(q *control.Question, patience time.Duration) *control.Report {
+func (k *keeper) ask(q *control.Question, waitLimit time.Duration) *control.Report {
 	answer := make(chan *control.Report, 1)
 	if r := k.open.Load(); r != nil {
 		go r.Ask(q, func(report *control.Report) { answer <- report }) // its lane may borrow the goroutine, and hang
 		select {
 		case report := <-answer:
 			return report
-		case <-time.After(patience):
+		case <-time.After(waitLimit):
 		}
 	}
 	return new(control.Report)

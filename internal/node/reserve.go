@@ -5,7 +5,7 @@ import (
 	"errors"
 	"os"
 
-	"meridian/internal/topology"
+	"meridian/internal/identity/topology"
 )
 
 // A peersReserve keeps members, as JSON, even on a full disk.

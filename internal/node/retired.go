@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"meridian/internal/grid"
-	"meridian/internal/topology"
+	"meridian/internal/identity/topology"
+	"meridian/internal/protocol/grid"
 )
 
 // retirees are the groups that have left the grid. Their machines get handed back with their keys on them.

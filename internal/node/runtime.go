@@ -9,8 +9,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/topology"
+	"meridian/internal/identity/topology"
+	"meridian/internal/protocol/grid"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/process"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/replica"
+	"meridian/internal/storage/diskspace"
 )
 
 const spacePoll = 500 * time.Millisecond

@@ -12,10 +12,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/formats"
-	"meridian/internal/process"
-	"meridian/internal/program"
+	"meridian/internal/node/program"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/versions"
 	"meridian/internal/replica"
+	"meridian/internal/replica/formats"
 )
 
 // A stager gets a node ready for a rollout that has yet to be ordered, and says how far the node is. Every decision is left
@@ -123,15 +124,15 @@ func (s *stager) obey(ctx context.Context, signed *apiv1.SignedStaging) error {
 	go func() {
 		defer close(next.ended)
 		defer next.cancel()
-		next.err = s.stage(ctx, program.SumOf(wanted.Program), formats.Parse(wanted.Formats))
+		next.err = s.stage(ctx, program.SumOf(wanted.Program), versions.Parse(wanted.Formats))
 	}()
 	return errWorking
 }
 
-func (s *stager) stage(ctx context.Context, sum program.Sum, to formats.Set) error {
+func (s *stager) stage(ctx context.Context, sum program.Sum, to versions.Set) error {
 	n := s.node
 	if slices.Compare(to, formats.Current) < 0 {
-		return formats.Compare("the new program", to, "the running one", formats.Current)
+		return versions.Compare("the new program", to, "the running one", formats.Current)
 	}
 	running, err := program.OwnSum()
 	if err != nil {

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"meridian/internal/process"
-	"meridian/internal/program"
+	"meridian/internal/node/program"
+	"meridian/internal/platform/process"
 )
 
 // A successor is why a node has stopped, if its process is to go on with another program.

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/topology"
+	"meridian/internal/identity/topology"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/upgrade"
 )
 

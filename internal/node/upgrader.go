@@ -7,11 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian/internal/formats"
-	"meridian/internal/grid"
-	"meridian/internal/pki"
-	"meridian/internal/process"
-	"meridian/internal/program"
+	"meridian/internal/identity/pki"
+	"meridian/internal/node/program"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/versions"
+	"meridian/internal/replica/formats"
 	"meridian/internal/upgrade"
 )
 
@@ -150,7 +151,7 @@ func (u *upgrader) run(ctx context.Context, stop func(error)) {
 }
 
 func (u *upgrader) mark(order *upgrade.Order) (path string, err error) {
-	programs, mark := u.node.programs, program.Mark{Program: program.SumOf(order.Program), From: formats.Current, To: formats.Of(order.To)}
+	programs, mark := u.node.programs, program.Mark{Program: program.SumOf(order.Program), From: formats.Current, To: versions.Of(order.To)}
 	if err := programs.Obtain(mark.Program); err != nil {
 		return "", err
 	}

@@ -5,24 +5,24 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 )
 
-// A replica that has diverged can't tell. So an entry is *witnessed* only once a majority has run it to the same trace,
+// A replica that has diverged can't tell. So an entry is *verified* only once a majority has run it to the same trace,
 // and until then nothing that follows from it leaves a replica's memory:
 //
 //   - A leader's answers, slices and acknowledgements wait (Replica.hold), and so do the digests on which followers would
 //     skip the entry's handlers. A replica that reads a transcript therefore never makes a majority.
 //   - So does any replica's answer to a question.
 //   - A checkpoint is cut, but not written. Exports, moves and catch-ups read only checkpoints.
-//   - The stable index passes it only once a later entry says that it is witnessed. So no log is cut beyond it, no source frees a
+//   - The stable index passes it only once a later entry says that it is verified. So no log is cut beyond it, no source frees a
 //     copy for it, and whoever is asked for a stable state can find out from the log whether it has had that.
 //
 // A disk thus holds a state that a majority has had, and the log since. A replica that can't get witnesses, because its
 // peers differ or are gone, falls back on that: see rerun.
 //
-// Followers tell their leader of each trace that they reach. The leader puts what is witnessed in the next entry, which tells
+// Followers tell their leader of each trace that they reach. The leader puts what is verified in the next entry, which tells
 // every replica, in any later replay too, whether it has diverged. A follower that can't wait for that asks its peers.
 //
 // journal/L32-a-diverged-replica-is-believed.md has the costs, and what no such rule can do.
@@ -32,15 +32,15 @@ type mark struct{ index, trace uint64 }
 
 // witnessing is what a replica knows of how far its state is a majority's. It belongs to the control lane.
 type witnessing struct {
-	witnessed mark
-	logged    uint64 // the last index of which an entry that we have applied says so
-	peers     [grid.MaxReplicas]testimony
-	held      []pending // in order of index
+	verified mark
+	logged   uint64 // the last index of which an entry that we have applied says so
+	peers    [grid.MaxReplicas]testimony
+	held     []pending // in order of index
 
 	questionBytes int    // in held
 	asked         uint64 // the last index that the peers were asked about
-	told          uint64 // the last witnessed one of which a leader has told its followers
-	stalledTicks  int    // for which something has waited, and nothing has been witnessed
+	told          uint64 // the last verified one of which a leader has told its followers
+	stalledTicks  int    // for which something has waited, and nothing has been verified
 
 	lastRecorded *mark     // by the log, when peers first vouched for this state: see takeFromPeers
 	mismatch     *mismatch // nil unless the state has been dropped, and waits for a peer's
@@ -57,7 +57,7 @@ type testimony struct {
 	ahead mark
 }
 
-// A pending is something that waits for an entry to be witnessed.
+// A pending is something that waits for an entry to be verified.
 type pending struct {
 	index   uint64
 	release func()
@@ -67,8 +67,8 @@ type pending struct {
 	since  time.Duration
 }
 
-// hold calls release once an entry that we have applied is witnessed, and after all that was held before. It never does if
-// the state is dropped first. A leader makes no entry while MaxUnwitnessed wait, and that bounds what is held.
+// hold calls release once an entry that we have applied is verified, and after all that was held before. It never does if
+// the state is dropped first. A leader makes no entry while MaxUnverified wait, and that bounds what is held.
 func (r *Replica) hold(index uint64, release func()) {
 	g := &r.state.agreement
 	g.held = append(g.held, pending{index: index, release: release})
@@ -79,7 +79,7 @@ func (r *Replica) holdAnswer(index uint64, bytes int, report *control.Report, do
 	g := &r.state.agreement
 	refuse := func() { done(&control.Report{Error: "no majority has confirmed this replica's state"}) }
 	switch {
-	case index <= g.witnessed.index:
+	case index <= g.verified.index:
 		done(report)
 	case r.limits.MaxQueuedBytes.Reached(g.questionBytes):
 		refuse()
@@ -139,12 +139,12 @@ func (r *Replica) hear(from uint16, f traceFrame) {
 		if p.last = said; p.ahead.index == 0 {
 			p.ahead = said
 		}
-		// One that has had our state may know it to be witnessed, by a trace that we have yet to reach.
-		if same, _ := r.compare(said); same && said.index <= f.witnessed.index {
+		// One that has had our state may know it to be verified, by a trace that we have yet to reach.
+		if same, _ := r.compare(said); same && said.index <= f.verified.index {
 			r.learn(said)
 		}
 	}
-	r.learn(f.witnessed)
+	r.learn(f.verified)
 	r.countWitnesses()
 }
 
@@ -166,8 +166,8 @@ func (r *Replica) learn(m mark) {
 }
 
 func (g *witnessing) advance(m mark) {
-	if m.index > g.witnessed.index {
-		g.witnessed, g.stalledTicks = m, 0
+	if m.index > g.verified.index {
+		g.verified, g.stalledTicks = m, 0
 	}
 }
 
@@ -182,7 +182,7 @@ func (r *Replica) countWitnesses() {
 		for _, m := range [...]mark{p.ahead, p.last} {
 			if same, differs := r.compare(m); same {
 				p.agreed = max(p.agreed, m.index)
-			} else if differs && m.index > g.witnessed.index {
+			} else if differs && m.index > g.verified.index {
 				r.inquire() // which has all peers speak of one index
 				if sharing(peers, m) >= majority {
 					r.onDiverged(m.index)
@@ -217,13 +217,13 @@ func sharing(peers []testimony, m mark) (n int) {
 // release lets go of all that need wait no longer.
 func (r *Replica) release() {
 	g := &r.state.agreement
-	for len(g.held) > 0 && g.held[0].index <= g.witnessed.index {
+	for len(g.held) > 0 && g.held[0].index <= g.verified.index {
 		first := g.held[0]
 		g.held[0] = pending{}
 		g.held, g.questionBytes = g.held[1:], g.questionBytes-first.bytes
 		first.release()
 	}
-	if index := g.cut; index != 0 && index <= g.witnessed.index {
+	if index := g.cut; index != 0 && index <= g.verified.index {
 		generation := r.state.generation
 		g.cut = 0
 		r.applier.lane.Do(func() { r.applier.writeHeld(generation) })
@@ -240,14 +240,14 @@ func (r *Replica) seekWitnesses() {
 		return
 	}
 	if r.leader == nil { // otherwise there is nobody better to ask
-		g.refuseHeld(func(since time.Duration) bool { return r.limits.WitnessPatience.Reached(now - since) })
+		g.refuseHeld(func(since time.Duration) bool { return r.limits.WitnessTimeout.Reached(now - since) })
 	}
-	if r.leader != nil && g.told < g.witnessed.index && g.witnessed.index == r.log.Last() {
-		g.told = g.witnessed.index // no entry is coming that would say so
+	if r.leader != nil && g.told < g.verified.index && g.verified.index == r.log.Last() {
+		g.told = g.verified.index // no entry is coming that would say so
 		r.tellPeers(r.testify(s.applied))
 	}
 	_, differing := s.inquiry.differing()
-	if g.witnessed.index >= s.applied || len(g.held)+len(differing) == 0 && g.cut == 0 {
+	if g.verified.index >= s.applied || len(g.held)+len(differing) == 0 && g.cut == 0 {
 		g.stalledTicks = 0
 		return
 	}
@@ -257,7 +257,7 @@ func (r *Replica) seekWitnesses() {
 	if !s.inquiry.open {
 		r.tellPeers(traceFrame{asks: true, index: s.applied})
 	}
-	if !r.limits.WitnessPatience.Reached(time.Duration(g.stalledTicks) * r.tickInterval()) {
+	if !r.limits.WitnessTimeout.Reached(time.Duration(g.stalledTicks) * r.tickInterval()) {
 		return
 	}
 	if g.stalledTicks%r.ticksPerSecond() == 0 {
@@ -265,9 +265,9 @@ func (r *Replica) seekWitnesses() {
 	}
 	switch r.inquire(); {
 	case !g.stalled(): // that has helped
-	case g.cut != 0 && s.checkpoint < min(g.needed, g.witnessed.index, r.urgentlyNeeded()):
+	case g.cut != 0 && s.checkpoint < min(g.needed, g.verified.index, r.urgentlyNeeded()):
 		r.rerun("a peer needs a state, and the latest has no witnesses")
-	case len(differing) > 0 && r.reranFrom != g.witnessed.index:
+	case len(differing) > 0 && r.reranFrom != g.verified.index:
 		r.rerun("its state differs from a peer's, and no majority can say which is right")
 	}
 }
@@ -288,7 +288,7 @@ func (r *Replica) urgentlyNeeded() uint64 {
 // stalled reports whether something has waited for witnesses for a whole tick.
 func (g *witnessing) stalled() bool { return g.stalledTicks > 1 }
 
-// readAhead learns what the entries that aren't known to be committed say is witnessed, which is true whether or not they are.
+// readAhead learns what the entries that aren't known to be committed say is verified, which is true whether or not they are.
 func (r *Replica) readAhead() {
 	for _, recorded := range r.recordedIn(r.node.Commit(), r.log.Last()) {
 		r.learn(recorded)
@@ -296,7 +296,7 @@ func (r *Replica) readAhead() {
 	r.release()
 }
 
-// readBack learns what the entries up to an applied index say is witnessed. A state that came from a checkpoint has not run
+// readBack learns what the entries up to an applied index say is verified. A state that came from a checkpoint has not run
 // them, and followers with full logs may take no other entry until its leader has made those stable.
 func (r *Replica) readBack(index uint64) {
 	g := &r.state.agreement
@@ -307,7 +307,7 @@ func (r *Replica) readBack(index uint64) {
 	}
 }
 
-// recordedIn yields the index of each entry from the last back to the one after another, with what it says is witnessed.
+// recordedIn yields the index of each entry from the last back to the one after another, with what it says is verified.
 func (r *Replica) recordedIn(after, last uint64) iter.Seq2[uint64, mark] {
 	return func(yield func(uint64, mark) bool) {
 		for index := last; index > after; index-- {
@@ -316,20 +316,20 @@ func (r *Replica) recordedIn(after, last uint64) iter.Seq2[uint64, mark] {
 				r.fail(err)
 				return
 			}
-			if entry, err := r.build.OpenEntry(entries[0].Data); err == nil && !yield(index, loggedIn(entry.Facts)) {
+			if entry, err := r.build.OpenEntry(entries[0].Data); err == nil && !yield(index, loggedIn(entry.Observations)) {
 				return
 			}
 		}
 	}
 }
 
-func loggedIn(facts *control.Facts) mark {
-	return mark{facts.GetWitnessed(), facts.GetWitnessedTrace()}
+func loggedIn(observations *control.Observations) mark {
+	return mark{observations.GetVerifiedIndex(), observations.GetVerifiedTrace()}
 }
 
 // A rerun is a replay of the log from the checkpoint on disk, which a fault that doesn't repeat leaves no trace in.
 type rerun struct {
-	target mark // the last that is witnessed, of which a checkpoint is cut
+	target mark // the last that is verified, of which a checkpoint is cut
 	former mark // how far the state that was dropped had got
 }
 
@@ -340,8 +340,8 @@ const rerunEvent = "log run again"
 func (r *Replica) rerun(why string) {
 	s := &r.state
 	r.cfg.Log.Warn("running the log again from the last checkpoint", "why", why, "checkpoint", s.checkpoint, "index", s.applied)
-	r.reranFrom = s.agreement.witnessed.index
-	again := rerun{s.agreement.witnessed, mark{s.applied, s.trace}}
+	r.reranFrom = s.agreement.verified.index
+	again := rerun{s.agreement.verified, mark{s.applied, s.trace}}
 	r.reopenState(rerunEvent, func(done func()) {
 		if err := r.store.Rewind(); err != nil {
 			r.fail(err)
@@ -363,7 +363,7 @@ func (a *applier) checkRerun(now mark) {
 		})
 	}
 	if now == a.rerun.target {
-		a.witnessed = now
+		a.verified = now
 	} else if now.index == a.rerun.target.index {
 		recorded := a.rerun.target
 		a.rerun.target = mark{}
@@ -373,12 +373,12 @@ func (a *applier) checkRerun(now mark) {
 }
 
 // checkLogged reports false if an entry says that a majority has had another trace than ours.
-func (a *applier) checkLogged(facts *control.Facts) bool {
-	logged := loggedIn(facts)
+func (a *applier) checkLogged(observations *control.Observations) bool {
+	logged := loggedIn(observations)
 	a.logged = max(a.logged, logged.index)
 	trace, known := a.r.traces.at(logged.index)
-	if known && trace == logged.trace && logged.index > a.witnessed.index {
-		a.witnessed = logged
+	if known && trace == logged.trace && logged.index > a.verified.index {
+		a.verified = logged
 	}
 	return !known || trace == logged.trace
 }

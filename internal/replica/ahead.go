@@ -3,8 +3,8 @@ package replica
 import (
 	"bytes"
 
-	"meridian/internal/machine"
-	"meridian/internal/wire"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/machine"
 )
 
 // A group with full disks leaves slices in their stream, and gets its space back by giving services away. So what it must hear
@@ -38,7 +38,7 @@ func (k *link) gatherAhead() (messages []byte) {
 	return messages
 }
 
-func (c *courier) takeAhead(k *link, messages []byte) {
+func (c *streamSender) takeAhead(k *link, messages []byte) {
 	if len(messages) == 0 || k.refused == (need{}) || bytes.Equal(messages, k.logged) {
 		return
 	}

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"meridian/internal/limits"
+	"meridian/internal/platform/limits"
 )
 
 // A budget is how much work, in fuel's worth, each entry may do. Too little leaves the machine lane idle

@@ -1,6 +1,6 @@
 package replica
 
-import "meridian/internal/grid"
+import "meridian/internal/protocol/grid"
 
 // A leader knows its followers' disks only as they were. If those fill just as it logs a large entry, a majority can't take that
 // entry, nor any behind it that would free space. Raft has one way to take an entry back: a leader that lacks it. So the leader
@@ -12,7 +12,7 @@ func (r *Replica) large(bytes int64) bool {
 }
 
 // noteLeastLarge outlasts the term, so that a leader with a larger disk than its followers' stands last too.
-func (f *facts) noteLeastLarge() {
+func (f *observations) noteLeastLarge() {
 	least := f.r.space.Usage().LargeEntry()
 	for _, s := range f.standings {
 		if s.GetDisk() != nil {
@@ -42,16 +42,16 @@ func (r *Replica) burdened() bool {
 func (l *leader) blocked() bool {
 	r, now := l.r, l.r.world.Elapsed()
 	index, bytes := r.burden()
-	logged := index != 0 && l.facts.disksTooSmall(bytes, index) >= grid.Majority(r.cfg.Replicas)
+	logged := index != 0 && l.observations.disksTooSmall(bytes, index) >= grid.Majority(r.cfg.Replicas)
 	queued := len(l.batches) > 0 && r.large(int64(len(l.batches[0]))) && l.wouldBlock(len(l.batches[0]))
 	if !logged && !queued {
 		l.unblockedAt = now
 	}
-	return r.limits.SpacePatience.Reached(now - l.unblockedAt)
+	return r.limits.SpaceTimeout.Reached(now - l.unblockedAt)
 }
 
 // disksTooSmall counts the live replicas that have no space for an entry, and lack it.
-func (f *facts) disksTooSmall(bytes int64, index uint64) (n int) {
+func (f *observations) disksTooSmall(bytes int64, index uint64) (n int) {
 	for i, s := range f.standings {
 		if s.GetDisk() != nil && f.r.node.Live(i) && usageOf(s.Disk).Entries() < bytes && f.r.node.Lacks(i, index) {
 			n++

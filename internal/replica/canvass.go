@@ -3,9 +3,9 @@ package replica
 import (
 	"time"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/storage/diskspace"
 )
 
 // A leader logs the credit of the replicas that it hears. If too few of those have space, the others may be dead, or only cut off
@@ -20,7 +20,7 @@ type canvass struct {
 func roomy(c *control.DiskCredit) bool { return c != nil && usageOf(c).Allows(diskspace.Growth) }
 
 // roomyAmong counts those of some replicas that have space, as far as we can tell: one that we don't hear is taken to have it.
-func (f *facts) roomyAmong(among func(index int) bool) (n int) {
+func (f *observations) roomyAmong(among func(index int) bool) (n int) {
 	for i, s := range f.standings {
 		if among(i) && (!f.r.node.Live(i) || roomy(s.GetDisk()) && !f.outdated(s.Disk)) {
 			n++
@@ -30,14 +30,14 @@ func (f *facts) roomyAmong(among func(index int) bool) (n int) {
 }
 
 // hearsTooLittleSpace reports whether services can't grow on the disks that we hear, but might with the rest.
-func (f *facts) hearsTooLittleSpace() bool {
+func (f *observations) hearsTooLittleSpace() bool {
 	majority := grid.Majority(len(f.standings))
 	return (f.creditInDoubt || f.credit != nil && !roomy(f.credit)) &&
 		f.roomyAmong(f.r.node.Live) < majority && f.roomyAmong(func(int) bool { return true }) >= majority
 }
 
 // askAround is called at each tick.
-func (f *facts) askAround() {
+func (f *observations) askAround() {
 	r, now := f.r, f.r.world.Elapsed()
 	if now-f.canvass.askedAt < r.cfg.Limits.Consensus.ElectionTimeout.Get() || !f.hearsTooLittleSpace() {
 		return
@@ -51,14 +51,14 @@ func (f *facts) askAround() {
 }
 
 // mayLeadRoomier rules out a follower that would find its own disk short beside a roomy majority's, and so hand back.
-func (f *facts) mayLeadRoomier(index int) bool {
+func (f *observations) mayLeadRoomier(index int) bool {
 	own := f.standings[index].GetDisk()
 	return own != nil && usageOf(own).Allows(diskspace.LogBacklog) && f.maySucceed(index, f.keepsUp) && !f.gaveBack(index)
 }
 
 // gaveBack reports whether we have lately handed over to a follower for relief, and lead again. It may be unable to
 // commit anything, and each try then stops the group for seconds.
-func (f *facts) gaveBack(index int) bool {
+func (f *observations) gaveBack(index int) bool {
 	const tenures = 30
 	at := f.r.relievedAt[index]
 	return at != 0 && at < f.r.leader.since && f.r.world.Elapsed()-at < tenures*f.r.limits.LeastTenure.Get()
@@ -82,12 +82,12 @@ func (r *Replica) onCanvass(from int, c *control.Canvass) {
 	case c.Step == control.Canvass_ROOMY && follows:
 		r.sendCanvass(int(r.known.Index), control.Canvass_REACHED, from)
 	case c.Step == control.Canvass_REACHED && r.leader != nil && c.Replica < uint32(r.cfg.Replicas):
-		r.leader.facts.canvass.reachedAt[from][c.Replica] = r.world.Elapsed()
+		r.leader.observations.canvass.reachedAt[from][c.Replica] = r.world.Elapsed()
 	}
 }
 
 // reachesMoreSpace returns a follower under which services could grow, if they can't under us. Of several, it is the roomiest.
-func (f *facts) reachesMoreSpace() (successor int, ok bool) {
+func (f *observations) reachesMoreSpace() (successor int, ok bool) {
 	r, now := f.r, f.r.world.Elapsed()
 	if !f.hearsTooLittleSpace() || !r.limits.LeastTenure.Reached(now-r.leader.since) {
 		return 0, false

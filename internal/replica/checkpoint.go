@@ -5,19 +5,19 @@ import (
 	"sync"
 	"time"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/machine"
-	"meridian/internal/store"
-	"meridian/internal/world"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/store"
 )
 
 // entryOverheadBytes is what an entry takes on disk beyond its data, on average, by its padding.
 const entryOverheadBytes = 2048
 
 // checkpoints is the applier's record of what is on disk. A checkpoint is cut between two entries, and
-// written by another lane while the machine goes on, once its entry is witnessed (agreement.go).
+// written by another lane while the machine goes on, once its entry is verified (agreement.go).
 //
 // One is due by its age, by the bytes of log or of unwritten state, or by the time that a restart would spend
 // replaying the log. The bytes say little of that time: a short call may compute for long, or use many keys
@@ -110,15 +110,15 @@ func (a *applier) takeReplayCost() time.Duration {
 	return cost
 }
 
-func (a *applier) applied(bytes int, facts *control.Facts) {
-	if a.replayLeft -= time.Duration(facts.GetReplayMicros()) * time.Microsecond; a.replayLeft <= 0 {
+func (a *applier) applied(bytes int, observations *control.Observations) {
+	if a.replayLeft -= time.Duration(observations.GetReplayMicros()) * time.Microsecond; a.replayLeft <= 0 {
 		a.r.limits.ReplayTime.Use()
 	}
 	if a.bytesLeft -= int64(bytes + entryOverheadBytes); a.bytesLeft <= 0 || a.replayLeft <= 0 {
 		a.hasTurn = true
 		a.awaitTurn(a.r.cfg.Replicas)
 	}
-	if facts.GetPinImage() && a.leader == nil && !a.starved && a.rerun.target.index == 0 {
+	if observations.GetPinImage() && a.leader == nil && !a.starved && a.rerun.target.index == 0 {
 		a.imageDue = true
 		a.stock()
 	}
@@ -130,7 +130,7 @@ func (a *applier) applied(bytes int, facts *control.Facts) {
 func (a *applier) storeBehind() bool { return a.writing && a.r.store.Dirty() > 2*a.dirtyLimit() }
 
 // overfull reports whether all entries must. The others may go on for longer only if the cache and the disk have room.
-// A checkpoint that waits for witnesses holds none up: one of the next MaxUnwitnessed ends that wait.
+// A checkpoint that waits for witnesses holds none up: one of the next MaxUnverified ends that wait.
 func (a *applier) overfull() bool {
 	return a.held == nil && a.storeBehind() && (a.starved || !a.r.space.Usage().Allows(diskspace.Growth) ||
 		a.r.store.Dirty() > min(3*a.dirtyLimit(), a.r.cfg.CacheBytes*2/3))
@@ -291,6 +291,6 @@ func (a *applier) share(trace uint64, identical []store.SpaceID) {
 // provideMemory has memory made ready if the cache is growing. It may be called from any lane that uses the store.
 func (r *Replica) provideMemory() {
 	if r.store.WantsMemory() {
-		r.chore.Do(r.store.Provide)
+		r.task.Do(r.store.Provide)
 	}
 }

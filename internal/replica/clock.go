@@ -3,10 +3,10 @@ package replica
 import (
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/machine"
-	"meridian/internal/world"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/machine"
 )
 
 // This file finds the steady time that a leader puts in the log, and wall.go the wall time. machine/clock.go says
@@ -106,18 +106,18 @@ func (c *leaderClock) take(s *control.Standing) {
 
 // knowsTime reports whether the leader can stamp an entry.
 func (l *leader) knowsTime() bool {
-	return l.facts.steady.known && l.facts.wall.known && !l.awaitsClocks()
+	return l.observations.steady.known && l.observations.wall.known && !l.awaitsClocks()
 }
 
-// stamp returns the steady time for an entry, and its facts with the wall time added if that has changed.
-func (l *leader) stamp(facts *control.Facts) (grid.Time, *control.Facts) {
-	now := l.facts.steady.now()
-	l.facts.steady.continues = 0
+// stamp returns the steady time for an entry, and its observations with the wall time added if that has changed.
+func (l *leader) stamp(observations *control.Observations) (grid.Time, *control.Observations) {
+	now := l.observations.steady.now()
+	l.observations.steady.continues = 0
 	if l.r.cfg.Limits.Clock.WallPrecision.Exceeded(l.wallChange()) {
-		if facts == nil {
-			facts = new(control.Facts)
+		if observations == nil {
+			observations = new(control.Observations)
 		}
-		facts.Wall = new(int64(now.Add(l.wallOffset())))
+		observations.Wall = new(int64(now.Add(l.wallOffset())))
 	}
-	return now, facts
+	return now, observations
 }

@@ -6,15 +6,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian/internal/consensus"
-	"meridian/internal/diskspace"
-	"meridian/internal/formats"
-	"meridian/internal/grid"
-	"meridian/internal/host"
-	"meridian/internal/limits"
-	"meridian/internal/machine"
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/versions"
+	"meridian/internal/replica/consensus"
+	"meridian/internal/replica/formats"
 	"meridian/internal/sandbox"
-	"meridian/internal/timeline"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/diskspace"
+	"meridian/internal/tracing/timeline"
 	"meridian/internal/upgrade"
 )
 
@@ -35,7 +36,7 @@ type Config struct {
 	Load func(code []byte) (sandbox.Program, error)
 	// Cached, if set, returns a module that this machine has compiled before, or else nil. It too is called from any lane.
 	Cached func(hash [32]byte) sandbox.Template
-	// NewStopwatch, if set, lets a leader time its services. It is called for each crew.
+	// NewStopwatch, if set, lets a leader time its services. It is called for each shard.
 	NewStopwatch func() host.Stopwatch
 	Log          *slog.Logger
 	// Stopped is called once, from any goroutine, when the replica can't go on: a write has failed, a
@@ -50,7 +51,7 @@ type Config struct {
 	// Convert reads the checkpoint at which an earlier build has stopped. It is nil if no layout has changed.
 	Convert machine.Converter
 	// Formats, if set, take the place of this build's, and the first of them that of its entries. So a simulation plays later builds.
-	Formats formats.Set
+	Formats versions.Set
 
 	Limits *limits.Set // nil for the defaults
 	Tuning
@@ -102,7 +103,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		CacheBytes:         512 << 20,
-		BlockCacheBytes:    64 << 20, // Pebble divides a smaller one into only four shards, whose locks the crews fight for
+		BlockCacheBytes:    64 << 20, // Pebble divides a smaller one into only four shards, whose locks the shards fight for
 		SegmentBytes:       4 << 20,
 		Direct:             true,
 		CheckpointBytes:    24 << 20,

@@ -3,12 +3,12 @@ package replica
 import (
 	"google.golang.org/protobuf/proto"
 
-	"meridian/internal/grid/control"
+	"meridian/internal/protocol/control"
 )
 
 // A replica's state may lack what clients have been told, even if it leads: it may have been deposed without knowing,
 // or have yet to apply the last entries of an earlier term. So a question that must not be answered from such a state
-// waits until the leader has applied an entry that it made after the question came, and that is witnessed. A majority has then taken that
+// waits until the leader has applied an entry that it made after the question came, and that is verified. A majority has then taken that
 // entry, so no other leader had committed anything that it lacks. Questions that wait together share one entry.
 
 // A read is a question that waits for such an entry.
@@ -52,7 +52,7 @@ func (w *reads) needEntry(last uint64) bool {
 	return len(w.waiting) > 0 && w.waiting[len(w.waiting)-1].after >= last
 }
 
-// settle answers the questions that came before an entry which is witnessed.
+// settle answers the questions that came before an entry which is verified.
 func (w *reads) settle(applied uint64) {
 	for len(w.waiting) > 0 && w.waiting[0].after < applied {
 		first := w.waiting[0]

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/host"
-	"meridian/internal/machine"
-	"meridian/internal/store"
-	"meridian/internal/transfer"
-	"meridian/internal/world"
+	"meridian/internal/platform/world"
+	"meridian/internal/replica/transfer"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/store"
 )
 
 // This file joins the copies of arriving services (host/copy.go) to the lanes that fetch and verify them.
@@ -37,8 +37,8 @@ func (a *applier) onCopies(copies []transfer.Status) {
 
 // copyChanged goes on after a copy has been opened or verified between two entries.
 func (a *applier) copyChanged() {
-	if chores := a.takeChores(); chores != nil {
-		a.report(chores, nil)
+	if tasks := a.takeTasks(); tasks != nil {
+		a.report(tasks, nil)
 		a.verifyCopies()
 		a.run()
 	}

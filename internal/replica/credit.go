@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/storage/diskspace"
 )
 
 // credits is what a leader knows of its replicas' disks.
@@ -35,14 +35,14 @@ func newCredits(r *Replica) credits {
 
 // reviewCredit logs the highest credit that a majority of the replicas give. Only live ones count, since it
 // takes a majority of those to commit. But a short silence should delay calls, and not have them rejected.
-func (f *facts) reviewCredit() {
+func (f *observations) reviewCredit() {
 	var live, lately []*control.DiskCredit
 	now := f.r.world.Elapsed()
 	for i, s := range f.standings {
 		if s.GetDisk() != nil && f.r.node.Live(i) && !f.outdated(s.Disk) {
 			live, f.lastLive[i] = append(live, s.Disk), liveCredit{s.Disk, now}
 		}
-		if !f.r.limits.SpacePatience.Reached(now - f.lastLive[i].at) {
+		if !f.r.limits.SpaceTimeout.Reached(now - f.lastLive[i].at) {
 			lately = append(lately, f.lastLive[i].credit)
 		}
 	}
@@ -58,13 +58,13 @@ func (f *facts) reviewCredit() {
 }
 
 // majorityUsage means nothing until a credit has been logged.
-func (f *facts) majorityUsage() diskspace.Usage {
+func (f *observations) majorityUsage() diskspace.Usage {
 	return diskspace.Usage{Available: f.available, Reserve: f.credit.GetReserve()}
 }
 
 // outdated reports whether the group has written much since a credit was measured, as when its replica is slow to apply.
 // Another program may have taken that disk meanwhile, so no replica is to be filled on its account.
-func (f *facts) outdated(c *control.DiskCredit) bool {
+func (f *observations) outdated(c *control.DiskCredit) bool {
 	own := f.r.disk.credit
 	return own != nil && (own.Limit-own.Available)-(c.Limit-c.Available) > 2*usageOf(c).Batch()
 }
@@ -72,7 +72,7 @@ func (f *facts) outdated(c *control.DiskCredit) bool {
 // majorityCredit returns the highest credit that a majority of the replicas reach, or nil if too few have given one.
 // The majority that has space to grow need not be the one that has space to answer reads, since only growth and
 // other writes must leave room for a replica's next compaction.
-func (f *facts) majorityCredit(given []*control.DiskCredit) *control.DiskCredit {
+func (f *observations) majorityCredit(given []*control.DiskCredit) *control.DiskCredit {
 	majority := grid.Majority(len(f.standings))
 	if len(given) < majority {
 		return nil
@@ -90,7 +90,7 @@ func (f *facts) majorityCredit(given []*control.DiskCredit) *control.DiskCredit 
 }
 
 // short reports whether a replica's disk is so much fuller than a majority's that it will soon fall behind.
-func (f *facts) short(index int) bool {
+func (f *observations) short(index int) bool {
 	own := f.standings[index].GetDisk()
 	return own != nil && !usageOf(own).Allows(diskspace.LogBacklog) && f.available > 2*max(own.Available, own.Reserve/16)
 }
@@ -110,8 +110,8 @@ func (l *leader) hasSpaceFor(n need) bool { return l.hasSpaceBeside(n, l.r.disk.
 
 func (l *leader) hasSpaceBeside(n need, streams int64) bool {
 	d := &l.r.disk // the replicas' figures may not show the slices that were taken lately
-	usage := diskspace.Usage{Available: l.facts.available - d.taken[0] - d.taken[1], Reserve: l.facts.credit.GetReserve()}
+	usage := diskspace.Usage{Available: l.observations.available - d.taken[0] - d.taken[1], Reserve: l.observations.credit.GetReserve()}
 	bytes := 2 * (d.waiting - d.streams + int64(l.queuedBytes+n.bytes))
-	return n.rank == diskspace.Essential || l.facts.credit == nil ||
+	return n.rank == diskspace.Essential || l.observations.credit == nil ||
 		usage.Spare(n.rank) >= bytes && usage.Spare(diskspace.Message) >= bytes+streams
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian/internal/limits"
-	"meridian/internal/store"
+	"meridian/internal/platform/limits"
+	"meridian/internal/storage/store"
 )
 
 // L440: a snapshot finds damage in a copy only after that has been dropped and erased. Damage to a table that is still in use

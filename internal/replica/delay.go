@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/limits"
+	"meridian/internal/platform/limits"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/handover"
-	"meridian/internal/world"
 )
 
 // Each replica measures, in the same way, how long calls would wait for it if it led. Package handover compares those delays.

@@ -9,18 +9,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian/internal/consensus"
-	"meridian/internal/diskspace"
-	"meridian/internal/machine"
-	"meridian/internal/store"
-	"meridian/internal/wal"
+	"meridian/internal/replica/consensus"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/store"
+	"meridian/internal/storage/wal"
 )
 
 // ErrFormat means that the disk or the log holds something that a build with other formats has written.
 var ErrFormat = errors.New("this build can't read this replica's data")
 
-// maxIntakeBytes is the most of a copy that is lost in a crash, and the size of its tables.
-const maxIntakeBytes = 32 << 20
+// maxIngestBytes is the most of a copy that is lost in a crash, and the size of its tables.
+const maxIngestBytes = 32 << 20
 
 // What a replica keeps in its folder.
 const (
@@ -111,7 +111,7 @@ func (r *Replica) openLog(early wal.EarlyReader) (err error) {
 func (r *Replica) storeOptions() store.Options {
 	return store.Options{
 		CacheBytes: r.cfg.CacheBytes, BlockCacheBytes: r.cfg.BlockCacheBytes, MaxPile: r.cfg.MaxPile, Log: r.cfg.Log, OnDamage: r.fail,
-		IntakeBytes: min(128*r.cfg.PageBytes, maxIntakeBytes), Space: r.space, UnrankedCompactions: r.cfg.UnrankedCompactions,
+		IngestBytes: min(128*r.cfg.PageBytes, maxIngestBytes), Space: r.space, UnrankedCompactions: r.cfg.UnrankedCompactions,
 	}
 }
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/limits"
-	"meridian/internal/world"
+	"meridian/internal/platform/limits"
+	"meridian/internal/platform/world"
+	"meridian/internal/storage/diskspace"
 )
 
 // A disk that hangs gives no error, and its replica goes on answering heartbeats. In an idle group nothing else would

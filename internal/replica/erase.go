@@ -3,10 +3,10 @@ package replica
 import (
 	"time"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/machine"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/diskspace"
 )
 
 // A replica that can't write a checkpoint can't free anything by following its group: a deletion frees space only
@@ -24,7 +24,7 @@ import (
 // erasure belongs to the control lane.
 type erasure struct {
 	unstarvedAt time.Duration // when it last could write a checkpoint and take entries
-	starvedLong bool          // that is more than SpacePatience ago
+	starvedLong bool          // that is more than SpaceTimeout ago
 
 	request     uint64 // see control.Standing
 	requestedAt time.Duration
@@ -46,7 +46,7 @@ func (r *Replica) reviewErasure(usage diskspace.Usage) {
 	if d.unstarvedAt == 0 || r.state.restoring || !d.starved && usage.Allows(diskspace.Checkpoint) {
 		d.unstarvedAt = now
 	}
-	d.starvedLong = r.limits.SpacePatience.Reached(now - d.unstarvedAt)
+	d.starvedLong = r.limits.SpaceTimeout.Reached(now - d.unstarvedAt)
 	r.reviewRequest()
 	base, _ := r.log.Base()
 	spare := usage.Spare(diskspace.CatchUp) + r.log.Bytes(base) // the log gives way: see squeeze.go
@@ -69,7 +69,7 @@ func (r *Replica) reviewRequest() {
 	switch wanted := !r.state.restoring && r.state.fed < r.node.Stable() && (d.starvedLong || d.behindAt != 0); {
 	case !wanted:
 		d.request = 0
-	case d.request == 0 || r.limits.SpacePatience.Reached(now-d.requestedAt):
+	case d.request == 0 || r.limits.SpaceTimeout.Reached(now-d.requestedAt):
 		d.request, d.requestedAt = r.world.Random()|1, now
 		r.stand()
 	}
@@ -98,7 +98,7 @@ func (r *Replica) restoreIfItFits(atLeast uint64, why string) {
 	if d.behindAt == 0 {
 		d.behindAt = now
 	}
-	if !r.space.Usage().Low() || r.leader != nil || r.limits.SpacePatience.Reached(now-d.behindAt) {
+	if !r.space.Usage().Low() || r.leader != nil || r.limits.SpaceTimeout.Reached(now-d.behindAt) {
 		r.restore(atLeast, why)
 	}
 }
@@ -121,7 +121,7 @@ func (r *Replica) onNoSpace() {
 		r.cfg.Log.Warn("the disk has no space for a peer's state")
 		fetched, _ := r.puller.CatchUpProgress()
 		d.squeeze.speed = float64(fetched-d.fetchedBytes) / max(now-d.catchUpAt, 1).Seconds()
-		d.retryAt = now + limits.SpaceInterval.Use() + min(4*(now-d.catchUpAt), limits.ImagePatience.Get())
+		d.retryAt = now + limits.SpaceInterval.Use() + min(4*(now-d.catchUpAt), limits.ImageTimeout.Get())
 		r.erase()
 		r.settle()
 	})
@@ -151,7 +151,7 @@ func (r *Replica) leaveState() {
 }
 
 // allowErasures answers the requests of those replicas whose states the group has no need of.
-func (f *facts) allowErasures() {
+func (f *observations) allowErasures() {
 	stable := f.r.node.Stable()
 	for i, s := range f.standings {
 		if s.GetEraseRequest() != 0 && s.Applied < stable && f.r.node.InTouch(i) && f.heldSince(stable, f.requestedAt[i]) {
@@ -161,7 +161,7 @@ func (f *facts) allowErasures() {
 }
 
 // heldSince reports whether a majority is in touch, and has said since some time that it keeps states at an index or later.
-func (f *facts) heldSince(index uint64, since time.Duration) bool {
+func (f *observations) heldSince(index uint64, since time.Duration) bool {
 	holders := 0
 	for i, s := range f.standings {
 		if f.counted(s) >= index && s.GetEraseRequest() == 0 && f.heardAt[i] > since && (i == int(f.r.cfg.Self.Index) || f.r.node.InTouch(i)) {
@@ -175,7 +175,7 @@ func (f *facts) heldSince(index uint64, since time.Duration) bool {
 //
 // A starved replica may have applied all that there is, in memory, and its state is then not older than the stable
 // index. So if a majority has space, that replica is told to stop applying, and an entry is made for it to miss.
-func (f *facts) adviseOnSpace(to int, s *control.Standing) {
+func (f *observations) adviseOnSpace(to int, s *control.Standing) {
 	r := f.r
 	if to == int(r.cfg.Self.Index) || r.state.restoring || r.disk.credit == nil || !s.Starved && s.Applied != 0 {
 		return

@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/timeline"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/tracing/timeline"
 )
 
 const maxGateways = 1024
@@ -81,7 +81,7 @@ func (r *Replica) noteGateway(from sender, kind grid.FrameKind, content []byte) 
 		}
 	}
 	if r.gateways[from.Index] = g; kind == grid.FrameProbe && r.leader != nil {
-		r.leader.facts.readClocks()
+		r.leader.observations.readClocks()
 	}
 }
 
@@ -89,7 +89,7 @@ func (r *Replica) noteGateway(from sender, kind grid.FrameKind, content []byte) 
 func (r *Replica) gatewayClocks() (clocks []*control.GatewayClock) {
 	for _, index := range slices.Sorted(maps.Keys(r.gateways)) {
 		g := r.gateways[index]
-		if age := r.world.Elapsed() - g.clockAt; g.clock != nil && !r.cfg.Limits.Clock.ReadingLife.Exceeded(age) {
+		if age := r.world.Elapsed() - g.clockAt; g.clock != nil && !r.cfg.Limits.Clock.ReadingTTL.Exceeded(age) {
 			now := &control.Clock{Shown: g.clock.Shown + int64(age), Followed: g.clock.Followed + int64(age), Gateways: g.clock.Gateways}
 			clocks = append(clocks, &control.GatewayClock{Index: uint32(index), Clock: now})
 		}
@@ -99,7 +99,7 @@ func (r *Replica) gatewayClocks() (clocks []*control.GatewayClock) {
 
 // hearsGateway reports whether any has lately probed this replica, as each does with or without work.
 func (r *Replica) hearsGateway() bool {
-	lately := max(r.cfg.Limits.Clock.ReadingLife.Get(), 2*r.cfg.Limits.Router.SurveyEvery.Get())
+	lately := max(r.cfg.Limits.Clock.ReadingTTL.Get(), 2*r.cfg.Limits.Router.SurveyEvery.Get())
 	for _, g := range r.gateways {
 		if g.clock != nil && g.unheard <= lately {
 			return true
@@ -118,7 +118,7 @@ func (r *Replica) tickGateways() {
 // gatewayWaits returns the long waits that gateways have lately told of.
 func (r *Replica) gatewayWaits() (waits []*control.LongWait) {
 	for _, index := range slices.Sorted(maps.Keys(r.gateways)) {
-		if g := r.gateways[index]; r.world.Elapsed()-g.clockAt <= r.cfg.Limits.Clock.ReadingLife.Get() {
+		if g := r.gateways[index]; r.world.Elapsed()-g.clockAt <= r.cfg.Limits.Clock.ReadingTTL.Get() {
 			waits = append(waits, g.clock.GetLongWaits()...)
 		}
 	}

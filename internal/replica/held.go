@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian/internal/world"
+	"meridian/internal/platform/world"
 )
 
 // A heldLane is a lane that runs nothing until it is released. The control lane is one, because other lanes begin

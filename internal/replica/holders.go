@@ -3,10 +3,10 @@ package replica
 import (
 	"slices"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/host"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/storage/diskspace"
 )
 
 // A move is committed on the word of a majority that holds its copy, so that one holder outlives any minority, even if the source is
@@ -22,7 +22,7 @@ import (
 // the paused move is given up.
 
 // counted returns the index up to which a replica counts toward the stable one.
-func (f *facts) counted(s *control.Standing) uint64 {
+func (f *observations) counted(s *control.Standing) uint64 {
 	if slices.ContainsFunc(s.GetLacking(), f.binds) {
 		return 0
 	}
@@ -31,8 +31,8 @@ func (f *facts) counted(s *control.Standing) uint64 {
 
 // binds reports whether a move may rest on its holders by now. We log that only on the word of those in touch. But until we have
 // applied all that an earlier leader logged, it may have done so on the word of any.
-func (f *facts) binds(move uint64) bool {
-	checks := f.r.state.chores.Checks
+func (f *observations) binds(move uint64) bool {
+	checks := f.r.state.tasks.Checks
 	i := slices.IndexFunc(checks, func(c host.Check) bool { return uint64(c.Move) == move })
 	if i < 0 {
 		return true
@@ -43,12 +43,12 @@ func (f *facts) binds(move uint64) bool {
 			possible++
 		}
 	}
-	logged := f.agreed[chore{move: checks[i].Move, stage: control.Ready_VERIFIED}].logged
+	logged := f.agreed[task{move: checks[i].Move, stage: control.Ready_VERIFIED}].logged
 	return checks[i].Passed || logged || possible >= grid.Majority(len(f.standings))
 }
 
 // holdersKeepUp reports whether a majority has verified a copy, and is behind no index that we or an earlier leader have called stable.
-func (f *facts) holdersKeepUp(move grid.MoveID) bool {
+func (f *observations) holdersKeepUp(move grid.MoveID) bool {
 	index, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 {
 		if !slices.Contains(s.Verified, uint64(move)) {
 			return 0
@@ -59,7 +59,7 @@ func (f *facts) holdersKeepUp(move grid.MoveID) bool {
 }
 
 // reviewStable raises the stable index, and gives up the moves that keep it back at too high a price.
-func (f *facts) reviewStable() {
+func (f *observations) reviewStable() {
 	r, logged := f.r, f.r.state.agreement.logged
 	stable, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 { return f.counted(s) })
 	r.node.LearnStable(min(stable, logged))
@@ -68,12 +68,12 @@ func (f *facts) reviewStable() {
 	keptBytes := r.log.Bytes(r.node.Stable()) - r.log.Bytes(min(unheld, logged))
 	full := f.credit != nil && !usageOf(f.credit).Allows(diskspace.Growth)
 	costly := keptBytes > 0 && (full || keptBytes > r.space.Usage().Reserve)
-	unsettled := slices.ContainsFunc(r.state.chores.Reached, func(index uint64) bool { return r.node.Stable() < index && index <= min(unheld, logged) })
+	unsettled := slices.ContainsFunc(r.state.tasks.Reached, func(index uint64) bool { return r.node.Stable() < index && index <= min(unheld, logged) })
 	if !unsettled {
 		f.unhinderedAt = r.world.Elapsed()
 	}
 	hinders := r.cfg.Limits.Transfer.UnavailableAfter.Exceeded((r.world.Elapsed() - f.unhinderedAt) / 4)
-	for _, c := range r.state.chores.Checks {
+	for _, c := range r.state.tasks.Checks {
 		lacks := func(s *control.Standing) bool { return slices.Contains(s.GetLacking(), uint64(c.Move)) }
 		if (costly || hinders && c.Paused) && slices.ContainsFunc(f.standings, lacks) && f.binds(uint64(c.Move)) {
 			f.refuse(c.Move)
@@ -91,7 +91,7 @@ func (r *Replica) fetchIfLogIsKept() {
 		s.unstable, s.unstableAt = s.agreement.logged, now
 	} else if r.cfg.Limits.Transfer.UnavailableAfter.Exceeded(now - s.unstableAt) {
 		s.unstableAt = now
-		for _, c := range s.chores.Checks {
+		for _, c := range s.tasks.Checks {
 			if c.Paused && c.Lacking {
 				r.puller.Lane.Do(func() { r.puller.Need(c.Move) })
 			}

@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"meridian/internal/host"
-	"meridian/internal/store"
-	"meridian/internal/wal"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/storage/store"
+	"meridian/internal/storage/wal"
 )
 
 // Holdings are the parts of a replica that say what it holds. They are for the simulation, which runs one lane at a

@@ -6,12 +6,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/host"
-	"meridian/internal/registry/request"
-	"meridian/internal/store"
-	"meridian/internal/wire"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/storage/store"
 )
 
 // Health says how the replica is. It may be called from any goroutine; the caller must not change it.
@@ -121,7 +121,7 @@ func (r *Replica) answer(q *control.Question, done func(*control.Report)) {
 		h := proto.CloneOf(r.Health())
 		h.Clock, h.GatewayClocks = &control.Clock{Shown: int64(r.world.Now()), Followed: int64(r.wall.Now())}, r.gatewayClocks()
 		if r.leader != nil {
-			h.Streams, h.GroupTime = r.leader.courier.backlogs(), int64(r.leader.wallTime())
+			h.Streams, h.GroupTime = r.leader.streamSender.backlogs(), int64(r.leader.wallTime())
 			h.GatewayWaits = r.gatewayWaits()
 		}
 		r.describeSlowness(h)
@@ -142,7 +142,7 @@ func (r *Replica) answer(q *control.Question, done func(*control.Report)) {
 				return
 			}
 			if !asItIs {
-				done = a.onceWitnessed(done)
+				done = a.onceVerified(done)
 			}
 			if q.GetExport() != nil {
 				a.export(q.GetExport(), done)
@@ -164,8 +164,8 @@ func (r *Replica) answersAsItIs(q *control.Question) bool {
 		helpless && proto.Unmarshal(q.GetRegistry(), query) == nil && (query.GetDirectory() != nil || query.GetSurvey() != nil)
 }
 
-// onceWitnessed returns a function that passes a report on once the present state is witnessed. That may be called from any lane.
-func (a *applier) onceWitnessed(done func(*control.Report)) func(*control.Report) {
+// onceVerified returns a function that passes a report on once the present state is verified. That may be called from any lane.
+func (a *applier) onceVerified(done func(*control.Report)) func(*control.Report) {
 	r, generation, index := a.r, a.generation, a.machine.Index()
 	return func(report *control.Report) {
 		bytes := readBytes + proto.Size(report)
@@ -181,14 +181,14 @@ func (a *applier) onceWitnessed(done func(*control.Report)) func(*control.Report
 
 func catchingUp() *control.Report { return &control.Report{Error: "this replica is catching up"} }
 
-func (c *courier) backlogs() (backlogs []*control.Backlog) {
+func (c *streamSender) backlogs() (backlogs []*control.Backlog) {
 	for _, k := range c.all {
 		if len(k.slices) == 0 && k.waiting == 0 {
 			continue
 		}
 		b := &control.Backlog{Group: uint32(k.group), Bytes: int64(k.waiting)}
 		if len(k.slices) > 0 {
-			b.AgeNanos = int64(max(0, c.l.facts.steady.now().Sub(k.slices[0].At)))
+			b.AgeNanos = int64(max(0, c.l.observations.steady.now().Sub(k.slices[0].At)))
 		}
 		// The age alone would call a stream stalled that is only far behind. A new leader that has seen no
 		// acknowledgement yet has nothing but the age.

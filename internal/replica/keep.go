@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/store"
-	"meridian/internal/wal"
+	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/store"
+	"meridian/internal/storage/wal"
 )
 
 // Until a takeover is stable, a majority may be waiting for the copy, with the source out of reach. They can't give up
@@ -31,7 +31,7 @@ func (a *applier) lend(finals []*store.Duplicate) {
 	if len(a.finals)+len(finals) == 0 {
 		return
 	}
-	unsettled := slices.Sorted(maps.Values(a.chores.Kept))
+	unsettled := slices.Sorted(maps.Values(a.tasks.Kept))
 	a.finals = slices.DeleteFunc(slices.Concat(a.finals, finals), func(d *store.Duplicate) bool {
 		_, found := slices.BinarySearch(unsettled, d.To)
 		return !found || d.At <= a.saved
@@ -45,7 +45,7 @@ func (a *applier) askForCheckpoint(index uint64) { a.wishFor(index, index) }
 // keepFinals returns what the writer's lane must do before it writes a checkpoint of an index.
 //
 // If there is no room for a duplicate, the checkpoint waits as for any other space, and the copy can still be fetched. But the
-// takeover may instead need a peer to be given a state. Or the entry that says it is witnessed may be waiting for this very
+// takeover may instead need a peer to be given a state. Or the entry that says it is verified may be waiting for this very
 // checkpoint, to be logged or to be applied. In those cases the copy is let go if nobody comes for it.
 func (a *applier) keepFinals(index uint64) func() error {
 	r, finals, now := a.r, a.finals, a.r.world.Elapsed()

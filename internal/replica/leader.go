@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/machine"
-	"meridian/internal/stream"
-	"meridian/internal/timeline"
-	"meridian/internal/wire"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/stream"
+	"meridian/internal/storage/diskspace"
+	"meridian/internal/tracing/timeline"
 )
 
 // When a leader makes an entry. Consensus, fsync and packets are paid per entry, on every replica, and cost
@@ -19,16 +19,16 @@ import (
 
 // A leader is a replica's extra duties for one term. It belongs to the control lane.
 type leader struct {
-	r       *Replica
-	since   time.Duration
-	first   uint64 // the log's last index when the term began
-	said    uint64 // the last index that an entry of ours has called witnessed
-	halted  bool   // the log has a halt entry, so no other may be proposed
-	courier courier
-	facts   facts
-	scribes scribes
-	times   proposalTimes
-	reads   reads
+	r            *Replica
+	since        time.Duration
+	first        uint64 // the log's last index when the term began
+	said         uint64 // the last index that an entry of ours has called verified
+	halted       bool   // the log has a halt entry, so no other may be proposed
+	streamSender streamSender
+	observations observations
+	scribes      scribes
+	times        proposalTimes
+	reads        reads
 
 	succession succession
 
@@ -60,22 +60,22 @@ type leader struct {
 func newLeader(r *Replica) *leader {
 	l := &leader{r: r, since: r.world.Elapsed(), first: r.log.Last(), wake: grid.Never}
 	l.unblockedAt, l.succession.idleAt[r.cfg.Self.Index] = l.since, l.since
-	l.courier = courier{l: l, r: r}
-	l.facts = newFacts(r)
+	l.streamSender = streamSender{l: l, r: r}
+	l.observations = newObservations(r)
 	l.halted = r.switchover.logIsHalted()
 	return l
 }
 
 // begin takes the streams as the machine has them, and the overtime that earlier leaders have failed to log.
 func (l *leader) begin(index uint64, streams []stream.Update, overtime []*control.Overtime) {
-	l.whenWitnessed(index, func() { l.courier.begin(streams) })
+	l.whenVerified(index, func() { l.streamSender.begin(streams) })
 	l.r.release()
 	l.r.readBack(index)
 	l.wake, l.overtime = 0, append(l.overtime, overtime...)
 }
 
-// whenWitnessed is the one door by which the results of a leader's entries leave it.
-func (l *leader) whenWitnessed(index uint64, send func()) {
+// whenVerified is the one door by which the results of a leader's entries leave it.
+func (l *leader) whenVerified(index uint64, send func()) {
 	l.r.hold(index, func() {
 		if l.r.leader == l {
 			send()
@@ -92,10 +92,10 @@ func (l *leader) onOutput(index uint64, out *machine.Output, v voucher) {
 	l.backlogged = out.Wake <= out.Now
 	l.budget.entries++
 	l.budget.spent = l.budget.spent || l.backlogged
-	l.whenWitnessed(index, func() {
-		l.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Witnessed, Entry: index})
-		l.courier.update(index, out.Streams)
-		l.courier.askForMissed()
+	l.whenVerified(index, func() {
+		l.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Verified, Entry: index})
+		l.streamSender.update(index, out.Streams)
+		l.streamSender.askForMissed()
 		for _, f := range out.Frames {
 			l.r.sendToGateway(f.Gateway, f.Data)
 		}
@@ -118,7 +118,7 @@ func (l *leader) wouldBlock(size int) bool {
 	if l.r.tooLargeForLog(size) {
 		return true
 	}
-	return l.r.large(int64(size)) && l.facts.credit != nil && int64(size) > l.facts.majorityUsage().Entries()
+	return l.r.large(int64(size)) && l.observations.credit != nil && int64(size) > l.observations.majorityUsage().Entries()
 }
 
 // wouldCrowd reports whether large calls, with those ahead of them, might leave our disk or a majority's no space for any other
@@ -127,18 +127,18 @@ func (l *leader) wouldCrowd(size int) bool {
 	r, usage := l.r, l.r.space.Usage()
 	if int64(size) <= usage.Batch()/4 {
 		return false
-	} else if l.facts.credit != nil {
-		usage.Available = min(usage.Available, l.facts.available)
+	} else if l.observations.credit != nil {
+		usage.Available = min(usage.Available, l.observations.available)
 	}
 	return usage.Spare(diskspace.ClientCall) < r.log.Bytes(r.state.checkpoint)+int64(l.queuedBytes+size)
 }
 
 // wouldFlood reports whether more calls would be on their way than a majority has space for. Even those that are then refused pass through
-// the logs, and no log can be cut until a later entry says that they are witnessed. One entry's worth is always let in.
+// the logs, and no log can be cut until a later entry says that they are verified. One entry's worth is always let in.
 func (l *leader) wouldFlood(size int) bool {
-	majority := l.facts.majorityUsage()
-	bytes := l.r.log.Bytes(l.r.state.agreement.witnessed.index) + int64(l.queuedBytes+size)
-	return l.facts.credit != nil && l.caughtUp() && bytes > max(majority.Batch()/4, majority.Spare(diskspace.ClientCall))
+	majority := l.observations.majorityUsage()
+	bytes := l.r.log.Bytes(l.r.state.agreement.verified.index) + int64(l.queuedBytes+size)
+	return l.observations.credit != nil && l.caughtUp() && bytes > max(majority.Batch()/4, majority.Spare(diskspace.ClientCall))
 }
 
 // fillsEntry reports whether a batch of this size is too large. On a small disk, that is what the log can't always take.
@@ -162,9 +162,9 @@ func (l *leader) enqueue(size int, encode func(machine.Inputs) machine.Inputs) {
 	}
 }
 
-// caughtUp reports whether the entries of earlier terms have been applied and witnessed. Until then it isn't known
+// caughtUp reports whether the entries of earlier terms have been applied and verified. Until then it isn't known
 // which slices the log holds.
-func (l *leader) caughtUp() bool { return l.r.state.agreement.witnessed.index >= l.first }
+func (l *leader) caughtUp() bool { return l.r.state.agreement.verified.index >= l.first }
 
 // hasSpareRoom reports whether the queue has enough room to be worth asking a peer for a window of slices.
 func (l *leader) hasSpareRoom() bool { return l.queuedBytes <= l.r.limits.MaxQueuedBytes.Get()*3/4 }
@@ -240,7 +240,7 @@ func (l *leader) propose() bool {
 	if len(l.batches) > 0 {
 		batch = l.batches[0]
 	}
-	if !l.knowsTime() || l.obstacle(last, commit) != 0 || r.logFull(len(batch)) || l.wouldBlock(len(batch)) || l.facts.creditInDoubt {
+	if !l.knowsTime() || l.obstacle(last, commit) != 0 || r.logFull(len(batch)) || l.wouldBlock(len(batch)) || l.observations.creditInDoubt {
 		return false
 	}
 	at, due := l.due(now, last)
@@ -248,29 +248,29 @@ func (l *leader) propose() bool {
 		return false
 	}
 	at = max(at, l.proposedAt+l.gap(now, last > commit))
-	if rate := l.facts.logRate(); rate > 0 {
+	if rate := l.observations.logRate(); rate > 0 {
 		at = max(at, l.proposedAt+time.Duration(float64(l.proposedBytes)/rate*float64(time.Second)))
 	}
 	if at > now {
 		l.wakeAt(at)
 		return false
 	}
-	stamp, facts := l.stamp(l.gatherFacts())
-	if !r.node.Propose(r.build.Entry(stamp, facts, l.courier.acks(), batch)) {
+	stamp, observations := l.stamp(l.gatherObservations())
+	if !r.node.Propose(r.build.Entry(stamp, observations, l.streamSender.acks(), batch)) {
 		return false // leadership is being handed over
 	}
-	if facts.GetWall() != 0 {
-		l.facts.wall.noteLogged(l.wallOffset())
+	if observations.GetWall() != 0 {
+		l.observations.wall.noteLogged(l.wallOffset())
 	}
-	if facts.GetReplayMicros() > 0 {
+	if observations.GetReplayMicros() > 0 {
 		l.replayCost = 0
 	}
-	l.overtime, l.said = nil, facts.Witnessed
-	l.facts.proposed()
-	l.courier.acksProposed()
+	l.overtime, l.said = nil, observations.VerifiedIndex
+	l.observations.proposed()
+	l.streamSender.acksProposed()
 	l.recordProposal(last+1, len(batch))
 	l.dequeue(batch)
-	l.courier.askForMissed()
+	l.streamSender.askForMissed()
 	l.proposedAt, l.proposedBytes, l.urgent = now, len(batch), false
 	if l.timed == 0 {
 		l.timed, l.timedAt, l.timedBusy = last+1, now, l.budget.busy
@@ -282,14 +282,14 @@ func (l *leader) propose() bool {
 // to the last one.
 func (l *leader) obstacle(last, commit uint64) timeline.Kind {
 	// Followers report at each audited index, so they may have applied up to the next without our knowing.
-	followed := l.facts.majorityApplied + l.r.cfg.Limits.Machine.AuditEntries.Get()
+	followed := l.observations.majorityApplied + l.r.cfg.Limits.Machine.AuditEntries.Get()
 	switch {
 	case l.r.limits.MaxUncommitted.Reached(last - commit):
 		return timeline.AwaitCommit
 	case l.r.limits.MaxUnapplied.Reached(commit - min(commit, l.r.state.applied)):
 		return timeline.AwaitApply
 	case l.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, followed)),
-		l.r.limits.MaxUnwitnessed.Reached(last - min(last, l.r.state.agreement.witnessed.index)):
+		l.r.limits.MaxUnverified.Reached(last - min(last, l.r.state.agreement.verified.index)):
 		return timeline.AwaitFollowers
 	}
 	return 0
@@ -320,7 +320,7 @@ func lowQuantile(estimate, sample time.Duration) time.Duration {
 
 // gap is the least time between the last entry and the next.
 func (l *leader) gap(now time.Duration, committing bool) time.Duration {
-	hurried := l.urgent || l.facts.news != nil || len(l.batches) > 1 || l.backlogged
+	hurried := l.urgent || l.observations.news != nil || len(l.batches) > 1 || l.backlogged
 	switch {
 	case !committing && (hurried || l.r.limits.CrowdMemory.Exceeded(now-l.crowdedAt)):
 		return 0
@@ -329,22 +329,22 @@ func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 	}
 	// Commits are also slow when the leader's one core is busy, and longer entries would only add to that. A slow
 	// flush on every replica is a crowded disk, which fewer entries relieve.
-	slow := max(l.commitTime*5/4, l.facts.quickestFlush*7/4, (l.commitWait-l.r.limits.UsualWait.Use())*3/2)
-	return l.r.limits.MaxGap.Clamp(max(slow, l.courier.pause/2, l.r.limits.MinGap.Get()))
+	slow := max(l.commitTime*5/4, l.observations.quickestFlush*7/4, (l.commitWait-l.r.limits.UsualWait.Use())*3/2)
+	return l.r.limits.MaxGap.Clamp(max(slow, l.streamSender.pause/2, l.r.limits.MinGap.Get()))
 }
 
 // due says when the next entry is wanted, if at all.
 func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool) {
-	if l.queuedBytes > 0 || l.reads.needEntry(last) || l.facts.news != nil || l.owesWord() || l.r.cfg.Limits.Clock.MaxDrift.Exceeded(l.wallChange()) {
+	if l.queuedBytes > 0 || l.reads.needEntry(last) || l.observations.news != nil || l.owesWord() || l.r.cfg.Limits.Clock.MaxDrift.Exceeded(l.wallChange()) {
 		return now, true
 	}
-	at, due = l.courier.acksDue, len(l.courier.unlogged) > 0
+	at, due = l.streamSender.acksDue, len(l.streamSender.unlogged) > 0
 	if l.wake == grid.Never {
 		return at, due
 	}
 	// The wish for an entry is stale while one is on its way, unless the machine has a backlog: then the
 	// next entry should be ready by the time it has finished this one.
-	wait := l.wake.Sub(l.facts.steady.now())
+	wait := l.wake.Sub(l.observations.steady.now())
 	if last > l.r.state.applied && (wait > 0 || last > l.r.node.Commit()) {
 		return at, due
 	}
@@ -354,10 +354,10 @@ func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool
 	return at, true
 }
 
-// owesWord reports whether a takeover can't become stable until an entry says that it is witnessed.
+// owesWord reports whether a takeover can't become stable until an entry says that it is verified.
 func (l *leader) owesWord() bool {
 	g := &l.r.state.agreement
-	return slices.ContainsFunc(l.r.state.chores.Reached, func(index uint64) bool { return l.said < index && index <= g.witnessed.index })
+	return slices.ContainsFunc(l.r.state.tasks.Reached, func(index uint64) bool { return l.said < index && index <= g.verified.index })
 }
 
 // wakeAt has the replica settle at a time that its tick would miss.
@@ -373,15 +373,15 @@ func (l *leader) wakeAt(at time.Duration) {
 // replaySteps is in about how many steps the log counts up to ReplayTime. Most entries then need no figure.
 const replaySteps = 64
 
-func (l *leader) gatherFacts() *control.Facts {
-	f := l.facts.news
+func (l *leader) gatherObservations() *control.Observations {
+	f := l.observations.news
 	if f == nil {
-		f = new(control.Facts)
+		f = new(control.Observations)
 	}
-	witnessed := l.r.state.agreement.witnessed
-	f.Witnessed, f.WitnessedTrace = witnessed.index, witnessed.trace
-	if reach := l.r.state.chores.Reach; len(reach) > 0 {
-		f.Reachable = l.courier.reachable(reach)
+	verified := l.r.state.agreement.verified
+	f.VerifiedIndex, f.VerifiedTrace = verified.index, verified.trace
+	if reach := l.r.state.tasks.Reach; len(reach) > 0 {
+		f.Reachable = l.streamSender.reachable(reach)
 	}
 	if l.scribes.appointed {
 		f.Scribe = new(uint32(l.scribes.index))
@@ -404,11 +404,11 @@ func (l *leader) gatherFacts() *control.Facts {
 
 func (l *leader) tick() {
 	r := l.r
-	l.courier.tick()
-	l.facts.review()
-	l.facts.allowErasures()
-	l.facts.noteLeastLarge()
-	l.facts.askAround()
+	l.streamSender.tick()
+	l.observations.review()
+	l.observations.allowErasures()
+	l.observations.noteLeastLarge()
+	l.observations.askAround()
 	l.appointScribe()
 	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
 	faster, slow := l.fasterSuccessor()
@@ -416,15 +416,15 @@ func (l *leader) tick() {
 		r.cfg.Log.Warn("stepping down, because there is no disk space for an entry that keeps out all others")
 		r.cfg.Event("entry taken back for lack of disk space")
 		r.node.StepDown()
-	} else if !r.fit() || r.leaving || l.facts.short(int(r.cfg.Self.Index)) {
+	} else if !r.fit() || r.leaving || l.observations.short(int(r.cfg.Self.Index)) {
 		l.handOver()
 	} else if slow {
 		l.handOverTo(faster)
-	} else if holder, ok := l.facts.copyHolder(); ok {
+	} else if holder, ok := l.observations.copyHolder(); ok {
 		l.handOverTo(holder)
-	} else if copier, ok := l.facts.otherCopier(); ok {
+	} else if copier, ok := l.observations.otherCopier(); ok {
 		l.handOverTo(copier)
-	} else if successor, ok := l.facts.reachesMoreSpace(); ok {
+	} else if successor, ok := l.observations.reachesMoreSpace(); ok {
 		r.cfg.Log.Warn("this leader can't reach a majority with disk space, and a follower can", "follower", successor)
 		r.relievedAt[successor] = r.world.Elapsed()
 		l.handOverTo(successor)
@@ -433,7 +433,7 @@ func (l *leader) tick() {
 
 // handOver asks the replica that has applied most to lead instead.
 func (l *leader) handOver() {
-	if successor, ok := l.facts.bestFollower(); ok {
+	if successor, ok := l.observations.bestFollower(); ok {
 		l.handOverTo(successor)
 	}
 }

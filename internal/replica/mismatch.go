@@ -56,11 +56,11 @@ func (r *Replica) seekSoundPeer(m *mismatch) {
 		}
 		// Until we hold an entry of the present leader's, a peer's log may record more than ours. But none may come.
 		term, _ := r.log.Term(r.log.Last())
-		m.final = r.known.Known && term == r.known.Term || r.limits.InquiryLife.Reached(r.world.Elapsed()-m.began)
+		m.final = r.known.Known && term == r.known.Term || r.limits.InquiryTTL.Reached(r.world.Elapsed()-m.began)
 	}
 	r.tellPeers(traceFrame{asks: true, index: m.goal.index})
 	before := m.hopeless
-	if m.hopeless = r.limits.WitnessPatience.Reached(r.world.Elapsed() - m.hopedAt); m.hopeless && !before {
+	if m.hopeless = r.limits.WitnessTimeout.Reached(r.world.Elapsed() - m.hopedAt); m.hopeless && !before {
 		r.cfg.Log.Error("no replica in touch gets the results that the log records, so this build may compute differently "+
 			"from the one that wrote it; nothing has been erased", "index", m.index)
 		r.cfg.Event("no replica matches the log")
@@ -78,7 +78,7 @@ func (r *Replica) weighPeer(m *mismatch, f traceFrame) {
 	}
 }
 
-// takeFromPeers counts a state of ours as witnessed on the word of peers, unless the log has yet to judge it.
+// takeFromPeers counts a state of ours as verified on the word of peers, unless the log has yet to judge it.
 func (r *Replica) takeFromPeers(m mark) {
 	s, g := &r.state, &r.state.agreement
 	if g.lastRecorded == nil {
@@ -93,7 +93,7 @@ func (r *Replica) takeFromPeers(m mark) {
 	}
 }
 
-// lastRecorded returns the last state that an entry which we have yet to apply calls witnessed, if any does.
+// lastRecorded returns the last state that an entry which we have yet to apply calls verified, if any does.
 func (r *Replica) lastRecorded() (last mark) {
 	base, _ := r.log.Base()
 	for at, recorded := range r.recordedIn(max(base, r.state.applied), r.log.Last()) {

@@ -7,11 +7,11 @@ import (
 	"maps"
 	"slices"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/host"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
-	"meridian/internal/world"
+	"meridian/internal/statemachine/host"
 )
 
 type moduleHash = [sha256.Size]byte
@@ -69,13 +69,13 @@ func (l *moduleLoader) add(hash moduleHash) {
 }
 
 func (l *moduleLoader) awaited(hash moduleHash) bool {
-	return slices.Contains(l.a.chores.Compile, hash)
+	return slices.Contains(l.a.tasks.Compile, hash)
 }
 
-// follow takes up the chores. A module that the group no longer waits for is loaded all the same: its services will.
+// follow takes up the tasks. A module that the group no longer waits for is loaded all the same: its services will.
 func (l *moduleLoader) follow() {
 	maps.DeleteFunc(l.stages, func(hash moduleHash, stage loadStage) bool { return stage == compiled && !l.awaited(hash) })
-	for _, hash := range l.a.chores.Compile {
+	for _, hash := range l.a.tasks.Compile {
 		l.add(hash)
 	}
 	l.dispatch()
@@ -203,14 +203,14 @@ func lists(sorted [][]byte, hash []byte) bool {
 
 // reviewModules keeps the group from running a module that its leader, or so many others that no majority is left, would
 // have to compile first. All of its calls would wait for that.
-func (f *facts) reviewModules(before map[chore]agreement) {
+func (f *observations) reviewModules(before map[task]agreement) {
 	own := &f.r.state.modules
-	for _, hash := range f.r.state.chores.Compile {
+	for _, hash := range f.r.state.tasks.Compile {
 		if !lists(own.compiled, hash[:]) {
 			continue
 		}
 		has := func(s *control.Standing) bool { return lists(s.Compiled, hash[:]) }
-		if ok, _ := f.agree(before, chore{module: string(hash[:])}, &f.r.limits.CopyGrace, has); ok {
+		if ok, _ := f.agree(before, task{module: string(hash[:])}, &f.r.limits.CopyGrace, has); ok {
 			f.note().Compiled = append(f.note().Compiled, hash[:])
 		}
 	}
@@ -230,12 +230,12 @@ func (f *facts) reviewModules(before map[chore]agreement) {
 		}
 	}
 	for _, hash := range uncompiled {
-		c := chore{module: string(hash), uncompiled: true}
+		c := task{module: string(hash), uncompiled: true}
 		if !before[c].logged {
 			f.note().Uncompiled = append(f.note().Uncompiled, hash)
 		}
 		if f.agreed == nil {
-			f.agreed = map[chore]agreement{}
+			f.agreed = map[task]agreement{}
 		}
 		f.agreed[c] = agreement{logged: true}
 	}

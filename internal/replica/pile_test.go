@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/grid"
-	"meridian/internal/store"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/store"
 )
 
 // A tightFS has no space for compactions, until it is told otherwise.
@@ -47,10 +47,10 @@ func TestAGroupWhoseTablesHavePiledUpRefusesCallsFirst(t *testing.T) {
 		for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); runtime.Gosched() {
 			g.pass(100 * time.Millisecond)
 			for _, r := range g.replicas {
-				if r.leader == nil || r.leader.facts.credit == nil {
+				if r.leader == nil || r.leader.observations.credit == nil {
 					continue
 				}
-				if u := usageOf(r.leader.facts.credit); u.Allows(diskspace.Checkpoint) && u.Allows(diskspace.Message) == allowed {
+				if u := usageOf(r.leader.observations.credit); u.Allows(diskspace.Checkpoint) && u.Allows(diskspace.Message) == allowed {
 					return
 				}
 			}

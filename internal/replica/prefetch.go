@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"meridian/internal/store"
-	"meridian/internal/world"
+	"meridian/internal/platform/world"
+	"meridian/internal/storage/store"
 )
 
 // A prefetcher reads the state of a service that keeps missing the cache into that cache, one service at a time.

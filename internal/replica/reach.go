@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 )
 
 // A leader whose followers hear it stays in office, though it may have lost its links to another group, and
@@ -26,13 +26,13 @@ type doubt struct {
 
 // getsThrough reports whether a follower has lately been answered. One that was may since have failed.
 func (d *doubt) getsThrough(r *Replica) bool {
-	return d.throughAt != 0 && r.world.Elapsed()-d.throughAt <= r.limits.DoubtLife.Get()
+	return d.throughAt != 0 && r.world.Elapsed()-d.throughAt <= r.limits.DoubtTTL.Get()
 }
 
-func (c *courier) endDoubt(k *link) { k.doubt = doubt{answeredAt: c.r.world.Elapsed()} }
+func (c *streamSender) endDoubt(k *link) { k.doubt = doubt{answeredAt: c.r.world.Elapsed()} }
 
 // doubtSelf is called at each tick at which the group owes an answer.
-func (c *courier) doubtSelf(k *link) {
+func (c *streamSender) doubtSelf(k *link) {
 	d, now := &k.doubt, c.r.world.Elapsed()
 	if k.leader.Known {
 		c.r.probe(k.group, k.leader.Index)
@@ -69,26 +69,26 @@ func (r *Replica) onReach(from int, group grid.GroupID, how *control.Standing) {
 		}
 		return
 	}
-	if !l.courier.begun || group == r.cfg.Self.Group || !l.facts.standings[from].GetSound() {
+	if !l.streamSender.begun || group == r.cfg.Self.Group || !l.observations.standings[from].GetSound() {
 		return
 	}
-	k := l.courier.link(group)
-	if how.NotByLeader && !r.limits.DoubtLife.Reached(now-k.hintedAt) {
+	k := l.streamSender.link(group)
+	if how.NotByLeader && !r.limits.DoubtTTL.Reached(now-k.hintedAt) {
 		return // we get as far
 	}
-	if k.doubt.askedAt == 0 && !r.limits.DoubtLife.Reached(now-k.doubt.answeredAt) {
+	if k.doubt.askedAt == 0 && !r.limits.DoubtTTL.Reached(now-k.doubt.answeredAt) {
 		return
 	}
-	if k.doubt.until = now + r.limits.DoubtLife.Get(); !how.Answered {
+	if k.doubt.until = now + r.limits.DoubtTTL.Get(); !how.Answered {
 		return
 	}
 	if !k.doubt.getsThrough(r) {
 		k.doubt.reachedAt, k.doubt.follower = now, from
 	}
 	k.doubt.throughAt = now
-	if r.limits.DoubtPatience.Reached(now-k.doubt.reachedAt) && r.limits.LeastTenure.Reached(now-l.since) {
+	if r.limits.DoubtTimeout.Reached(now-k.doubt.reachedAt) && r.limits.LeastTenure.Reached(now-l.since) {
 		r.cfg.Log.Warn("this leader can't reach a group that a follower can", "group", group.String(), "follower", from)
-		l.courier.endDoubt(k)
+		l.streamSender.endDoubt(k)
 		l.handOverTo(from)
 	}
 }

@@ -3,12 +3,12 @@ package replica
 import (
 	"fmt"
 
-	"meridian/internal/grid"
-	"meridian/internal/host"
-	"meridian/internal/machine"
-	"meridian/internal/registry"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
-	"meridian/internal/store"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/registry"
+	"meridian/internal/storage/store"
 )
 
 // Rehearse does with a copy of any checkpoint what this build would do on succeeding one with the formats from: it converts

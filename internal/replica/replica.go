@@ -2,7 +2,7 @@
 //
 // It is written against a world.World, as functions that run on lanes:
 //
-//	control   consensus; for a leader, batching inputs (leader.go, facts.go) and carrying streams (courier.go)
+//	control   consensus; for a leader, batching inputs (leader.go, observations.go) and carrying streams (streamsender.go)
 //	log       flushes of the Raft log
 //	machine   applying entries (applier.go)
 //	and, in the background, checkpoints, compiling, and both directions of package transfer.
@@ -17,17 +17,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian/internal/consensus"
-	"meridian/internal/diskspace"
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/host"
-	"meridian/internal/limits"
-	"meridian/internal/machine"
-	"meridian/internal/store"
-	"meridian/internal/transfer"
-	"meridian/internal/wal"
-	"meridian/internal/world"
+	"meridian/internal/platform/limits"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/consensus"
+	"meridian/internal/replica/transfer"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/store"
+	"meridian/internal/storage/wal"
 )
 
 // A Replica is a world.Node.
@@ -41,7 +41,7 @@ type Replica struct {
 	space    *diskspace.Space
 	control  *heldLane
 	pull     *heldLane
-	chore    world.Lane // for the log's spare files, and other small jobs on the disk
+	task     world.Lane // for the log's spare files, and other small jobs on the disk
 	applier  *applier
 	server   *transfer.Server
 	puller   *transfer.Puller
@@ -71,7 +71,7 @@ type Replica struct {
 	restoredAt time.Duration
 	chasing    bool // it has had to be restored twice running, and hasn't caught up since
 	leaving    bool
-	reranFrom  uint64 // what was witnessed at its last rerun
+	reranFrom  uint64 // what was verified at its last rerun
 	lastAtTick uint64 // the log's last index
 	ticks      int
 
@@ -97,15 +97,15 @@ type state struct {
 	halted     *halted     // nil unless it has stopped for the next build
 	awaited    grid.MoveID // the move whose copy the next entry is waiting for, or 0
 	unread     uint64      // see progress
-	chores     host.Chores
-	choresAt   time.Duration // when they changed
+	tasks      host.Tasks
+	tasksAt    time.Duration // when they changed
 	modules    moduleReport
 	copies     []transfer.Status
 	inquiry    inquiry
 	agreement  witnessing
-	unstable   uint64 // an index that was witnessed by unstableAt: see fetchIfLogIsKept
+	unstable   uint64 // an index that was verified by unstableAt: see fetchIfLogIsKept
 	unstableAt time.Duration
-	doneAt     map[chore]time.Duration // see noteDone
+	doneAt     map[task]time.Duration // see noteDone
 
 	imageRequest uint64 // see control.Standing
 	erased       bool   // it is restoring, but waits for disk space before it fetches anything
@@ -125,7 +125,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	cfg.Limits = cfg.Limits.OrDefault()
 	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: &heldLane{lane: w.NewLane("control", world.Brief)}}
-	r.chore = w.NewLane("chore", world.Background)
+	r.task = w.NewLane("chore", world.Background)
 	r.traces.ring, r.traces.kept = make([]uint64, r.limits.KeptTraces.Get()), &r.limits.KeptTraces
 	r.build, r.switchover = cfg.build(), switchover{r: r, agent: cfg.Upgrade}
 	r.delays = delays{world: w, self: cfg.Self, replicas: cfg.Replicas, window: &r.limits.DelayWindow}
@@ -240,7 +240,7 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		r.onAsk(from, content)
 	case kind == grid.FrameLeader:
 		if l != nil && from.Group <= grid.Registry {
-			l.courier.onHint(from.NodeID, content)
+			l.streamSender.onHint(from.NodeID, content)
 		}
 		if hint, err := grid.DecodeLeadership(content); err == nil && hint.Known {
 			r.heardAsFollower(from.Group, &control.Standing{Answered: true, NotByLeader: hint.Index != from.Index})
@@ -249,7 +249,7 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		r.tellLeadership(from)
 		r.heardAsFollower(from.Group, &control.Standing{})
 	case kind == grid.FrameSlices && !fromPeer:
-		l.courier.onSlices(from.NodeID, content)
+		l.streamSender.onSlices(from.NodeID, content)
 	case kind == grid.FrameCalls && fromGateway:
 		l.onCalls(from.Index, content)
 	case kind == grid.FrameSubmit && fromGateway:
@@ -264,7 +264,7 @@ func (r *Replica) Lost(peer grid.NodeID) {
 		if peer.Group == r.cfg.Self.Group {
 			r.node.Lost(int(peer.Index))
 		} else if r.leader != nil && peer.Group <= grid.Registry {
-			r.leader.courier.onLost(peer)
+			r.leader.streamSender.onLost(peer)
 		}
 	})
 }
@@ -284,7 +284,7 @@ func (r *Replica) settle() {
 	}
 	if !r.preparing && r.log.NeedsSpare() {
 		r.preparing = true
-		r.chore.Do(func() {
+		r.task.Do(func() {
 			switch err := r.log.Prepare(); {
 			case errors.Is(err, diskspace.ErrNoSpace): // the log can do without a spare
 				r.control.After(r.limits.SpaceRetry.Use(), func() { r.preparing = false })
@@ -379,7 +379,7 @@ func (r *Replica) restore(atLeast uint64, why string) {
 	r.lastRepair = why
 	r.chasing = r.restoredAt != 0 && !r.limits.ChaseWindow.Reached(r.world.Elapsed()-r.restoredAt)
 	// An older state would leave more of the log to replay, with more moves whose copies are gone. But one
-	// that is half fetched is worth finishing. No peer need have a witnessed state beyond the stable index.
+	// that is half fetched is worth finishing. No peer need have a verified state beyond the stable index.
 	fresh := max(atLeast, r.node.Stable())
 	base, _ := r.log.Base()
 	missed := transfer.Wait{Move: r.state.awaited, Index: max(r.state.applied, base)}
@@ -430,8 +430,8 @@ func (r *Replica) onProgress(p progress) {
 	term, _ := r.log.Term(p.applied)
 	r.steady.follow(p.now, term)
 	s.wallOffset = p.wallOffset
-	news := p.chores != nil || r.audited(p.applied) || s.awaited != p.awaited || s.checkpoint != p.checkpoint || r.entersTerm(p.applied)
-	for _, index := range s.chores.Reached {
+	news := p.tasks != nil || r.audited(p.applied) || s.awaited != p.awaited || s.checkpoint != p.checkpoint || r.entersTerm(p.applied)
+	for _, index := range s.tasks.Reached {
 		news = news || s.applied < index && index <= p.applied
 	}
 	news, s.unread = news || s.unread != p.unread, p.unread
@@ -443,9 +443,9 @@ func (r *Replica) onProgress(p progress) {
 		r.measureDisk()
 	}
 	s.applied, s.trace, s.checkpoint, s.awaited = p.applied, p.trace, p.checkpoint, p.awaited
-	if p.chores != nil {
-		s.chores, s.choresAt = *p.chores, r.world.Elapsed()
-		r.setEager(true) // followers have these chores too, once they have applied as much
+	if p.tasks != nil {
+		s.tasks, s.tasksAt = *p.tasks, r.world.Elapsed()
+		r.setEager(true) // followers have these tasks too, once they have applied as much
 	}
 	r.noteFitness()
 	if r.leader != nil && p.leader == r.leader {
@@ -455,8 +455,8 @@ func (r *Replica) onProgress(p progress) {
 		r.leader.storeBehind = p.storeBehind
 		r.leader.overtime = append(r.leader.overtime, p.overtime...)
 	}
-	s.agreement.advance(p.witnessed)
-	if r.leader != nil && len(s.chores.Reached) > 0 && s.agreement.logged < p.logged {
+	s.agreement.advance(p.verified)
+	if r.leader != nil && len(s.tasks.Reached) > 0 && s.agreement.logged < p.logged {
 		news = true // a takeover may have become stable
 	}
 	s.agreement.logged = max(s.agreement.logged, p.logged)
@@ -472,7 +472,7 @@ func (r *Replica) onProgress(p progress) {
 // setEager hurries the followers while they are awaited. A busy group's are never far behind, and hurrying them would
 // double its packets in mid-move, so there it takes a frozen service that waits for them, or witnesses that are late.
 func (r *Replica) setEager(awaited bool) {
-	r.node.SetEager(awaited && !r.node.Busy() || len(r.state.chores.Frozen) > 0 || r.state.agreement.stalled() || r.leader != nil && r.leader.halted)
+	r.node.SetEager(awaited && !r.node.Busy() || len(r.state.tasks.Frozen) > 0 || r.state.agreement.stalled() || r.leader != nil && r.leader.halted)
 }
 
 // entersTerm reports whether the machine has just applied its first entry of the present term.
@@ -499,7 +499,7 @@ func (r *Replica) noteFitness() {
 	}
 	r.cfg.Log.Info("caught up", "index", r.state.applied)
 	r.space.Release()
-	r.chore.Do(func() { r.discardDamaged(); r.discardUnreadable() })
+	r.task.Do(func() { r.discardDamaged(); r.discardUnreadable() })
 	r.stand()
 	r.publishHealth()
 }
@@ -516,7 +516,7 @@ func (r *Replica) tick() {
 	r.measureDelay()
 	r.noteFitness()
 	r.state.wanted = max(r.state.wanted, r.node.Commit())
-	awaited := len(r.state.chores.Reached)+len(r.state.chores.Checks) > 0 || r.world.Elapsed()-r.state.choresAt < r.tickInterval()
+	awaited := len(r.state.tasks.Reached)+len(r.state.tasks.Checks) > 0 || r.world.Elapsed()-r.state.tasksAt < r.tickInterval()
 	r.tickGateways()
 	r.seekWitnesses()
 	r.fetchIfLogIsKept()

@@ -7,14 +7,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/sim/simworld"
-	"meridian/internal/stream"
-	"meridian/internal/wire"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/stream"
+	"meridian/internal/testing/sim/simworld"
 )
 
-// What replicas do together is told as stories in package sim. Here they are fed frames that none would send.
+// What replicas do together is told as scenarios in package sim. Here they are fed frames that none would send.
 
 // A trio is group 0, alone in its universe.
 type trio struct {

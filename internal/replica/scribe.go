@@ -8,15 +8,15 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"meridian/internal/grid"
-	"meridian/internal/limits"
-	"meridian/internal/machine"
-	"meridian/internal/wire"
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/machine"
 )
 
 // Running each handler on seven replicas is most of what a call costs, and a majority's runs are enough to witness it.
 // So a busy leader summons only that many, and names one of them as scribe. It and the scribe record what the handlers did
-// (host/transcript.go). Once the entry is witnessed, the leader sends the scribe a digest of its transcript; if the scribe's
+// (host/transcript.go). Once the entry is verified, the leader sends the scribe a digest of its transcript; if the scribe's
 // matches, it sends that on to the followers that weren't summoned, who read it instead of running the handlers.
 //
 // So a minority that has diverged never spreads its state, even if it goes wrong alike: the others hear nothing,
@@ -41,8 +41,8 @@ type scribes struct {
 func (l *leader) appointScribe() {
 	r, s := l.r, &l.scribes
 	able := func(i int) bool {
-		standing := l.facts.standings[i]
-		return i != int(r.cfg.Self.Index) && r.node.Live(i) && standing.GetSound() && !l.facts.slow(i) &&
+		standing := l.observations.standings[i]
+		return i != int(r.cfg.Self.Index) && r.node.Live(i) && standing.GetSound() && !l.observations.slow(i) &&
 			!r.limits.ScribeMaxLag.Exceeded(r.state.applied-min(r.state.applied, standing.Applied))
 	}
 	now := r.world.Elapsed()
@@ -125,7 +125,7 @@ type transcripts struct {
 }
 
 func scribeOf(entry machine.Opened) (index uint16, ok bool) {
-	return uint16(entry.Facts.GetScribe()), entry.Facts != nil && entry.Facts.Scribe != nil
+	return uint16(entry.Observations.GetScribe()), entry.Observations != nil && entry.Observations.Scribe != nil
 }
 
 // waitsForTranscript holds an entry back for a moment, if that is likely to save running it.
@@ -141,14 +141,14 @@ func (a *applier) waitsForTranscript(entry machine.Opened) bool {
 	if a.waitingSince == 0 {
 		a.waitingSince = now
 	}
-	waited, patience := now-max(a.waitingSince, a.heardAt), &a.r.limits.TranscriptPatience
-	if patience.Reached(waited) {
+	waited, waitLimit := now-max(a.waitingSince, a.heardAt), &a.r.limits.TranscriptTimeout
+	if waitLimit.Reached(waited) {
 		a.r.cfg.Event("ran the handlers for want of a transcript")
 		a.waitingSince, a.deserted = 0, true
 		return false
 	}
 	if a.impatientAt <= now {
-		left := patience.Get() - waited
+		left := waitLimit.Get() - waited
 		a.impatientAt = now + left
 		a.lane.After(left, a.run)
 	}

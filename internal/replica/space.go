@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"meridian/internal/diskspace"
-	"meridian/internal/grid/control"
+	"meridian/internal/protocol/control"
+	"meridian/internal/storage/diskspace"
 )
 
 // What a replica does about its disk's space. Package diskspace has the ranks.
@@ -44,13 +44,13 @@ func (r *Replica) measureDisk() {
 		if a.host != nil {
 			stored = a.host.StoredBytes()
 		}
-		r.chore.Do(func() {
+		r.task.Do(func() {
 			next, borrowed, pinned := r.store.CompactionSpace()
 			r.space.ExpectCompaction(next + waiting)
 			usage := r.space.Measure()
 			r.store.RetryCompactions()
 			if usage.Low() || pinned > stored+usage.Batch() {
-				r.server.Lane.Do(func() { r.server.UnpinIdle(&r.limits.SpacePatience) })
+				r.server.Lane.Do(func() { r.server.UnpinIdle(&r.limits.SpaceTimeout) })
 			}
 			var credit *control.DiskCredit
 			if available := usage.Available + borrowed - unsaved; known {
@@ -141,7 +141,7 @@ func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
 		r.applier.needCheckpoint(r.state.checkpoint + 1)
 	}
 	// The log's last entries are freed only once another follows them, and a group that refuses slices may have no other cause for one.
-	if base, _ := r.log.Base(); r.leader != nil && r.leader.courier.refusing() && r.state.checkpoint == r.log.Last() && r.log.Bytes(base) > usage.Batch() {
+	if base, _ := r.log.Base(); r.leader != nil && r.leader.streamSender.refusing() && r.state.checkpoint == r.log.Last() && r.log.Bytes(base) > usage.Batch() {
 		r.leader.wake = 0
 	}
 	if differs(r.disk.credit, r.disk.reported) {
@@ -187,7 +187,7 @@ func (r *Replica) logBacklog() int64 {
 }
 
 // awaitedBacklog is logBacklog, less what only a further entry can free. An index is stable only once a later entry says that it is
-// witnessed, so that entry must not wait for it. Likewise a laggard's checkpoint may have no witnesses but the next entries, since
+// verified, so that entry must not wait for it. Likewise a laggard's checkpoint may have no witnesses but the next entries, since
 // peers forget their traces. It takes those only as fast as it applies them.
 func (r *Replica) awaitedBacklog() int64 {
 	if g := &r.state.agreement; g.cut != 0 && g.stalled() && r.leader == nil && r.log.Last() <= r.state.applied {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"meridian/internal/diskspace"
-	"meridian/internal/grid/control"
+	"meridian/internal/protocol/control"
+	"meridian/internal/storage/diskspace"
 )
 
 // A peer's state is that of one index, so all later entries must be on some disk until it has landed. A replica that has been
@@ -40,7 +40,7 @@ func (r *Replica) squeezed() bool {
 	if fetched, _ := r.puller.CatchUpProgress(); fetched != q.seen {
 		q.seen, q.gotOnAt = fetched, r.world.Elapsed()
 	}
-	return !r.limits.SpacePatience.Reached(r.world.Elapsed() - q.gotOnAt)
+	return !r.limits.SpaceTimeout.Reached(r.world.Elapsed() - q.gotOnAt)
 }
 
 // logCrowdsState reports whether more entries might leave no space for the rest of the state. The leader's figure for
@@ -55,7 +55,7 @@ func (r *Replica) logCrowdsState(usage diskspace.Usage) bool {
 // landedBytes returns how much of the present catch-up is on the disk at least.
 func (r *Replica) landedBytes() int64 {
 	fetched, _ := r.puller.CatchUpProgress()
-	return max(0, fetched-r.disk.fetchedBytes-int64(r.storeOptions().IntakeBytes))
+	return max(0, fetched-r.disk.fetchedBytes-int64(r.storeOptions().IngestBytes))
 }
 
 // tellSqueeze returns what the leader needs to know of it, or nil.
@@ -69,10 +69,10 @@ func (r *Replica) tellSqueeze() *control.Squeeze {
 
 // logRate returns the bytes a second by which the log may grow, or 0 for any. Half of the room is slack, and so is a
 // second. A catch-up that would need the log to all but stop gets no help: its disk is too small.
-func (f *facts) logRate() (slowest float64) {
+func (f *observations) logRate() (slowest float64) {
 	r := f.r
 	for i, s := range f.standings {
-		if q := s.GetSqueeze(); q != nil && !r.limits.SpacePatience.Reached(r.world.Elapsed()-f.heardAt[i]) {
+		if q := s.GetSqueeze(); q != nil && !r.limits.SpaceTimeout.Reached(r.world.Elapsed()-f.heardAt[i]) {
 			rate := float64(q.RoomBytes+r.keptLogBytes()) / 2 / (q.Seconds + 1)
 			if rate >= float64(r.space.Usage().Batch()/slowestLogShare) && (slowest == 0 || rate < slowest) {
 				slowest = rate

@@ -3,10 +3,10 @@ package replica
 import (
 	"math"
 
-	"meridian/internal/consensus"
-	"meridian/internal/machine"
-	"meridian/internal/wal"
-	"meridian/internal/world"
+	"meridian/internal/platform/world"
+	"meridian/internal/replica/consensus"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/wal"
 )
 
 // A start has three long steps: reading the log, which waits for the disk, and loading modules and replaying

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian/internal/host"
-	"meridian/internal/sim/simworld"
-	"meridian/internal/wal"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/storage/wal"
+	"meridian/internal/testing/sim/simworld"
 )
 
 // withLockedLog opens a replica whose log is held by another, lets a minute pass after act, and closes it.

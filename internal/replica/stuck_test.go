@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/machine"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/machine"
 )
 
 // holdUp has every replica wait at the next of so many entries, as they would in a long handler.

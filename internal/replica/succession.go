@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/handover"
 )
 
@@ -76,7 +76,7 @@ func (l *leader) fasterSuccessor() (successor int, ok bool) {
 
 // predecessorsDelay also takes over that replica's backoff, when it first hears of it.
 func (l *leader) predecessorsDelay() handover.Delay {
-	s, standings := &l.succession, l.facts.standings
+	s, standings := &l.succession, l.observations.standings
 	if s.predecessor == nil {
 		i := slices.IndexFunc(standings, func(s *control.Standing) bool { return s.GetBackoff() > 0 })
 		if i < 0 {
@@ -119,7 +119,7 @@ func (l *leader) measureQueues() {
 }
 
 func (l *leader) appliedBy(index int) uint64 {
-	return max(l.r.state.agreement.peers[index].last.index, l.facts.standings[index].GetApplied())
+	return max(l.r.state.agreement.peers[index].last.index, l.observations.standings[index].GetApplied())
 }
 
 // candidates returns the followers that could lead at once, and reach a majority. Those that have applied most come first.
@@ -127,10 +127,10 @@ func (l *leader) candidates(ownQueue time.Duration) (followers []handover.Follow
 	r, s := l.r, &l.succession
 	window := r.limits.DelayWindow.Get()
 	for i, p := range r.delays.pongs[:r.cfg.Replicas] {
-		if !r.delays.fresh(p.sentAt) || p.delay[handover.Network] == 0 || !l.facts.maySucceed(i, l.facts.keepsUp) {
+		if !r.delays.fresh(p.sentAt) || p.delay[handover.Network] == 0 || !l.observations.maySucceed(i, l.observations.keepsUp) {
 			continue
 		}
-		if s.predecessor == nil && l.facts.gaveBack(i) { // and not for being slow, which the backoff covers
+		if s.predecessor == nil && l.observations.gaveBack(i) { // and not for being slow, which the backoff covers
 			continue
 		}
 		if p.delay[handover.Apply] = ownQueue; s.idleAt[i] != 0 && r.world.Elapsed()-s.idleAt[i] < window {
@@ -143,8 +143,8 @@ func (l *leader) candidates(ownQueue time.Duration) (followers []handover.Follow
 }
 
 // keepsUp reports whether a replica could serve at once if it were to lead, and would not hand back for lack of a copy.
-func (f *facts) keepsUp(s *control.Standing) bool {
-	for _, c := range f.r.state.chores.Checks {
+func (f *observations) keepsUp(s *control.Standing) bool {
+	for _, c := range f.r.state.tasks.Checks {
 		if c.Verified && !slices.Contains(s.GetVerified(), uint64(c.Move)) {
 			return false
 		}
@@ -155,7 +155,7 @@ func (f *facts) keepsUp(s *control.Standing) bool {
 // findSlowReplicas compares each replica's CPU and disk with a majority's. It asks for twice the difference that moves the
 // lead, since nothing but a second's reports stands behind it.
 func (l *leader) findSlowReplicas() {
-	f := &l.facts
+	f := &l.observations
 	var usual handover.Delay
 	known := false
 	for _, c := range []handover.Cause{handover.CPU, handover.Disk} {
@@ -174,7 +174,7 @@ func (l *leader) findSlowReplicas() {
 
 // slow reports whether a replica is far slower than a majority, or its disk far fuller. Such a one isn't waited for, nor
 // asked to lead.
-func (f *facts) slow(index int) bool {
+func (f *observations) slow(index int) bool {
 	return f.short(index) || f.r.leader.succession.slow[index].since != 0
 }
 

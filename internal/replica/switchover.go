@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"meridian/internal/machine"
+	"meridian/internal/statemachine/machine"
 	"meridian/internal/upgrade"
 )
 
@@ -89,7 +89,7 @@ func (w *switchover) report(stage upgrade.Stage, halt *upgrade.Halt) {
 func (w *switchover) arrive(halt uint64) {
 	r := w.r
 	switch {
-	case r.state.checkpoint > halt || r.disk.starved && r.state.agreement.witnessed.index > halt:
+	case r.state.checkpoint > halt || r.disk.starved && r.state.agreement.verified.index > halt:
 		w.report(upgrade.Stage_SERVING, nil)
 	case r.state.applied > halt:
 		r.applier.needCheckpoint(halt + 1) // which asks the peers to verify it, if no entry comes that says so

@@ -3,11 +3,11 @@ package replica
 import (
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/host"
-	"meridian/internal/timeline"
-	"meridian/internal/world"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/tracing/timeline"
 )
 
 // This file records the replica's part of its node's timeline. Nothing else in the replica reads it.
@@ -41,7 +41,7 @@ func (l *leader) recordProgress(last, commit uint64) {
 }
 
 // recordProduced notes that an entry has added the last few slices of a link.
-func (c *courier) recordProduced(index uint64, k *link, slices int) {
+func (c *streamSender) recordProduced(index uint64, k *link, slices int) {
 	if slices > 0 {
 		first := k.acked + uint64(len(k.slices)-slices) + 1
 		c.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Produced, Entry: index, Peer: k.group, Number: first})
@@ -49,7 +49,7 @@ func (c *courier) recordProduced(index uint64, k *link, slices int) {
 }
 
 // recordSlices notes that a stream has come as far as a slice.
-func (c *courier) recordSlices(step timeline.Kind, k *link, number uint64) {
+func (c *streamSender) recordSlices(step timeline.Kind, k *link, number uint64) {
 	c.r.cfg.Timeline.Add(timeline.Span{Kind: step, Peer: k.group, Number: number})
 }
 

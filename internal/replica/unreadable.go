@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian/internal/wal"
+	"meridian/internal/storage/wal"
 )
 
 // A file that can't be read is the usual form of damage. But the same error comes from every disk of a group while

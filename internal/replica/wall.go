@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 )
 
 // A service's calendar can't go back, so a group must not follow its replicas' clocks forward if they are wrong.
@@ -61,7 +61,7 @@ func (m clockMedians) middle(kept time.Duration) time.Duration {
 func (w *wallEstimate) noteLogged(offset time.Duration) { w.logged, w.kept = offset, offset }
 
 // takeClocks takes the times in a replica's standing, which has just come.
-func (f *facts) takeClocks(from int, s *control.Standing) {
+func (f *observations) takeClocks(from int, s *control.Standing) {
 	f.steady.take(s)
 	w := &f.wall
 	if w.logged == 0 && s.WallOffset != 0 && s.Applied >= w.keptIndex {
@@ -77,8 +77,8 @@ func (f *facts) takeClocks(from int, s *control.Standing) {
 }
 
 // readClocks finds the medians of the recent readings.
-func (f *facts) readClocks() {
-	w, now, life := &f.wall, f.r.world.Elapsed(), &f.r.cfg.Limits.Clock.ReadingLife
+func (f *observations) readClocks() {
+	w, now, life := &f.wall, f.r.world.Elapsed(), &f.r.cfg.Limits.Clock.ReadingTTL
 	var replicas, gateways []time.Duration
 	for i, s := range f.standings {
 		if s != nil && !life.Exceeded(now-f.heardAt[i]) {
@@ -107,7 +107,7 @@ func median(values []time.Duration) time.Duration {
 
 // wallOffset returns the wall time less steady time.
 func (l *leader) wallOffset() time.Duration {
-	w, steady := &l.facts.wall, l.facts.steady.offset
+	w, steady := &l.observations.wall, l.observations.steady.offset
 	switch {
 	case !l.needsGatewayClock():
 		return w.heard.replicas - steady
@@ -120,28 +120,30 @@ func (l *leader) wallOffset() time.Duration {
 // needsGatewayClock reports whether following the replicas' clocks would be a large jump. For a new group it always
 // is, since a kept time of 0 is long ago. So that group starts with the earlier of the two medians.
 func (l *leader) needsGatewayClock() bool {
-	w := &l.facts.wall
-	return l.r.cfg.Limits.Clock.MaxOwnStep.Exceeded((w.heard.replicas - l.facts.steady.offset - w.kept).Abs())
+	w := &l.observations.wall
+	return l.r.cfg.Limits.Clock.MaxOwnStep.Exceeded((w.heard.replicas - l.observations.steady.offset - w.kept).Abs())
 }
 
 // awaitsClocks reports whether a new leader should wait for more readings before it stamps an entry. It waits for the
 // first gateway's, since after an outage handlers would otherwise run for a moment with the time at which the outage
 // began. And it waits before a jump that the nodes which it has yet to hear could outvote, since the first that it hears
-// may be the wrong ones. A node that is still silent after ReadingLife is taken for dead.
+// may be the wrong ones. A node that is still silent after ReadingTTL is taken for dead.
 func (l *leader) awaitsClocks() bool {
-	w, limits := &l.facts.wall, &l.r.cfg.Limits.Clock
-	kept := w.kept + l.facts.steady.offset
+	w, limits := &l.observations.wall, &l.r.cfg.Limits.Clock
+	kept := w.kept + l.observations.steady.offset
 	return l.needsGatewayClock() && (!w.hearsGateways || limits.MaxOwnStep.Exceeded((w.heard.middle(kept) - w.all.middle(kept)).Abs())) &&
-		!limits.ReadingLife.Exceeded(l.r.world.Elapsed()-l.since)
+		!limits.ReadingTTL.Exceeded(l.r.world.Elapsed()-l.since)
 }
 
 // wallChange returns how far the wall time in the log is from the leader's.
-func (l *leader) wallChange() time.Duration { return (l.wallOffset() - l.facts.wall.logged).Abs() }
+func (l *leader) wallChange() time.Duration {
+	return (l.wallOffset() - l.observations.wall.logged).Abs()
+}
 
 // wallTime returns the group's wall time, or 0 if this leader has not logged it yet.
 func (l *leader) wallTime() grid.Time {
-	if l.facts.wall.logged == 0 {
+	if l.observations.wall.logged == 0 {
 		return 0
 	}
-	return l.facts.steady.now().Add(l.facts.wall.logged)
+	return l.observations.steady.now().Add(l.observations.wall.logged)
 }

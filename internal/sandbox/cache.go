@@ -33,15 +33,15 @@ import (
 //
 // The cache can only save time and memory. A damaged file is made anew, and on any other trouble the module is compiled without it.
 type cache struct {
-	dir      string
-	patience time.Duration // for another process, which may be paused with the lock held
+	dir       string
+	waitLimit time.Duration // for another process, which may be paused with the lock held
 }
 
 const (
-	cachePatience = 20 * time.Second
-	cachePoll     = 20 * time.Millisecond
-	entrySuffix   = ".v2"
-	trailerBytes  = 16
+	cacheTimeout = 20 * time.Second
+	cachePoll    = 20 * time.Millisecond
+	entrySuffix  = ".v2"
+	trailerBytes = 16
 	// Linux caches a file in pieces as large as the writes, up to 2 MiB, and maps a whole piece when one byte of it runs.
 	writeBytes = 64 << 10
 )
@@ -166,7 +166,7 @@ func (c cache) lock(hash [sha256.Size]byte) (unlock func()) {
 	if err != nil {
 		return func() {}
 	}
-	for deadline := time.Now().Add(c.patience); !tryLock(f, unix.LOCK_EX) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(c.waitLimit); !tryLock(f, unix.LOCK_EX) && time.Now().Before(deadline); {
 		time.Sleep(cachePoll)
 	}
 	return func() {

@@ -20,14 +20,14 @@ import (
 )
 
 // greetThrough loads the greeter as a new process would, and checks that it works.
-func greetThrough(t *testing.T, dir string, patience time.Duration) {
+func greetThrough(t *testing.T, dir string, waitLimit time.Duration) {
 	e, err := NewEngine(dir)
 	if err != nil {
 		t.Error(err)
 		return
 	}
 	defer e.Close()
-	e.cache.patience = patience
+	e.cache.waitLimit = waitLimit
 	p, err := e.Load(greeterCode(t))
 	if err != nil {
 		t.Error(err)
@@ -70,7 +70,7 @@ func TestManyLoadersShareOneCompilation(t *testing.T) {
 
 func TestADamagedCacheIsMadeAnew(t *testing.T) {
 	c, hash := cache{dir: t.TempDir()}, sha256.Sum256(greeterCode(t))
-	greetThrough(t, c.dir, cachePatience)
+	greetThrough(t, c.dir, cacheTimeout)
 	sound, _ := os.ReadFile(c.path(hash))
 	e, _ := NewEngine(c.dir)
 	e.Check(guest(nil))
@@ -90,7 +90,7 @@ func TestADamagedCacheIsMadeAnew(t *testing.T) {
 		if c.open(hash) != nil {
 			t.Fatalf("damage %d was not noticed", i)
 		}
-		if greetThrough(t, c.dir, cachePatience); c.open(hash) == nil {
+		if greetThrough(t, c.dir, cacheTimeout); c.open(hash) == nil {
 			t.Fatalf("damage %d was not repaired", i)
 		}
 	}
@@ -158,7 +158,7 @@ func TestACachedModuleIsNotRewrittenAgain(t *testing.T) {
 	if e.Cached(hash) != nil {
 		t.Fatal("an empty cache has the module")
 	}
-	greetThrough(t, dir, cachePatience)
+	greetThrough(t, dir, cacheTimeout)
 	if p, err := e.Cached(hash).NewInstance(); err != nil || runCall(p, "greet", "Ann").reply != "hello, Ann" {
 		t.Error("the module doesn't run without its code:", err)
 	}

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian/internal/guestbuild"
+	"meridian/internal/sandbox/guestbuild"
 	. "meridian/internal/sandbox/wasm" // so that modules read like assembly
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"meridian/internal/diskspace"
 	"meridian/internal/sandbox/native"
+	"meridian/internal/storage/diskspace"
 )
 
 // An Engine compiles modules and makes Programs of them. It is safe for concurrent use.
@@ -46,7 +46,7 @@ func NewEngine(cacheDir string) (*Engine, error) {
 		}
 	}
 	return &Engine{
-		cache:      cache{dir: cacheDir, patience: cachePatience},
+		cache:      cache{dir: cacheDir, waitLimit: cacheTimeout},
 		initialise: newInstance,
 		modules:    map[[sha256.Size]byte]weak.Pointer[compiled]{},
 		accepted:   map[[sha256.Size]byte]bool{},

@@ -9,7 +9,7 @@ import (
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
 
-	"meridian/internal/guestbuild"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 func greeterCode(t testing.TB) []byte {

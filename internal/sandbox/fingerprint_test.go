@@ -19,10 +19,10 @@ import (
 	"strings"
 	"testing"
 
-	"meridian/internal/limits"
-	"meridian/internal/machine"
+	"meridian/internal/platform/limits"
 	"meridian/internal/sandbox/rewrite"
 	"meridian/internal/sandbox/wasm"
+	"meridian/internal/statemachine/machine"
 )
 
 var recordFingerprint = flag.Bool("record", false, "write the fingerprint of the present entry format")
@@ -46,7 +46,7 @@ func TestTheFingerprintOfTheEntryFormat(t *testing.T) {
 	recorded := strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' || r == '\r' })
 	if changes := missingFrom(lines, recorded, "was") + missingFrom(recorded, lines, "now"); changes != "" {
 		t.Fatalf("this build may get other results from a log of format %d than the builds before it:\n\n%s\n"+
-			"Undo that, or raise entryFormat in internal/machine/entry.go. That may stay only if no release has it yet, or if only a name has changed. "+
+			"Undo that, or raise entryFormat in internal/statemachine/machine/entry.go. That may stay only if no release has it yet, or if only a name has changed. "+
 			"Then record the fingerprint with:%s", machine.Formats[0], changes, command)
 	}
 }

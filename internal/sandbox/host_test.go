@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"meridian/internal/guestbuild"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 // A recorder is a Host that keeps a store, and writes down every other effect.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/guestbuild"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 // The limits and prices that stop hostile modules must leave room for honest ones. With -v this prints how much.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian/internal/guestbuild"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 var programInputs = flag.Int("inputs", 10, "how many to give each real program")

@@ -10,7 +10,7 @@
 //   - No replica leaves the old build until a majority has that checkpoint. Until then the old build can repair the group as
 //     it always does. From then on the new one can, whichever minority is lost.
 //
-// The phases (steps.go) only make the groups stop together, and briefly. internal/model checks the rules, and
+// The phases (steps.go) only make the groups stop together, and briefly. internal/testing/model checks the rules, and
 // journal/upgrades-across-formats.md has the designs that were rejected.
 package upgrade
 
@@ -22,8 +22,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"meridian/internal/grid"
-	"meridian/internal/world"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/grid"
 )
 
 // Config is what an Agent needs of its node. The functions may be called from any goroutine.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
-	"meridian/internal/sim/simworld"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/sim/simworld"
 )
 
 // Whole rollouts are tested in package sim.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/grid"
-	"meridian/internal/grid/control"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 )
 
 // A grid has too many nodes for each to talk to all. The gateways and the registry's replicas are hubs, which do. Any other

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"meridian/internal/wire"
+	"meridian/internal/protocol/wire"
 )
 
 // maxOrderBytes bounds an order, of which every exchange carries a copy.

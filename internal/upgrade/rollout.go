@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"meridian/internal/grid"
+	"meridian/internal/protocol/grid"
 )
 
 // All that a Rollout holds only rises, so two are merged field by field, and frames may be lost, repeated or reordered.

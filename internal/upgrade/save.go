@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"meridian/internal/world"
+	"meridian/internal/platform/world"
 )
 
 // A saver keeps what an agent knows on disk. Only a replica's switch needs that: the next build can't learn from its log where the

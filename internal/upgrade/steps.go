@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/grid"
+	"meridian/internal/protocol/grid"
 )
 
 // keptRollouts is how many orders are remembered, for a node or a group that has been down through several. It is frozen.

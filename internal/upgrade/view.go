@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"meridian/internal/grid"
+	"meridian/internal/protocol/grid"
 )
 
 // This file is what an agent and its replica know of each other.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/grid"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/sdk"
 )

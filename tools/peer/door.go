@@ -75,7 +75,7 @@ func (l *httpLine) exchange(c call) ([]byte, error) {
 	path, headers, body := l.phrase(c)
 	l.request = fmt.Appendf(l.request[:0], "POST %s HTTP/1.1\r\nHost: %s\r\n%sContent-Length: %d\r\n\r\n%s",
 		path, l.host, headers, len(body), body)
-	l.conn.SetDeadline(time.Now().Add(patience))
+	l.conn.SetDeadline(time.Now().Add(waitLimit))
 	if _, err := l.conn.Write(l.request); err != nil {
 		return nil, err
 	}

@@ -8,9 +8,9 @@ import (
 	"testing"
 )
 
-// In a story, "+" sends a call, and anything else answers the oldest that is in flight.
+// In a scenario, "+" sends a call, and anything else answers the oldest that is in flight.
 func TestTheLedgerCatchesWrongAnswers(t *testing.T) {
-	for story, want := range map[string]string{
+	for scenario, want := range map[string]string{
 		"+ 1 + 2":         "",
 		"+ + 2 1 + 3":     "",
 		"+ 1 + 1":         "second time",
@@ -22,7 +22,7 @@ func TestTheLedgerCatchesWrongAnswers(t *testing.T) {
 		var a account
 		var floors []int
 		var got string
-		for step := range strings.FieldsSeq(story) {
+		for step := range strings.FieldsSeq(scenario) {
 			if step == "+" {
 				floors = append(floors, a.send())
 				continue
@@ -34,7 +34,7 @@ func TestTheLedgerCatchesWrongAnswers(t *testing.T) {
 			floors = floors[1:]
 		}
 		if (got == "") != (want == "") || !strings.Contains(got, want) {
-			t.Errorf("%s: got %q, want %q", story, got, want)
+			t.Errorf("%s: got %q, want %q", scenario, got, want)
 		}
 	}
 }

@@ -14,8 +14,8 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/client"
-	"meridian/internal/guestbuild"
-	"meridian/internal/localgrid"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/sandbox/guestbuild"
 )
 
 // groups is the fewest with which a call can cross groups, and a service can move.

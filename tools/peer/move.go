@@ -70,7 +70,7 @@ type insistent struct {
 func (l *insistent) call(ctx context.Context, c call) ([]byte, error) {
 	for {
 		reply, err := l.line.call(ctx, c)
-		if err == nil || time.Since(c.firstSent) > patience || sleep(ctx, probeGap) != nil {
+		if err == nil || time.Since(c.firstSent) > waitLimit || sleep(ctx, probeGap) != nil {
 			return reply, err
 		}
 		l.resends++

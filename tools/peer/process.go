@@ -18,7 +18,7 @@ import (
 )
 
 // patience bounds every wait for a system: to start, to move, to answer.
-const patience = time.Minute
+const waitLimit = time.Minute
 
 // A site is the folder, the cores and the processes of one system, for one part of a run.
 type site struct {
@@ -115,7 +115,7 @@ func output(ctx context.Context, name string, args ...string) (string, error) {
 
 // await tries until it succeeds, and otherwise returns the last error.
 func await(ctx context.Context, try func() error) error {
-	for deadline := time.Now().Add(patience); ; {
+	for deadline := time.Now().Add(waitLimit); ; {
 		err := try()
 		if err == nil || time.Now().After(deadline) {
 			return err

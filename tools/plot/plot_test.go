@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/bench"
+	"meridian/internal/testing/bench"
 )
 
 func TestTicksAreRoundAndEncloseTheValues(t *testing.T) {

@@ -13,7 +13,7 @@ package handover
 import (
 	"time"
 
-	"meridian/internal/limits"
+	"meridian/internal/platform/limits"
 )
 
 // A leader's patience is limits.Replica.SlowFor, doubled once for each step of its backoff.

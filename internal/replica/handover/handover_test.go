@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/limits"
+	"meridian/internal/platform/limits"
 )
 
 const (

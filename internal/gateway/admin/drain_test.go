@@ -1,0 +1,49 @@
+package admin_test
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/sandbox/guestbuild"
+)
+
+// P150: the group changes between a drain's command and its look at the grid. A resend, which its key answers, keeps the two apart.
+func TestADrainIsNotSafeWhileTheRegistryWouldRefuseToRetire(t *testing.T) {
+	t.Parallel()
+	d := operatorAt(gridtest.StartWarm(t, localgrid.Options{Groups: 3, Replicas: 1}), 0)
+	code, err := guestbuild.Dir(t.Context(), "../../../examples/counter")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ask(t, d.Deploy, &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}, Services: []*apiv1.NewService{{Address: "c", Group: new(uint32(1))}}})
+	for i, meanwhile := range []func(){
+		func() { ask(t, d.Delete, &apiv1.DeleteRequest{Address: "c"}) },
+		func() { ask(t, d.Drain, &apiv1.DrainRequest{Group: 2, Undo: true}) },
+	} {
+		group := uint32(i + 1)
+		resend := func() *apiv1.DrainResponse {
+			request := connect.NewRequest(&apiv1.DrainRequest{Group: group})
+			request.Header().Set(apiv1.KeyHeader, string(rune('a'+i)))
+			response, err := d.Drain(t.Context(), request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return response.Msg
+		}
+		resend()
+		meanwhile()
+		eventually(t, "the drain waits for nothing but itself", func() bool {
+			state := resend()
+			if state.Safe {
+				_, err := d.RetireGroup(t.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: group}))
+				t.Errorf("group %d is called safe, and retiring it gives: %v", group, err)
+			}
+			return state.Safe || state.WaitingFor[0] == "it to be drained again"
+		})
+		eventually(t, "a new drain calls it safe", func() bool { return ask(t, d.Drain, &apiv1.DrainRequest{Group: group}).Safe })
+	}
+}

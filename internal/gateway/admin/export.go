@@ -1,0 +1,217 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	random "math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/gateway/router"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/storage/store"
+)
+
+// pageTimeout is long because the first page of an export waits for a checkpoint.
+const pageTimeout = 30 * time.Second
+
+// Export reads one image of a service from the leader of its group, and vouches for it only at the end.
+func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequest], out *connect.ServerStream[apiv1.ExportResponse]) error {
+	address := r.Msg.Address
+	source, page, err := s.beginExport(ctx, address)
+	if err != nil {
+		return err
+	}
+	defer func() { s.endExport(source, page) }()
+	leftOut := unfinished(page)
+	switch {
+	case page.Importing:
+		return errorf(connect.CodeFailedPrecondition, "%q is still being imported, and has only part of its state: run that import again", address)
+	case leftOut != nil && !r.Msg.DataOnly:
+		return errorf(connect.CodeFailedPrecondition, "an export of %q would leave out %s: ask for the data only (--data-only) to do without", address, leftOut.Words())
+	}
+	module := new(apiv1.Module)
+	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Module{Module: page.Module}}, module, pageTimeout); err != nil {
+		return err
+	}
+	s.note(ctx, "export", address)
+	if err := out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: &apiv1.ExportHead{Address: address, Module: module, Owner: source.owner, Tenant: source.tenant}}}); err != nil {
+		return err
+	}
+	var sum store.Sum
+	for {
+		if sum, err = sendPairs(out, page.Pairs, sum); err != nil {
+			return err
+		}
+		if len(page.Next) == 0 {
+			break
+		}
+		next, err := s.exportPage(ctx, source, page.Image, page.Next)
+		if err != nil {
+			return err
+		}
+		page = next
+	}
+	if sum.Digest != page.Digest {
+		return errorf(connect.CodeDataLoss, "what replica %v sent adds up to %016x, and the service's digest is %016x", source.node, sum.Digest, page.Digest)
+	}
+	return out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_End{End: &apiv1.ExportEnd{Digest: sum.Digest, Keys: sum.Keys, Bytes: sum.Bytes, LeftOut: leftOut}}})
+}
+
+// unfinished returns the work that an export's first page says is under way, or nil if there is none.
+func unfinished(first *control.ExportPage) *apiv1.Unfinished {
+	if first.Timers == 0 && first.Calls == 0 && first.Replies == 0 {
+		return nil
+	}
+	return &apiv1.Unfinished{Timers: first.Timers, Calls: first.Calls, Replies: first.Replies}
+}
+
+// endExport gives back the image of an export that stops before its last page.
+func (s *Server) endExport(source exportSource, last *control.ExportPage) {
+	if len(last.Next) > 0 {
+		q := &control.ExportQuestion{Image: last.Image, Reader: source.reader, GiveUp: true}
+		s.cfg.Router.AskNode(source.node, &control.Question{Kind: &control.Question_Export{Export: q}}, queryTimeout, func(*control.Report, error) {})
+	}
+}
+
+// An exportSource is the one replica that has an export's image.
+type exportSource struct {
+	node    grid.NodeID
+	service uint32
+	reader  uint64
+	owner   string
+	tenant  string
+}
+
+// beginExport follows the service, and its group's leadership, until a replica has pinned an image.
+// The registry refuses a caller who may not change the service.
+func (s *Server) beginExport(ctx context.Context, address string) (source exportSource, page *control.ExportPage, err error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	for {
+		where := new(apiv1.WhereResponse)
+		if err := s.submit(ctx, &request.Command{ToChange: true, Kind: &request.Command_Where{Where: &apiv1.WhereRequest{Address: address}}}, where, commandTimeout); err != nil {
+			return source, nil, err
+		}
+		group := grid.GroupID(where.Group)
+		if _, err = s.ask(ctx, group, healthQuestion, queryTimeout); err == nil { // so that the router knows who leads
+			leader, _ := await(ctx, func(done func(grid.Leadership, error)) {
+				s.cfg.Router.Leader(group, func(l grid.Leadership) { done(l, nil) })
+			})
+			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id, random.Uint64() | 1, where.Service.Owner, where.Service.Tenant}
+			page, err = s.exportPage(ctx, source, 0, nil)
+		}
+		if err == nil || !process.Sleep(ctx, 200*time.Millisecond) {
+			return source, page, err
+		}
+	}
+}
+
+func (s *Server) exportPage(ctx context.Context, source exportSource, image uint64, from []byte) (*control.ExportPage, error) {
+	q := &control.Question{Kind: &control.Question_Export{Export: &control.ExportQuestion{Service: source.service, Image: image, From: from, Reader: source.reader}}}
+	report, err := s.askNode(ctx, source.node, q, pageTimeout)
+	switch {
+	case err != nil:
+		return nil, unavailable("replica %v has not answered: export again", source.node)
+	case report.Export == nil:
+		return nil, unavailable("replica %v: %s: export again", source.node, report.Error)
+	}
+	return report.Export, nil
+}
+
+// importPageBytes is where a page is closed, so that it fits the call that will import it.
+const importPageBytes = 512 << 10
+
+// sendPairs sends a run of pairs as pages, and adds them to sum.
+func sendPairs(out *connect.ServerStream[apiv1.ExportResponse], pairs []byte, sum store.Sum) (store.Sum, error) {
+	var page []byte
+	flush := func() (err error) {
+		if len(page) > 0 {
+			err = out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Page{Page: page}})
+		}
+		page = nil
+		return err
+	}
+	err := store.EachPair(pairs, func(key, value []byte) (err error) {
+		if len(page)+len(key)+len(value) > importPageBytes {
+			err = flush()
+		}
+		page, sum = store.AppendPair(page, key, value), sum.Plus(store.SumOf(key, value))
+		return err
+	})
+	if err == nil {
+		err = flush()
+	}
+	return sum, err
+}
+
+// maxImportPageBytes has room for the largest pair, which is alone in its page.
+const maxImportPageBytes = grid.MaxBodyBytes + 1<<10
+
+// Import writes through the service's own mailbox, so what it writes is replicated and moves like any state.
+func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequest]) (*connect.Response[apiv1.ImportResponse], error) {
+	in := r.Msg
+	switch {
+	case in.Address == "" || len(in.Address) > grid.MaxAddressBytes:
+		return nil, invalid("an address has from 1 to %d bytes", grid.MaxAddressBytes)
+	case len(in.Page) > maxImportPageBytes:
+		return nil, invalid("a page has at most %d bytes", maxImportPageBytes)
+	case len(in.Page) > 0 && in.Digest != nil: // no one error would be true of both
+		return nil, invalid("send the digest in a request of its own, after the pages")
+	}
+	if err := s.mayChange(ctx, in.Address); err != nil {
+		return nil, err
+	}
+	if len(in.Page) > 0 {
+		if err := s.call(ctx, in.Address, grid.MethodImport, in.Page); err != nil {
+			return nil, err
+		}
+	}
+	if in.Digest != nil {
+		s.note(ctx, "import", in.Address) // first, since the service may open though nobody is left to hear of it
+		opening := s.call(ctx, in.Address, grid.MethodOpen, binary.LittleEndian.AppendUint64(nil, in.GetDigest()))
+		if opening != nil && connect.CodeOf(opening) != connect.CodeAlreadyExists { // which a resend may hear, and that waits like the first
+			return nil, opening
+		}
+		everywhere := &request.Command{Kind: &request.Command_AwaitTable{AwaitTable: true}}
+		if err := s.submit(WithKey(ctx, ""), everywhere, nil, deployTimeout); err != nil {
+			return nil, unavailable("%q is open: %v", in.Address, errors.Unwrap(err))
+		}
+		return respond(new(apiv1.ImportResponse), opening)
+	}
+	return connect.NewResponse(new(apiv1.ImportResponse)), nil
+}
+
+// call makes one call in a session of its own.
+func (s *Server) call(ctx context.Context, address, method string, body []byte) error {
+	caller := Caller(ctx)
+	call := router.Call{
+		Address: []byte(address), Method: []byte(method), Body: body,
+		Caller: caller.Caller(), Session: caller.Session([]byte(rand.Text())), Number: 1, Eras: router.RoutersEra,
+		FirstSent: grid.Time(s.cfg.Router.Now().UnixNano()), Timeout: within(ctx, pageTimeout),
+	}
+	o, err := await(ctx, func(done func(router.Outcome, error)) {
+		s.cfg.Router.Call([]router.Call{call}, func(o router.Outcome) { done(o, nil) })
+	})
+	switch {
+	case err != nil:
+		return unavailable("the service has not answered, and may or may not have acted")
+	case o.Code == outcome.Replied:
+		return nil
+	case o.Code == outcome.Rejected && string(o.Body) == grid.OpenAlready:
+		return errorf(connect.CodeAlreadyExists, "%s", o.Body)
+	case o.Code == outcome.Rejected:
+		return errorf(connect.CodeFailedPrecondition, "%s", o.Body)
+	case o.Code == outcome.UnknownAddress:
+		return errorf(connect.CodeNotFound, "there is no service at %q: deploy it with importing set", address)
+	}
+	return unavailable("%s", o.Code.Title())
+}

@@ -1,0 +1,148 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/gateway/health"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/request"
+)
+
+const (
+	// electionTime is how long a group whose replicas answer is given to elect a leader, before it is called down.
+	electionTime = 2 * time.Second
+	electionPoll = 100 * time.Millisecond
+)
+
+var healthQuestion = &control.Question{Kind: &control.Question_Health{Health: true}}
+
+// load returns nil if the group doesn't answer in time.
+func (s *Server) load(ctx context.Context, group uint32, q *control.LoadQuestion, timeout time.Duration) *control.Load {
+	report, _ := s.ask(ctx, grid.GroupID(group), &control.Question{Kind: &control.Question_Load{Load: q}}, timeout)
+	return report.GetLoad()
+}
+
+// loadsOf asks the owners of services about them. The load of a group that doesn't answer is nil.
+func (s *Server) loadsOf(ctx context.Context, addresses []string) (map[uint32]*control.Load, error) {
+	if len(addresses) == 0 {
+		return nil, nil
+	}
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses))) // each is answered on a lane that applies a log
+	q := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: addresses}}}
+	report, err := s.ask(ctx, grid.Registry, q, queryTimeout)
+	if err != nil {
+		return nil, err
+	}
+	owned := make(map[uint32][]uint32)
+	for _, row := range report.GetRows().GetRows() {
+		owned[row.Owner] = append(owned[row.Owner], row.Service)
+	}
+	return s.loads(ctx, slices.Collect(maps.Keys(owned)), func(group uint32) *control.LoadQuestion {
+		return &control.LoadQuestion{Services: owned[group]}
+	}), nil
+}
+
+func (s *Server) loads(ctx context.Context, groups []uint32, question func(group uint32) *control.LoadQuestion) map[uint32]*control.Load {
+	loads := make(map[uint32]*control.Load)
+	for i, load := range inParallel(groups, func(group uint32) *control.Load { return s.load(ctx, group, question(group), 2*glanceTimeout) }) {
+		loads[groups[i]] = load
+	}
+	return loads
+}
+
+// knownGroups does without the registry if it has to, since that is when an operator most needs to look.
+func (s *Server) knownGroups(ctx context.Context) ([]*apiv1.Group, *request.Survey) {
+	survey, err := s.survey(watching(ctx), false, glanceTimeout)
+	if err != nil {
+		return s.recallGroups(), survey
+	}
+	return *s.groups.Load(), survey
+}
+
+// Status asks everyone at once, and waits for nobody for long. Package health judges the answers.
+func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequest]) (*connect.Response[apiv1.StatusResponse], error) {
+	var askerAhead time.Duration
+	if r.Msg.Now != nil {
+		askerAhead = r.Msg.Now.AsTime().Sub(s.cfg.Router.Now())
+	}
+	rollout := make(chan string, 1)
+	go func() { rollout <- s.describeRollout(ctx) }()
+	groups, survey := s.knownGroups(ctx)
+	refused := refusedOf(s.backlogs(ctx))
+	observed := inParallel(append(slices.Clip(groups), &apiv1.Group{Group: uint32(grid.Registry)}), func(g *apiv1.Group) health.Observation {
+		o := s.observe(ctx, g)
+		o.At = o.At.Add(askerAhead)
+		o.AtGateway = slices.DeleteFunc(slices.Clone(refused), func(r *control.Refused) bool { return r.Owner != g.Group })
+		return o
+	})
+	if survey == nil && observed[len(groups)].HasQuorum() { // the registry was electing a leader
+		survey, _ = s.survey(watching(ctx), false, glanceTimeout)
+	}
+	status := health.Judge(observed, survey)
+	status.Rollout = <-rollout
+	return connect.NewResponse(s.censorStatus(ctx, status)), nil
+}
+
+func (s *Server) replicasOf(group grid.GroupID) []grid.NodeID {
+	nodes := make([]grid.NodeID, s.cfg.Replicas)
+	for i := range nodes {
+		nodes[i] = grid.NodeID{Group: group, Index: uint16(i)}
+	}
+	return nodes
+}
+
+// observe asks a group's replicas how they are, and again while they may be in an ordinary election.
+func (s *Server) observe(ctx context.Context, g *apiv1.Group) health.Observation {
+	for began := time.Now(); ; {
+		at, loads := s.cfg.Router.Now(), make(chan *control.Load, 1)
+		go func() { loads <- s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout) }()
+		replicas := inParallel(s.replicasOf(grid.GroupID(g.Group)), func(node grid.NodeID) *control.Health {
+			report, _ := s.askNode(ctx, node, healthQuestion, glanceTimeout)
+			return report.GetHealth()
+		})
+		o := health.Observation{Group: g, Replicas: replicas, Load: <-loads, At: at}
+		if o.NeedsRelay() {
+			report, _ := s.ask(ctx, grid.GroupID(g.Group), healthQuestion, glanceTimeout)
+			if h := report.GetHealth(); h.GetRole() == "leader" {
+				o.Relayed = h
+			}
+		}
+		if !o.MayBeElecting() || time.Since(began) >= electionTime || !process.Sleep(ctx, electionPoll) {
+			return o
+		}
+	}
+}
+
+// groupStatus judges one group by itself. What it holds decides whether a group may go, so that is as its log has
+// confirmed it: a leader that is new, or has been deposed, may not know of the last calls. If it isn't, there is no Leader.
+func (s *Server) groupStatus(ctx context.Context, g *apiv1.Group) *apiv1.GroupStatus {
+	status := health.Judge([]health.Observation{s.observe(ctx, g)}, nil).Groups[0]
+	if status.Leader == nil {
+		return status
+	}
+	confirmed := func(q *control.Question) *control.Report {
+		q.Confirmed = true
+		report, _ := s.ask(ctx, grid.GroupID(g.Group), q, queryTimeout)
+		return report
+	}
+	// A call goes from a mailbox to a stream, so they are read in that order.
+	load := confirmed(&control.Question{Kind: &control.Question_Load{Load: new(control.LoadQuestion)}}).GetLoad()
+	leader := confirmed(&control.Question{Kind: healthQuestion.Kind}).GetHealth()
+	if load == nil || status.Load == nil || leader == nil {
+		status.Leader = nil
+		return status
+	}
+	status.Load.Waiting, status.Load.OldCopies, status.Backlog = load.Waiting, load.OldCopies, nil
+	for _, b := range leader.Streams {
+		status.Backlog = append(status.Backlog, &apiv1.Backlog{To: grid.GroupID(b.Group).String(), Bytes: b.Bytes})
+	}
+	return status
+}

@@ -1,0 +1,196 @@
+package console_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/chromedp/chromedp"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
+	"meridian/client"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/sandbox/guestbuild"
+)
+
+// patience only keeps a broken test from hanging.
+const waitLimit = 2 * time.Minute
+
+func TestMain(m *testing.M) { gridtest.Main(m) }
+
+func TestAnOperatorMovesServicesInABrowser(t *testing.T) {
+	p := openBrowser(t)
+	g, api := startGrid(t)
+
+	p.do(chromedp.Navigate(g.Gateways()[0]))
+	p.do(chromedp.SendKeys("#token", "wrong\r"))
+	p.shows("#sign-in-error", "token")
+	p.until(slowRefusals)
+	p.do(chromedp.SendKeys("#token", "wrong again\r"))
+	p.until(`refusals.length > 0`)
+	p.do(chromedp.Navigate(g.Gateways()[0] + "/#token=" + g.Token()))
+	p.until(`location.hash === "" && !refusals.forEach((deliver) => deliver()) && (refusals.open = true)`)
+	p.shows("#totals", "30,001")
+	p.until(`document.querySelectorAll(".tile.healthy").length === 2`)
+
+	p.click(`.tile[data-on="0"]`)
+	p.shows("#replicas", "leader")
+	p.shows("#replicas", "Waiting messages")
+	p.click(`#services tr[data-on="busy"]`)
+	p.do(chromedp.SendKeys("#search", "cart-2999"))
+	p.shows("#scope", "11 services found")
+	p.click(`#services tr[data-on="cart-29998"]`)
+	p.shows("#chosen", "2 services chosen")
+
+	p.click("#preview")
+	p.shows("#plan", "2 moves")
+	p.shows("#plan", "busy 0 → 1")
+	p.click("#apply")
+	p.shows("#moves", "2 done")
+	p.click(`#moves td[title="busy"]`)
+	p.shows("#move .title", "busy")
+	p.shows("#move .receipt", "Digest")
+	p.until(`document.querySelector("#move .slowest")`)
+	p.until(`document.querySelectorAll("#move .wait").length > 0 && document.querySelectorAll("#move .band").length > 0`)
+	if at, err := api.Where(t.Context(), connect.NewRequest(&apiv1.WhereRequest{Address: "busy"})); err != nil || at.Msg.Group != 1 {
+		t.Fatalf("busy is at %v, %v", at, err)
+	}
+
+	p.click(`[data-do="measure"][data-on="refused"]`)
+	p.shows("#services", "Refused/s")
+
+	// With its destination dead, a move stays where it can be cancelled.
+	p.must(g.Group(0)[0].Kill())
+	p.shows(`.tile.down`, "down")
+	p.shows("#alerts .bad", "group 0")
+	p.shows("#totals .bad", "down")
+	p.click(`[data-do="back"]`)
+	p.click("#apply")
+	p.click(`[data-do="pause"]`)
+	p.shows("#moves", "paused")
+	p.click(`[data-do="cancel-order"]`)
+	p.shows("#moves", "2 aborted")
+
+	// The page never builds HTML from text. If it ever does, the browser must refuse.
+	p.until(`(() => { try { document.body.innerHTML = "<img src=x>"; } catch { return true; } })()`)
+}
+
+// slowRefusals holds back the gateway's refusals of a token, so that they can arrive after the next sign-in.
+const slowRefusals = `window.refusals = [], window.fetch = ((fetch) => async (...request) => {
+	const response = await fetch(...request);
+	if (response.status === 401 && !refusals.open) await new Promise((deliver) => refusals.push(deliver));
+	return response;
+})(window.fetch.bind(window))`
+
+// startGrid returns a grid with 30,000 idle services and, on group 0, a busy one.
+func startGrid(t *testing.T) (*localgrid.Grid, apiv1connect.GridClient) {
+	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1})
+	c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	code, err := guestbuild.Dir(t.Context(), "../../../examples/counter")
+	if err != nil {
+		t.Fatal(err)
+	}
+	deploy := &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}, Services: []*apiv1.NewService{{Address: "busy", Group: new(uint32(0))}}}
+	for i := range 30_000 {
+		deploy.Services = append(deploy.Services, &apiv1.NewService{Address: fmt.Sprint("cart-", i), Group: new(uint32(i % 2))})
+	}
+	if _, err := c.Grid().Deploy(t.Context(), connect.NewRequest(deploy)); err != nil {
+		t.Fatal(err)
+	}
+	var calling sync.WaitGroup
+	calling.Go(func() {
+		for t.Context().Err() == nil {
+			c.Call(t.Context(), "busy", "add", []byte("1"))
+		}
+	})
+	t.Cleanup(func() {
+		calling.Wait()
+		c.Close()
+	})
+	return g, c.Grid()
+}
+
+type page struct {
+	*testing.T
+	ctx context.Context
+}
+
+func openBrowser(t *testing.T) page {
+	var browser string
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil && browser == "" {
+			browser = path
+		}
+	}
+	if browser == "" {
+		t.Skip("chromium is not on PATH")
+	}
+	// Chromium leaves files in its temporary folder. The path of a socket there must be short, as t.TempDir's is not.
+	scratch, err := os.MkdirTemp("", "browser")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(scratch) })
+	options := append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(browser), chromedp.WindowSize(1440, 900), chromedp.DisableGPU, chromedp.Env("TMPDIR="+scratch),
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0)) // chromium won't start as root with its sandbox on
+	ctx, closeAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(closeAllocator)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	p := page{t, ctx}
+	p.must(chromedp.Do(ctx))
+	return p
+}
+
+func (p page) must(err error) {
+	p.Helper()
+	if err != nil {
+		p.Fatal(err)
+	}
+}
+
+func (p page) do(action chromedp.Action[chromedp.Void]) {
+	p.Helper()
+	ctx, cancel := context.WithTimeout(p.ctx, waitLimit)
+	defer cancel()
+	p.must(chromedp.Do(ctx, action))
+}
+
+// until waits for a condition in JavaScript.
+func (p page) until(condition string) {
+	p.Helper()
+	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		met, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean(("+condition+"))"))
+		if met {
+			return
+		}
+		if time.Since(began) > waitLimit {
+			text, _ := chromedp.Run(p.ctx, chromedp.Evaluate[string]("document.body.innerText"))
+			p.Fatalf("never true: %s (%v)\n%s", condition, err, strings.TrimSpace(text))
+		}
+	}
+}
+
+func (p page) shows(selector, text string) {
+	p.Helper()
+	p.until(fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q)", selector, text))
+}
+
+// click finds and clicks in one step, as the page may be redrawn between two.
+func (p page) click(selector string) {
+	p.Helper()
+	p.until(fmt.Sprintf("((e) => e?.checkVisibility() && !e.disabled && (e.click(), true))(document.querySelector(%q))", selector))
+}

@@ -1,0 +1,286 @@
+// Package router is a gateway's core. It finds the group that owns a service and the replica that leads
+// that group, and resends until there is an outcome or the time is up.
+//
+// It is written against a world.World and does all its work on one lane, so the simulation runs it as it
+// is. It keeps nothing that it can't learn again: routes and leaders are hints, and only a service's own
+// record of a session keeps a call from running twice. Four rules hold throughout:
+//
+//   - A route's epoch only rises, unless the registry shows it to be a lie.
+//   - No single group is believed about a service that it doesn't own.
+//   - A service's calls are sent, and resent, in the order in which they came, except that a session's
+//     are always in the order of their numbers.
+//   - A refusal is reported only if every attempt has been turned away by name.
+//
+// It is also where an overloaded service's backlog waits, and is refused: see overload.go. A call that is only waiting
+// costs no time.
+//
+// All methods may be called from any goroutine. Callbacks run on the router's lane, and must not block.
+// The router holds what it is given until its timeout: callers bound how much that is.
+package router
+
+import (
+	"bytes"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/tracing/timeline"
+)
+
+// Config describes the grid to a router.
+type Config struct {
+	Gateway  uint16 // this gateway's index
+	Gateways int    // how many there are; the others may serve as relays
+	Groups   int    // that run services; more may turn up in routes later
+	Replicas int    // in every group
+	// Repeats says that the network may deliver a frame twice, which TCP does not. The twin of a refused
+	// attempt might then still run, so a call that has been sent is never reported as refused.
+	// That keeps refusals true on such a network; its cost was not measured. It is off because over TCP it would only turn clean
+	// refusals into doubts. Turn it on for a network that repeats, as that of the ordinary seeds does. See
+	// journal/refusals-and-holes.md.
+	Repeats bool
+	// Lease, if set, is for how long calls are sent after the last word on which groups are retired: see lease.go.
+	// Routes are checked as often.
+	Lease time.Duration
+	// Keep, if set, reports whether it has saved that some groups are retired. It is called on the lane, and rarely.
+	Keep func([]grid.GroupID) bool
+	// Timeline, if set, records slow calls and late attempts.
+	Timeline *timeline.Recorder
+	Limits   *limits.Set // nil for the defaults
+}
+
+// ErrTimeout means that no response came in time. What was submitted may still take effect.
+var ErrTimeout = errors.New("no response in time")
+
+const never = time.Duration(1<<63 - 1)
+
+// A Router serves one life of one gateway.
+type Router struct {
+	cfg    Config
+	limits *limits.Router
+	world  world.World
+	lane   world.Lane
+	wall   *world.WallClock
+	now    time.Duration // when the lane's current function began
+
+	groups  map[grid.GroupID]*group
+	ordered []*group // the same, in the order of first use
+	filled  []*group // those with calls in their buffers
+
+	byAddress  map[string]*service
+	byID       map[grid.ServiceID]*service
+	found      []*service // the same, in the order in which they were found
+	active     []*service // all that have calls, and until the next tick some that no longer do
+	flows      map[flowID]*flow
+	spareFlows []*flow
+	spare      []*call
+	attempt    grid.AttemptID // the latest; it starts at random, so that those of an earlier life are not ours
+	timers     timers
+	holes      holes
+	lookups    lookups
+	history    history
+
+	lease   lease
+	balance balance
+	backAt  time.Duration // when any group last came back from being down
+
+	exchanges map[uint64]*exchange
+	waiting   []*exchange // the same in order, and until the next tick some that are done
+
+	ticking, flushing bool
+	resigned          bool
+	counts            counts
+}
+
+// New starts a router. The caller has the world deliver to it.
+func New(cfg Config, w world.World) *Router {
+	cfg.Limits = cfg.Limits.OrDefault()
+	r := &Router{
+		cfg: cfg, limits: &cfg.Limits.Router, world: w, lane: w.NewLane("router", world.Brief),
+		wall:      world.NewWallClock(w, &cfg.Limits.Clock),
+		groups:    map[grid.GroupID]*group{},
+		byAddress: map[string]*service{},
+		byID:      map[grid.ServiceID]*service{},
+		flows:     map[flowID]*flow{},
+		attempt:   grid.AttemptID(w.Random()),
+		lease:     lease{denounced: map[grid.GroupID]time.Duration{}},
+		exchanges: map[uint64]*exchange{},
+	}
+	r.timers.grain = r.limits.TickEvery.Get()
+	r.counts.unleased.Store(cfg.Lease > 0)
+	// Meeting every group now keeps the handshake with a move's destination out of the move's stall.
+	r.after(0, func() {
+		r.group(grid.Registry)
+		for id := range cfg.Groups {
+			r.group(grid.GroupID(id)).member = true
+		}
+		r.after(r.limits.SurveyEvery.Use(), r.survey)
+		if cfg.Lease > 0 {
+			r.renewLease()
+			r.checkRoutes(0)
+		}
+	})
+	return r
+}
+
+// Now returns the gateway's wall clock, without its brief steps. It may still be wrong and may jump,
+// so it is no measure of durations.
+func (r *Router) Now() time.Time { return time.Unix(0, int64(r.wall.Now())) }
+
+// Self names the gateway that the router serves.
+func (r *Router) Self() grid.NodeID { return grid.NodeID{Group: grid.Gateways, Index: r.cfg.Gateway} }
+
+// Receive implements world.Node. A frame that is malformed is dropped, as if lost.
+func (r *Router) Receive(from grid.NodeID, frame []byte) {
+	switch {
+	case len(frame) == 0:
+	case grid.FrameKind(frame[0]) == grid.FrameRelay:
+		r.takeRelay(from, frame)
+	case grid.FrameKind(frame[0]) == grid.FrameProbe && from.Group <= grid.Registry:
+		// A replacement, or a replica of a later group, introduces itself. That gives its group no vote, and doesn't show that it hears us.
+		r.do(func() { r.group(from.Group) })
+	case from.Group <= grid.Registry:
+		r.take(from, grid.Path{}, frame)
+	case from.Group == grid.Gateways:
+		r.do(func() { r.takeFromGateway(from, frame) })
+	}
+}
+
+// take takes a replica's frame, which has come by a path.
+func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
+	r.do(func() {
+		g := r.group(from.Group)
+		if g.retired {
+			return
+		}
+		if g.leads(from.Index) && r.down(g) {
+			if g.backAt = r.now; r.ticking { // an idle router hears nothing between surveys
+				r.backAt = r.now
+			}
+		}
+		switch content := frame[1:]; grid.FrameKind(frame[0]) {
+		case grid.FrameLeader:
+			if hint, err := grid.DecodeLeadership(content); err == nil {
+				r.takeHint(g, from.Index, by, hint)
+			}
+			// A count that has come by another path than the answers may have overtaken some.
+			if count, ok := grid.DecodeAnswerCount(content); ok && by == g.path.Path {
+				r.takeAnswerCount(g, from.Index, count)
+			}
+		case grid.FrameAnswers:
+			g.answerFrames[from.Index]++
+			r.cfg.Timeline.Answers(timeline.Span{Kind: timeline.AnswersReceived, Peer: g.id}, content)
+			r.takeAnswers(g, content)
+		case grid.FrameResponse:
+			r.takeResponse(from.Group, content)
+		}
+		if g.leads(from.Index) {
+			g.heard = r.now
+		}
+	})
+}
+
+func (r *Router) takeAnswers(from *group, content []byte) {
+	var answer grid.Answer
+	for reader := wire.Read(content); reader.More(); {
+		if answer.Read(&reader); reader.Err() == nil {
+			// A body that is too large for callers to copy must not pin a frame that is much larger yet.
+			if size := len(answer.Body); size > r.cfg.Limits.Replica.SmallCallBytes.Get() && size < len(content)/2 {
+				answer.Body = bytes.Clone(answer.Body)
+			}
+			r.takeAnswer(from, &answer)
+		}
+	}
+	r.takeTurns(from)
+}
+
+// Lost implements world.Node.
+func (r *Router) Lost(peer grid.NodeID) {
+	r.do(func() {
+		for _, g := range r.ordered {
+			if g.path.Next(g.leaderNode()) == peer {
+				r.suspect(g)
+			}
+		}
+	})
+}
+
+func (r *Router) do(f func()) { r.lane.Do(func() { r.run(f) }) }
+
+func (r *Router) after(d time.Duration, f func()) { r.lane.After(d, func() { r.run(f) }) }
+
+// run wraps all that happens on the lane. Sending queues behind whatever else is waiting there, so frames
+// grow with the load, and an idle router sends at once.
+func (r *Router) run(f func()) {
+	if r.now = r.world.Elapsed(); r.lease.held && r.now >= r.lease.until {
+		r.applyLease()
+	}
+	f()
+	if !r.flushing && (len(r.filled) > 0 || r.mayLookUp()) {
+		r.flushing = true
+		r.do(r.flush)
+	}
+	if !r.ticking && len(r.active)+len(r.waiting) > 0 {
+		r.ticking = true
+		r.after(r.limits.TickEvery.Use(), r.tick)
+	}
+}
+
+func (r *Router) flush() {
+	r.flushing = false
+	r.startLookups()
+	for _, g := range r.filled {
+		r.sendFrame(g)
+		g.filled = false
+	}
+	r.filled = r.filled[:0]
+}
+
+// tick is the only timer that work needs, however much there is.
+func (r *Router) tick() {
+	r.ticking = false
+	for c := r.timers.next(r.now); c != nil; c = r.timers.next(r.now) {
+		r.review(c)
+	}
+	r.tendServices()
+	r.tendExchanges()
+	for _, g := range r.ordered {
+		r.tendGroup(g)
+	}
+}
+
+// survey probes every group, so that each replica has a recent reading of this gateway's clock, and knows of its long waits.
+func (r *Router) survey() {
+	r.holes.age()
+	r.balance.fade()
+	r.findLongWaits()
+	for _, g := range r.ordered {
+		r.probe(g)
+	}
+	r.after(r.limits.SurveyEvery.Use(), r.survey)
+}
+
+// Stats counts what a router has done since it began.
+type Stats struct {
+	Attempts uint64 // calls sent to groups, resends included
+	Resends  uint64
+	Reroutes uint64 // times that a known service turned out to have moved
+	Leaders  int    // groups, the registry among them, whose leader is known and not suspect
+	Unleased bool   // it sends no calls, for want of word on which groups are retired
+}
+
+type counts struct {
+	attempts, resends, reroutes atomic.Uint64
+	leaders                     atomic.Int64
+	unleased                    atomic.Bool
+}
+
+// Stats doesn't wait for the lane.
+func (r *Router) Stats() Stats {
+	c := &r.counts
+	return Stats{c.attempts.Load(), c.resends.Load(), c.reroutes.Load(), int(c.leaders.Load()), c.unleased.Load()}
+}

@@ -1,0 +1,216 @@
+package router
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"meridian/internal/protocol/grid"
+)
+
+// A service is an address that has been called: its route, and its unanswered calls in order of arrival.
+type service struct {
+	address string
+	id      grid.ServiceID // 0 until it is resolved
+	route   grid.Route
+	era     grid.Era // the last that it has given
+	group   *group   // the owner; nil until it is resolved
+
+	calls  list // each has a place that is no lower than that of the one before it
+	flying list // in the order of their latest attempts
+	held   heldCalls
+	sent   int  // calls that are flying or taken
+	bytes  int  // of all calls' methods and bodies
+	listed bool // in Router.active
+
+	answeredAt time.Duration // when it last acknowledged a call
+	reached    time.Duration // its acknowledgements show that it has come to what was sent at this time
+
+	gate
+	load
+	awaits      *largeCalls // the window for which it has a place in the queue, or nil
+	refused     secondCount
+	lastRefusal Outcome
+
+	lookingUp bool
+	lookedUp  time.Duration
+	rumours   int // how often a lookup has brought a newer route that was not believed
+
+	waits waits
+}
+
+func (r *Router) service(address []byte) *service {
+	s := r.byAddress[string(address)]
+	if s == nil {
+		s = &service{address: string(address)}
+		r.byAddress[s.address] = s
+		r.lookUp(s)
+	}
+	return s
+}
+
+func (s *service) reachable() bool { return s.group != nil && s.group.usable() && !s.group.barred }
+
+// enqueue puts a new call in its service's queue, before another or, if that is nil, at the end.
+func (r *Router) enqueue(s *service, c, next *call) {
+	if next != nil {
+		c.place = next.place
+	} else if last := s.calls.last; last != nil {
+		c.place = last.place + 1
+	}
+	s.calls.insert(byArrival, c, next)
+	s.bytes += len(c.payload)
+	s.setState(c, held)
+	if !s.listed {
+		s.listed = true
+		r.active = append(r.active, s)
+	}
+}
+
+func (s *service) remove(c *call) {
+	s.setState(c, outside)
+	s.bytes -= len(c.payload)
+	if s.calls.remove(byArrival, c); s.calls.first == nil {
+		s.load = load{}
+	}
+}
+
+// setState is the only way to change a call's state, and keeps the service's lists and counts true.
+func (s *service) setState(c *call, state callState) {
+	switch c.state {
+	case held:
+		heap.Remove(&s.held, c.heldAt)
+	case flying:
+		s.flying.remove(bySending, c)
+		c.uncount()
+		if s.sent--; c.inWindow() {
+			s.window.Out--
+		}
+	case taken:
+		s.sent--
+	}
+	switch c.state = state; state {
+	case held:
+		heap.Push(&s.held, c)
+	case flying:
+		s.flying.insert(bySending, c, nil)
+		if s.sent++; c.inWindow() {
+			s.window.Out++
+		}
+	case taken:
+		s.sent++
+		c.wasTaken = true
+	}
+}
+
+// firstHeld needs some call to be held.
+func (s *service) firstHeld() *call { return s.held[0] }
+
+// heldCalls is a heap of a service's calls in that state. The first is the one that is first in its queue, where
+// calls share a place only if they share a flow.
+type heldCalls []*call
+
+func (h heldCalls) Len() int { return len(h) }
+
+func (h heldCalls) Less(i, j int) bool {
+	return h[i].place < h[j].place || h[i].place == h[j].place && h[i].number < h[j].number
+}
+
+func (h heldCalls) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heldAt, h[j].heldAt = i, j
+}
+
+func (h *heldCalls) Push(c any) { c.(*call).heldAt, *h = len(*h), append(*h, c.(*call)) }
+
+func (h *heldCalls) Pop() any {
+	last := len(*h) - 1
+	(*h)[last], *h = nil, (*h)[:last]
+	return nil
+}
+
+// learnRoute follows a service to a newer owner at once: this is on the path of a move's stall.
+func (r *Router) learnRoute(s *service, route grid.Route) {
+	if route.Epoch <= s.route.Epoch || route.Owner >= grid.MaxGroups {
+		return
+	}
+	if s.group != nil {
+		r.counts.reroutes.Add(1)
+		s.waits.watch(r.now)
+	}
+	s.route, s.group, s.rumours = route, r.group(route.Owner), 0
+	s.group.member = true
+	// A window that is still needed keeps the new owner busy, and doubles with each round trip. But that the old
+	// owner had no room says nothing of the new one.
+	// The ceiling stays until the backlog has gone, or each move would let in a second's calls more.
+	if s.queue.Begin(r.now); s.pause > 0 {
+		s.window.Size = 0
+	}
+	r.holdAgain(s)
+	r.release(s)
+}
+
+// holdAgain holds again the calls that have been sent, so that release sends them again.
+func (r *Router) holdAgain(s *service) {
+	for c := s.calls.first; s.sent > 0; c = c.links[byArrival].next {
+		if c.state == flying || c.state == taken {
+			s.setState(c, held)
+		}
+	}
+	s.paused, s.pause = false, 0
+}
+
+// tendServices takes constant time for each service, apart from the calls that it sends.
+func (r *Router) tendServices() {
+	r.active = slices.DeleteFunc(r.active, func(s *service) bool {
+		if s.calls.first == nil {
+			s.listed, s.held = false, nil
+			r.forgetIfUnknown(s)
+			return true
+		}
+		if s.group != nil {
+			s.group.wanted = true
+		}
+		if !s.reachable() {
+			r.lookUpAgain(s)
+			return false
+		}
+		for s.flying.first != nil && r.seemsLost(s.flying.first) {
+			s.flying.first.backoff = r.backOff(s.flying.first.backoff)
+			r.send(s.flying.first)
+		}
+		s.paused = s.paused && s.pause > 0 && r.now < s.resumeAt
+		r.release(s)
+		return false
+	})
+}
+
+// backOff returns the wait that follows one after which something had to be sent again.
+func (r *Router) backOff(wait time.Duration) time.Duration {
+	r.limits.FirstResend.Use()
+	return r.limits.LastResend.Clamp(2 * wait)
+}
+
+// seemsLost tells loss from overload. A service's queue is served in order, so while it is acknowledging calls that
+// were sent no later than this one, this one is only waiting, and so are all that were sent after it. A resend would
+// add to the load. So would one to a group that is down, which finds the first attempt when it comes back.
+func (r *Router) seemsLost(c *call) bool {
+	s := c.service
+	if r.now-c.sentAt < c.backoff {
+		return false
+	}
+	silent := r.now-max(s.answeredAt, s.group.backAt) >= c.backoff && !r.behindOldAttempts(c)
+	if silent {
+		r.lookUpAgain(s) // it may have moved, from a group that has since died
+	}
+	return (silent || s.reached > c.sentAt) && !r.down(s.group)
+}
+
+// behindOldAttempts reports whether a call's group is still turning away attempts that were sent before the call's
+// latest, and so long ago that they have been given up. Such refusals end no call. If they counted as silence, resends
+// could lengthen the leader's queue faster than it drains, and no refusal would ever come in time again.
+func (r *Router) behindOldAttempts(c *call) bool {
+	g := c.service.group
+	return len(c.open) > 0 && g.lateAt != 0 && r.now-g.lateAt < c.backoff &&
+		int32(c.open[len(c.open)-1]-g.lateAttempt) > 0 // ids wrap around
+}

@@ -1,0 +1,96 @@
+package router
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// SpellLength is the grain of the history of waits.
+	SpellLength = 100 * time.Millisecond
+
+	busySpell = 3                // calls in one spell, from which a service counts as busy
+	watchTTL  = 30 * time.Second // for which a service counts as moving, once it has moved or been asked about
+	maxSpells = 256 << 10        // of all services together: 8 MiB
+
+	maxSpellsShown = 6000 // of one service: ten minutes' worth
+)
+
+// A Spell sums up the calls to one service that ended within one SpellLength.
+type Spell struct {
+	Age     time.Duration // of its start
+	Calls   int
+	Longest time.Duration // from a call's arrival at this router until its outcome, resends included
+}
+
+// history shows what a move has cost a service's callers.
+//
+// A call only adds to its service's open spell. When that is over, it is kept if the service is busy or
+// moving, in one ring for all services, linked to the service's previous one. So nothing is allocated, swept
+// or searched, and a busier gateway remembers a shorter time.
+type history struct {
+	ring []spell
+	kept uint64 // spells so far; they are numbered from 1
+}
+
+type spell struct {
+	start, longest time.Duration
+	calls          int
+	previous       uint64 // the number of the service's last kept spell before this one, or 0
+}
+
+// waits is one service's part of the history.
+type waits struct {
+	open         spell
+	watchedUntil time.Duration
+}
+
+func (w *waits) watch(now time.Duration) { w.watchedUntil = now + watchTTL }
+
+func (h *history) record(w *waits, now, wait time.Duration) {
+	if now-w.open.start >= SpellLength {
+		previous := w.open.previous
+		if w.open.calls >= busySpell || w.open.calls > 0 && w.open.start < w.watchedUntil {
+			previous = h.keep(w.open)
+		}
+		w.open = spell{start: now - now%SpellLength, previous: previous}
+	}
+	w.open.calls++
+	w.open.longest = max(w.open.longest, wait)
+}
+
+func (h *history) keep(s spell) uint64 {
+	if len(h.ring) < maxSpells {
+		h.ring = append(h.ring, s)
+	} else {
+		h.ring[h.kept%maxSpells] = s
+	}
+	h.kept++
+	return h.kept
+}
+
+// spells returns a service's spells that started after since, oldest first.
+func (h *history) spells(w *waits, now, since time.Duration) (spells []Spell) {
+	for s := w.open; s.calls > 0 && s.start > since && len(spells) < maxSpellsShown; s = h.ring[(s.previous-1)%maxSpells] {
+		spells = append(spells, Spell{now - s.start, s.calls, s.longest})
+		if s.previous == 0 || h.kept-s.previous >= maxSpells {
+			break
+		}
+	}
+	slices.Reverse(spells)
+	return spells
+}
+
+// Waits gives done what is remembered of the calls to a service over the last while. All of the service's
+// spells are then kept for some time, busy or not.
+func (r *Router) Waits(address string, last time.Duration, done func([]Spell)) {
+	r.do(func() {
+		s := r.byAddress[address]
+		if s == nil {
+			done(nil)
+			return
+		}
+		s.waits.watch(r.now)
+		done(r.history.spells(&s.waits, r.now, r.now-last))
+	})
+}

@@ -1,0 +1,166 @@
+// Package topology says which nodes a grid has and where they are, and lays out the folder from which
+// one node runs.
+//
+// A node's folder holds what the node is: its configuration, its credentials, and what it has learned
+// about its peers. A replica's data lies elsewhere, so that it can be lost or replaced on its own.
+package topology
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"meridian/internal/protocol/grid"
+)
+
+// A Name is a grid.NodeID that reads and writes itself as operators spell it: 3/0, registry/6, gateway/1.
+type Name grid.NodeID
+
+// ParseNode is the inverse of grid.NodeID.String.
+func ParseNode(s string) (grid.NodeID, error) {
+	group, index, _ := strings.Cut(s, "/")
+	g, groupErr := grid.ParseGroup(group)
+	i, indexErr := strconv.ParseUint(index, 10, 16)
+	if groupErr != nil || indexErr != nil {
+		return grid.NodeID{}, fmt.Errorf("%q is not a node: write GROUP/INDEX, such as 3/0, registry/6 or gateway/1", s)
+	}
+	return grid.NodeID{Group: g, Index: uint16(i)}, nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (n Name) MarshalText() ([]byte, error) { return []byte(grid.NodeID(n).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (n *Name) UnmarshalText(text []byte) error {
+	id, err := ParseNode(string(text))
+	*n = Name(id)
+	return err
+}
+
+// FolderName is the name of a node's folder among those of its grid.
+func FolderName(id grid.NodeID) string { return fmt.Sprintf("%v-%d", id.Group, id.Index) }
+
+// A Member is a node and the machine that plays it.
+type Member struct {
+	Node    Name   `json:"node"`
+	Address string `json:"address"` // host:port, at which its peers reach it
+	// Generation counts the machines that have played this node, from 1.
+	Generation uint32 `json:"generation"`
+}
+
+// ID returns the node that m plays.
+func (m Member) ID() grid.NodeID { return grid.NodeID(m.Node) }
+
+// maxAddressBytes is more than a host's name and a port can have.
+const maxAddressBytes = 512
+
+// Possible reports whether any grid could have m. Nodes keep the members that they hear of for good, so they take no others.
+func (m Member) Possible() bool {
+	nodes := uint16(grid.MaxReplicas)
+	if m.Node.Group == grid.Gateways {
+		nodes = grid.MaxGroups // as many as the registry takes
+	}
+	return m.Node.Index < nodes && len(m.Address) <= maxAddressBytes
+}
+
+// A Topology is a whole grid.
+type Topology struct {
+	Replicas int `json:"replicas"` // in every group
+	// OldDisks is how many old disks a group tolerates when most of its replicas restart at once.
+	OldDisks int `json:"old_disks"`
+	// FirstGroups is how many groups the grid began with. Gateways tell the registry of those; any other
+	// joins when its operator says that it runs.
+	FirstGroups int      `json:"first_groups"`
+	Members     []Member `json:"members"`
+}
+
+// Find returns the member that plays a node.
+func (t *Topology) Find(id grid.NodeID) (Member, bool) {
+	i := slices.IndexFunc(t.Members, func(m Member) bool { return m.ID() == id })
+	if i < 0 {
+		return Member{}, false
+	}
+	return t.Members[i], true
+}
+
+// Put adds a member, or replaces the one that plays the same node.
+func (t *Topology) Put(m Member) {
+	t.Members = slices.DeleteFunc(t.Members, func(old Member) bool { return old.Node == m.Node })
+	t.Members = append(t.Members, m)
+	slices.SortFunc(t.Members, func(a, b Member) int { return Compare(a.ID(), b.ID()) })
+}
+
+// Compare orders nodes by group and then by index.
+func Compare(a, b grid.NodeID) int {
+	return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Index, b.Index))
+}
+
+// Group returns the members of a group.
+func (t *Topology) Group(g grid.GroupID) []Member {
+	return slices.DeleteFunc(slices.Clone(t.Members), func(m Member) bool { return m.Node.Group != g })
+}
+
+// Groups returns the groups that run services, in order.
+func (t *Topology) Groups() []grid.GroupID {
+	var groups []grid.GroupID
+	for _, m := range t.Members {
+		if m.Node.Group < grid.MaxGroups {
+			groups = append(groups, m.Node.Group)
+		}
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// Check reports the first thing that would keep the grid from running.
+func (t *Topology) Check() error {
+	if t.Replicas < 1 || t.Replicas > grid.MaxReplicas {
+		return fmt.Errorf("a group has 1 to %d replicas, not %d", grid.MaxReplicas, t.Replicas)
+	}
+	if t.OldDisks < 0 {
+		return errors.New("the number of old disks can't be negative")
+	}
+	sizes := map[grid.GroupID]int{grid.Registry: 0}
+	nodes, addresses := map[Name]bool{}, map[string]bool{}
+	for _, m := range t.Members {
+		err := checkAddress(m.Address)
+		switch {
+		case err != nil:
+			return fmt.Errorf("node %v: %w", m.ID(), err)
+		case nodes[m.Node]:
+			return fmt.Errorf("node %v is listed twice", m.ID())
+		case addresses[m.Address]:
+			return fmt.Errorf("two nodes have the address %s", m.Address)
+		case m.Generation == 0:
+			return fmt.Errorf("node %v has no generation", m.ID())
+		case m.Node.Group != grid.Gateways && int(m.Node.Index) >= t.Replicas:
+			return fmt.Errorf("node %v is beyond the %d replicas of its group", m.ID(), t.Replicas)
+		}
+		nodes[m.Node], addresses[m.Address] = true, true
+		sizes[m.Node.Group]++
+	}
+	for g, size := range sizes {
+		if g != grid.Gateways && size != t.Replicas {
+			return fmt.Errorf("group %v has %d replicas, not %d", g, size, t.Replicas)
+		}
+	}
+	if t.FirstGroups < 1 || t.FirstGroups > len(t.Groups()) {
+		return fmt.Errorf("a grid of %d groups can't have begun with %d", len(t.Groups()), t.FirstGroups)
+	}
+	return nil
+}
+
+// Loopback reports whether only its own machine can reach a host.
+func Loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+func checkAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if number, _ := strconv.ParseUint(port, 10, 32); err == nil && (host == "" || number < 1 || number > 65534) {
+		return fmt.Errorf("%q needs a host, and a port from 1 to 65534", address)
+	}
+	return err
+}

@@ -1,0 +1,83 @@
+package provision
+
+import (
+	"cmp"
+	"net"
+	"path/filepath"
+	"strconv"
+
+	"meridian/internal/identity/topology"
+	"meridian/internal/protocol/grid"
+)
+
+// writeFolder makes a member's folder afresh. It sets aside the old one, after whatever else is to go with it.
+func (p *Plan) writeFolder(m topology.Member, with ...string) error {
+	key, err := p.authority.Issue(m)
+	if err != nil {
+		return err
+	}
+	config := p.Config(m)
+	files := map[string][]byte{topology.AuthorityFile: p.authority.Certificate(), topology.KeyFile: key}
+	if m.Node.Group == grid.Gateways {
+		files[topology.TokenKeyFile] = p.key.Encode()
+	} else if m.Generation == 1 {
+		files[topology.FounderFile] = nil
+	}
+	if config.PublicKey != "" {
+		if files[publicFile], err = p.authority.IssuePublic(Host(m), "localhost", "127.0.0.1"); err != nil {
+			return err
+		}
+	}
+	folder := p.Folder(m.ID())
+	if err := p.setAside(append(with, string(folder))...); err != nil {
+		return err
+	}
+	if err := writeFiles(string(folder), files); err != nil {
+		return err
+	}
+	return topology.WriteJSON(folder.Path(topology.ConfigFile), config)
+}
+
+// Config returns the configuration that a member's folder begins with.
+func (p *Plan) Config(m topology.Member) *topology.Config {
+	host, portText, _ := net.SplitHostPort(m.Address)
+	port, _ := strconv.Atoi(portText)
+	listenHost := cmp.Or(p.ListenHost, host)
+	c := &topology.Config{
+		Format: topology.ConfigFormat, Node: m.Node, Listen: address(listenHost, port),
+		Cache: cmp.Or(p.Cache, "cache"), FaultSwitch: p.FaultSwitch, Tuning: p.Tuning, Grid: p.Grid,
+	}
+	if m.Node.Group == grid.Gateways {
+		c.Public = address(listenHost, p.publicPort(m))
+		if !topology.Loopback(listenHost) {
+			c.PublicCertificate, c.PublicKey = publicFile, publicFile
+		}
+		return c
+	}
+	c.Admin, c.OperatorDigest, c.Data = address(p.AdminHost, port+1), topology.Digest(p.admin), "data"
+	if p.Data != "" {
+		c.Data = filepath.Join(p.Data, topology.FolderName(m.ID()))
+	}
+	return c
+}
+
+// publicPort depends on a gateway's index alone, so that a replacement on the same host keeps its URL.
+func (p *Plan) publicPort(m topology.Member) int { return p.PublicPort + int(m.Node.Index) }
+
+// Endpoints returns the gateways' URLs.
+func (p *Plan) Endpoints() (urls []string) {
+	for _, m := range p.Grid.Group(grid.Gateways) {
+		urls = append(urls, p.AdminURL(m))
+	}
+	return urls
+}
+
+// AdminURL returns where a member serves its health, metrics and profiles, if it listens at its host's name.
+func (p *Plan) AdminURL(m topology.Member) string {
+	config, scheme := p.Config(m), "http://"
+	if config.PublicKey != "" {
+		scheme = "https://"
+	}
+	_, port, _ := net.SplitHostPort(cmp.Or(config.Admin, config.Public))
+	return scheme + net.JoinHostPort(Host(m), port)
+}

@@ -1,0 +1,178 @@
+//go:build linux
+
+package rollout_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/client"
+	"meridian/internal/identity/pki"
+	"meridian/internal/identity/topology"
+	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/node/program"
+	"meridian/internal/node/provision"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/formats"
+	"meridian/internal/upgrade"
+)
+
+// A site is a provisioned grid, with TLS for clients. As under the shipped unit, each node is always started by one path, in a
+// folder that it can't write to.
+type site struct {
+	operator
+	plan      *provision.Plan
+	config    client.Config
+	launcher  string
+	next      string
+	processes map[grid.NodeID]*exec.Cmd
+}
+
+func startSite(t *testing.T) *site {
+	s := &site{operator: operator{T: t, dir: t.TempDir()}, launcher: filepath.Join(t.TempDir(), "meridian"), next: gridtest.Successor(t), processes: map[grid.NodeID]*exec.Cmd{}}
+	t.Parallel()
+	s.install(gridtest.Binary(t), s.launcher)
+	t.Cleanup(func() { os.Chmod(filepath.Dir(s.launcher), 0o700) })
+	host := fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256))
+	s.run("", s.launcher, "provision", "--groups", "1", "--replicas", "3", "--hosts", host, "--admin-host", host, "--cache", t.TempDir())
+	s.plan = must(provision.Open(s.dir))
+
+	gateway := s.plan.Folder(grid.NodeID{Group: grid.Gateways})
+	authority, config := must(pki.ParseAuthority(must(os.ReadFile(filepath.Join(s.dir, "authority", "authority.pem"))))), must(gateway.Config())
+	config.PublicCertificate, config.PublicKey = "public.pem", "public.pem"
+	s.must(topology.WriteFile(gateway.Path("public.pem"), must(authority.IssuePublic(host))))
+	s.must(topology.WriteJSON(gateway.Path(topology.ConfigFile), config))
+	s.config = client.Config{Gateways: []string{"https://" + config.Public}, Token: s.plan.Token(), CA: s.plan.Authority()}
+	s.flags = []string{"--endpoint", s.config.Gateways[0]}
+
+	for _, m := range s.plan.Grid.Members {
+		s.start(m.ID())
+	}
+	s.awaitHealthy()
+	s.run("", s.launcher, "deploy", "./testdata/latch", "--address", "latch")
+	return s
+}
+
+func (s *site) install(binary, path string) {
+	s.must(os.Chmod(filepath.Dir(path), 0o700))
+	s.must(program.Copy(binary, path))
+	s.must(os.Chmod(filepath.Dir(path), 0o500))
+}
+
+func (s *site) start(id grid.NodeID) {
+	var log strings.Builder
+	node := exec.Command(s.launcher, "node", string(s.plan.Folder(id)))
+	node.Dir, node.Stderr, s.processes[id] = "/", &log, node
+	s.must(node.Start())
+	s.Cleanup(func() {
+		node.Process.Kill()
+		if node.Wait(); s.Failed() {
+			s.Logf("node %v:\n%s", id, &log)
+		}
+	})
+}
+
+func (s *site) kill(id grid.NodeID) {
+	s.processes[id].Process.Kill()
+	s.processes[id].Wait()
+}
+
+func (s *site) awaitHealthy() {
+	s.Helper()
+	s.eventually("the grid is healthy", func() bool { return s.command(s.next, "status", "--check").Run() == nil })
+}
+
+func (s *site) allRunNext() {
+	s.Helper()
+	for id, node := range s.processes {
+		s.eventually(id.String()+" runs the new program", func() bool { return runs(node.Process.Pid, s.next) })
+	}
+	s.awaitHealthy()
+}
+
+func (s *site) wantNoFence() {
+	s.Helper()
+	for id := range s.processes {
+		if program.OpenStore(s.plan.Folder(id)).Fenced() {
+			s.Fatalf("node %v has been fenced", id)
+		}
+	}
+}
+
+func TestARolloutOnProvisionedMachines(t *testing.T) {
+	s, dead := startSite(t), grid.NodeID{Index: 2}
+	s.fails("the new program is missing: put it at "+s.launcher+".next", s.next, "rollout")
+	s.install(s.edited(s.next, flipABit), s.launcher+".next")
+	s.fails("is another program, or a damaged copy", s.next, "rollout")
+	s.install(s.next, s.launcher+".next")
+	s.kill(dead)
+	s.fails("give --majority", s.next, "rollout")
+	s.wantNoFence()
+
+	s.underLoad(s.config, func() { s.run("Left behind: 0/2", s.next, "rollout", "--majority") })
+	s.start(dead)
+	s.allRunNext()
+
+	s.install(s.launcher, s.launcher+".next") // the nodes have their own copies
+	for id := range s.processes {
+		s.kill(id)
+	}
+	for id := range s.processes {
+		s.start(id)
+	}
+	s.allRunNext()
+}
+
+func TestNodesRunOnlyWhatTheAuthorityHasSignedAndWhatHasRehearsed(t *testing.T) {
+	s := startSite(t)
+	c := must(client.New(s.config))
+	defer c.Close()
+	ask := func(r *apiv1.RolloutRequest) (*connect.Response[apiv1.RolloutResponse], error) {
+		return c.Grid().Rollout(t.Context(), connect.NewRequest(r))
+	}
+	stage := func(sign func([]byte) ([]byte, error), staging *apiv1.Staging, state apiv1.NodeRollout_State, detail string) {
+		t.Helper()
+		signed := &apiv1.SignedStaging{Staging: control.Append(nil, staging)}
+		signed.Signature = must(sign(signed.Signed()))
+		s.eventually(fmt.Sprintf("all nodes say %v %q", state, detail), func() bool {
+			nodes := must(ask(&apiv1.RolloutRequest{Step: &apiv1.RolloutRequest_Stage{Stage: signed}})).Msg.Nodes
+			return !slices.ContainsFunc(nodes, func(n *apiv1.NodeRollout) bool { return n.State != state || !strings.Contains(n.Detail, detail) })
+		})
+	}
+	stranger := must(pki.ParseAuthority(must(pki.NewAuthority())))
+	s.install(s.edited(s.next, func([]byte) []byte { return []byte("#!/bin/sh\necho no converter >&2; exit 1\n") }), s.launcher+".next")
+	staging := &apiv1.Staging{Program: must(program.Hash(s.launcher + ".next")).Bytes(), Formats: "99"}
+	replica := func() *apiv1.ReplicaStatus {
+		return must(c.Grid().Status(t.Context(), connect.NewRequest(new(apiv1.StatusRequest)))).Msg.Groups[0].Replicas[0]
+	}
+	deployed := replica().Applied
+	stage(s.plan.Sign, staging, apiv1.NodeRollout_STATE_FAILED, "no converter")
+	if r := replica(); r.Role != "unreachable" && r.Checkpoint < deployed {
+		t.Errorf("the rehearsal had the checkpoint at %d, which may lack the module that came by %d", r.Checkpoint, deployed)
+	}
+	staging.Fence = true
+	stage(stranger.Sign, staging, apiv1.NodeRollout_STATE_FAILED, "not signed by this grid's authority")
+	s.wantNoFence()
+	stage(s.plan.Sign, staging, apiv1.NodeRollout_STATE_REHEARSED, "")
+
+	order := upgrade.NewOrder(staging.Program, formats.Current, []int{99})
+	must(ask(&apiv1.RolloutRequest{Step: &apiv1.RolloutRequest_Prepare{Prepare: control.Append(nil, order)}}))
+	order.Id = 1
+	order.Signature = must(stranger.Sign(order.Signed()))
+	if _, err := ask(&apiv1.RolloutRequest{Step: &apiv1.RolloutRequest_Order{Order: control.Append(nil, order)}}); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Fatalf("an order of another authority: %v", err)
+	}
+	s.run("is prepared, and no move starts", s.next, "status")
+	s.run("is withdrawn", s.next, "rollout", "--withdraw")
+	s.run("No rollout", s.next, "rollout", "--withdraw")
+}

@@ -1,0 +1,119 @@
+package limits
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// simulated are the packages whose bounds and timeouts belong in this one.
+var simulated = strings.Fields("gateway/router replica replica/consensus replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream")
+
+// fixed lists their numeric constants, and their functions with a duration or a size written out, by the reason
+// why no seed needs to change them.
+var fixed = map[string]string{
+	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
+		host.outcomeKeyBytes host.savedFormat host.shelfKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
+		host.shed host.spilledCall host.spilledOutcome host.spillSpace replica.firstSteadyTime`,
+	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds registry.view replica.link replica.onLost replica.due replica.gatherObservations
+		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
+	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
+	"the size of a buffer":               `host.keptBufferBytes host.keptHitches host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots registry.maxAhead replica.maxStepsAhead replica.probeBytes`,
+	"it shapes only what is reported": `host.maxBlockedReported host.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
+		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.send
+		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
+	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.longestRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.stepWork host.calleeWork
+		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
+		host.gapsBefore host.gapsAfter host.maxTrials host.hopsPerGap host.leastToAsk host.momentsPerGap host.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
+		registry.passingRelief registry.addressShare registry.moduleShare registry.budgetShare transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
+		replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures replica.keptWeight replica.slowestLogShare`,
+	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.peerBytes host.sessionBytes host.ticketBytes
+		host.timerBytes host.callBytes host.keptReplyBytes replica.readBytes`,
+	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed`,
+	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,
+	"tenants': a key's layout, the size of a list, or a weight": `host.rowKeyBytes host.ringQueues host.maxLead registry.maxAudience registry.maxOrigins registry.minCores registry.tokenShare`,
+	"a lease's, which only real gateways have":                  `router.renewals`,
+	"the autopilot's, which runs outside the simulation":        `registry.budgetPeriod registry.newAutopilot`,
+}
+
+func TestEveryBoundIsALimitOrIsListedAsFixed(t *testing.T) {
+	var listed, found []string
+	for _, names := range fixed {
+		listed = append(listed, strings.Fields(names)...)
+	}
+	for _, pkg := range simulated {
+		paths, _ := filepath.Glob(filepath.Join("../..", pkg, "*.go"))
+		for _, path := range slices.DeleteFunc(paths, func(p string) bool { return strings.HasSuffix(p, "_test.go") }) {
+			file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, name := range numbersIn(file) {
+				found = append(found, filepath.Base(pkg)+"."+name)
+			}
+		}
+	}
+	for _, name := range found {
+		if !slices.Contains(listed, name) {
+			t.Errorf("%s: make it a limit, so that the simulation draws it, or list it in fixed with the reason why not", name)
+		}
+	}
+	for _, name := range listed {
+		if !slices.Contains(found, name) {
+			t.Errorf("%s is listed in fixed, and is gone", name)
+		}
+	}
+}
+
+// numbersIn names a file's numeric constants, and the functions and variables that contain a duration or a size.
+func numbersIn(file *ast.File) (names []string) {
+	ast.Inspect(file, func(n ast.Node) bool {
+		switch n := n.(type) {
+		case *ast.FuncDecl:
+			if contains(n, isQuantity) {
+				names = append(names, n.Name.Name)
+			}
+		case *ast.GenDecl:
+			for _, spec := range n.Specs {
+				v, ok := spec.(*ast.ValueSpec)
+				constant := n.Tok == token.CONST
+				if ok && (constant || slices.Contains(file.Decls, ast.Decl(n))) && !contains(v, isIota) &&
+					(contains(v, isQuantity) || constant && contains(v, isNumber)) {
+					names = append(names, v.Names[0].Name)
+				}
+			}
+		}
+		return true
+	})
+	return names
+}
+
+func contains(root ast.Node, is func(ast.Node) bool) bool {
+	return slices.ContainsFunc(slices.Collect(ast.Preorder(root)), is)
+}
+
+func isIota(n ast.Node) bool {
+	name, ok := n.(*ast.Ident)
+	return ok && name.Name == "iota"
+}
+
+func isNumber(n ast.Node) bool {
+	literal, ok := n.(*ast.BasicLit)
+	return ok && (literal.Kind == token.INT || literal.Kind == token.FLOAT)
+}
+
+// isQuantity matches the likes of time.Second and 4 << 20.
+func isQuantity(n ast.Node) bool {
+	switch n := n.(type) {
+	case *ast.SelectorExpr:
+		return slices.Contains([]string{"Millisecond", "Second", "Minute", "Hour"}, n.Sel.Name)
+	case *ast.BinaryExpr:
+		shift, ok := n.Y.(*ast.BasicLit)
+		return ok && n.Op == token.SHL && slices.Contains([]string{"10", "20", "30"}, shift.Value)
+	}
+	return false
+}

@@ -1,0 +1,98 @@
+package limits
+
+// Move holds the limits of a move's two ends.
+type Move struct {
+	// SmallBytes is the size up to which a service moves through the logs, with no bulk copy.
+	SmallBytes DiskBytes `default:"48KiB" draw:"1B.."`
+	// RoundsAboveBytes is the size above which a service is copied in rounds before its mirror starts. It is also
+	// how little must be left to copy for the rounds to end.
+	RoundsAboveBytes DiskBytes `default:"32MiB" draw:"1B.."`
+	// KeptChangesBytes is how much of its checkpoints' changes a source keeps for such a service, unless the
+	// service is larger than that.
+	KeptChangesBytes DiskBytes `default:"512MiB" draw:"1B.."`
+	// StartRecords is how many records one entry spends on starting mirrors, so that an order of hundreds of moves
+	// is spread over many entries.
+	StartRecords Count `default:"1024" draw:"1.."`
+	// BatchBytes is the size at which a batch of a mirror's writes is closed.
+	BatchBytes Bytes `default:"48KiB" draw:"1B.."`
+	// WindowBytes is the backlog toward a destination at which its Changes are held back.
+	WindowBytes Bytes `default:"2MiB" draw:"1KiB.."`
+	// HeldCopyBytes is how much of a frozen service's held messages is copied to the destination before the commit.
+	HeldCopyBytes Bytes `default:"128KiB" draw:"1B.."`
+	// CreditWindows is how many times WindowBytes a service's writes may run ahead of what is sent, before it is slowed.
+	CreditWindows Count `default:"16" draw:"1.."`
+	// DrainBytesPerMs is how fast a group sends its mirrors' backlogs at most, beyond keeping up with new writes.
+	// A move takes its backlog divided by this, so with less the backlog of a few seconds would take minutes.
+	DrainBytesPerMs DiskBytes `default:"48KiB" draw:"64B.."`
+	// DrainTime is over how long a backlog is spread, if that is slower.
+	DrainTime Duration `default:"2s" draw:"1ms.."`
+	// DrainBurst is how much time's worth of that rate one entry may send.
+	// Much less than the time between entries would lower the rate.
+	DrainBurst Duration `default:"8ms" draw:"2ms.."`
+	// DrainInterval is the longest time between entries while there is such a backlog, and room to send it.
+	DrainInterval Duration `default:"2ms" draw:"100us..20ms"`
+	// FreezeInterval is the longest time between entries while a move waits only for an answer from the registry
+	// and the destination.
+	FreezeInterval Duration `default:"20ms" draw:"1ms.."`
+	// ReportInterval is the time between a source's reports to the registry.
+	ReportInterval Duration `default:"250ms" draw:"5ms.."`
+	// MirrorBytes is the backlog at which a move is aborted, unless its service is larger than that.
+	MirrorBytes DiskBytes `default:"512MiB" draw:"1KiB.."`
+	// FollowTime is how long a move may take to send its backlog, and then, once its copies are verified, to freeze
+	// its service. After that it is aborted.
+	FollowTime Duration `default:"2m" draw:"10ms.."`
+	// LingerTime is how long an old copy is kept for replicas that missed it.
+	LingerTime Duration `default:"35s" draw:"1ms.."`
+}
+
+// Transfer holds the limits of copies between replicas.
+type Transfer struct {
+	// MaxPulls is how many copies a replica fetches at a time.
+	MaxPulls Count `default:"4" draw:"1.."`
+	// PagesAhead is how many pages those copies may have in flight together, beyond one each. With pages of 1 MiB and a round
+	// trip of 80 ms, it allows about 100 MiB a second. A copy with a second sender may have as many from that.
+	PagesAhead Count `default:"12" draw:"1.."`
+	// GiveWayTime is the pause between the pages of a copy whose source is also serving one that brings more relief.
+	GiveWayTime Duration `default:"200ms" draw:"1ms.."`
+	// FetchTimeout is the silence after which another replica is asked for a page. It doubles as they all fail,
+	// or as pages are seen to take longer.
+	FetchTimeout Duration `default:"500ms" draw:"100ms.."`
+	// RetryInterval is the time before a fetch that was refused is tried again.
+	RetryInterval Duration `default:"10ms" draw:"1ms.."`
+	// CheckpointTimeout is how long one replica is given to write the checkpoint that a page needs.
+	// It doubles as they all fail, and must then outlast Replica.WitnessTimeout, which may hold a state back.
+	CheckpointTimeout Duration `default:"3s" draw:"1500ms.."`
+	// SharedImageTimeout is how long a catch-up waits for the followers to pin an image together, which takes a
+	// commit. After that, one peer's own checkpoint will do.
+	SharedImageTimeout Duration `default:"1s" draw:"1ms.."`
+	// RewindTimeout is how long a catch-up waits for its sender, if no other peer can go on without sending some
+	// pages again. Without it, a sender that is only slow could keep a large space from ever being finished.
+	RewindTimeout Duration `default:"2s" draw:"1s.."`
+	// ImageTimeout is how long a half-read image is kept while no peer serves it.
+	ImageTimeout Duration `default:"15s" draw:"3s.."`
+	// SpaceInterval is the least time between tries at a copy for which the disk has no space.
+	SpaceInterval Duration `default:"1s" draw:"10ms.."`
+	// UnavailableAfter is the time without a page after which a replica that is waiting for a copy takes a peer's
+	// state instead, if its group no longer needs its own.
+	UnavailableAfter Duration `default:"5s" draw:"100ms.."`
+	// StatusInterval is the time between a copy's reports of its progress.
+	StatusInterval Duration `default:"200ms" draw:"1us.."`
+	// ImageLease is how long an image stays pinned with nobody reading it.
+	ImageLease Duration `default:"40s" draw:"5s.."`
+	// RenewInterval is the time between a catch-up's renewals of its image's lease on all peers.
+	RenewInterval Duration `default:"1s" draw:"50ms.."`
+	// MaxImages is how many images a replica pins.
+	MaxImages Count `default:"16" draw:"2.."`
+	// VerifySteps is in how many steps a copy is read back, if steps of one page would be more.
+	VerifySteps Count `default:"1024" draw:"1.."`
+	// LongVerifyStepBytes is the most to which a step is lengthened for that. Other work waits for a step, and the
+	// move for all of them, so it must be more than the smallest pages.
+	LongVerifyStepBytes Bytes `default:"1MiB" draw:"1KiB.."`
+	// RereadInterval is the least time between two readings of a verified copy whose move has yet to commit.
+	RereadInterval Duration `default:"500ms" draw:"10ms.."`
+	// RereadPause is how many times as long as a reading the time until the next is, if that is more.
+	RereadPause Count `default:"4" draw:"1.."`
+	// RememberVerifiedBytes is the size above which it is recorded on disk that a copy has been verified. A
+	// smaller one is read again after a restart.
+	RememberVerifiedBytes DiskBytes `default:"16MiB" draw:"1B.."`
+}

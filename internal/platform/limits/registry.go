@@ -1,0 +1,91 @@
+package limits
+
+// Registry limits the state machine that decides where services run. Its times are on its own clock.
+type Registry struct {
+	// TickEvery is the time between entries while any deadline runs.
+	TickEvery Duration `default:"250ms" draw:"10ms.."`
+	// MaxTick is the most that one entry moves the clock. With less than TickEvery the clock would run slow.
+	MaxTick Duration `default:"1s" draw:"250ms.."`
+	// SilentAfter is how long a group may acknowledge nothing before it is given no new work.
+	SilentAfter Duration `default:"2s" draw:"1ms.."`
+	// StuckAfter is how long a move may make no progress before the status shows it.
+	StuckAfter Duration `default:"5s" draw:"1ms.."`
+	// StalledAfter is how long it may before its groups are unhealthy. A majority may wait 10 s for a slow replica.
+	StalledAfter Duration `default:"12s" draw:"1ms.."`
+	// MaxIdle is how long it may before it is aborted.
+	MaxIdle Duration `default:"30s" draw:"1ms.."`
+	// MaxFrozen is how long a service may be frozen before its move is aborted.
+	MaxFrozen Duration `default:"3s" draw:"1ms.."`
+	// MaxCompile is how long a group has to compile a module. With too little, nothing could be deployed.
+	MaxCompile Duration `default:"1m" draw:"1s.."`
+	// LeftWait is how long a move waits for the source's figure for the freeze before it is done without it.
+	LeftWait Duration `default:"1s" draw:"1ms.."`
+	// OwnerWait is how long a command waits for an owner to acknowledge its rows. It must outlast a round trip.
+	OwnerWait Duration `default:"20s" draw:"500ms.."`
+	// OthersWait is how long it waits for all other groups to.
+	OthersWait Duration `default:"1s" draw:"1ms.."`
+
+	// What the registry takes in and keeps.
+
+	// MaxBatch is how many services or moves one command or one answer may have.
+	MaxBatch Count `default:"50000" draw:"1.."`
+	// MaxServices is how many addresses a grid has room for.
+	MaxServices Count `default:"1048576" draw:"1.."`
+	// MaxGroupServices is how many living services one group may be given. Each takes memory in all its replicas.
+	MaxGroupServices Count `default:"131072" draw:"64.."`
+	// MaxActiveMoves is how many moves may be under way or queued.
+	MaxActiveMoves Count `default:"50000" draw:"1.."`
+	// MaxEndedMoves is how many ended moves are remembered.
+	MaxEndedMoves Entries `default:"100000" draw:"1.."`
+	// ForgetMoves is how many more may gather before the oldest are forgotten together.
+	ForgetMoves Entries `default:"1000" draw:"1.."`
+	// MaxPending is how many commands may wait for their groups.
+	MaxPending Count `default:"4096" draw:"1.."`
+	// MaxAskers is how many requests for one of those are answered.
+	MaxAskers Count `default:"4" draw:"1.."`
+	// MaxMemos is how many responses are kept for requests that are sent again, and how many for keys. A command whose response has been
+	// forgotten would run twice, so they must outlast any resend.
+	MaxMemos Entries `default:"100000" draw:"64.."`
+	// MaxMemoBytes is the same in bytes.
+	MaxMemoBytes DiskBytes `default:"64MiB" draw:"16KiB.."`
+	// MaxAuditRecords is how many records of commands are kept.
+	MaxAuditRecords Entries `default:"100000" draw:"1.."`
+	// MaxTokens is how many tokens are listed. Half of the room is kept for revocations.
+	MaxTokens Count `default:"10000" draw:"2.."`
+	// MaxTenants is how many tenants a grid has room for, deleted ones included.
+	MaxTenants Count `default:"10000" draw:"8.."`
+	// MaxModuleBytes is the size of all modules together.
+	MaxModuleBytes DiskBytes `default:"32GiB" draw:"32B.."`
+	// UnusedModuleBytes is how much of that is kept for modules that no service has any more.
+	UnusedModuleBytes DiskBytes `default:"1GiB" draw:"32B.."`
+	// MaxGroupModules is how many modules a group's services may have, whatever its budget: each takes a replica two
+	// files and a dozen mappings. The simulation's scenarios need a few.
+	MaxGroupModules Count `default:"4000" draw:"16.."`
+
+	// Room for moves at each group, for those that leave and those that arrive together.
+
+	// SmallMoveBytes is the size up to which a move is small.
+	SmallMoveBytes DiskBytes `default:"16MiB" draw:"1B.."`
+	// SmallMoves is how many small moves run at once.
+	SmallMoves Count `default:"64" draw:"1.."`
+	// SmallMovesBytes is their size together. A small service's writes are mirrored for as long as it is copied, so
+	// more would only make each wait for the others at its source's cost.
+	SmallMovesBytes DiskBytes `default:"64MiB" draw:"1B.."`
+	// MediumMoveBytes is the size up to which any other move is of medium size.
+	MediumMoveBytes DiskBytes `default:"256MiB" draw:"1B.."`
+	// MediumMoves is how many of those run at once.
+	MediumMoves Count `default:"8" draw:"1.."`
+	// MediumMovesBytes is their size together.
+	MediumMovesBytes DiskBytes `default:"512MiB" draw:"1B.."`
+	// LargeMoves is how many larger ones run at once. Two would only share one disk and one link.
+	LargeMoves Count `default:"1" draw:"1..3"`
+
+	// Streams to groups.
+
+	// AnnounceAfter is how long the groups' reports of a tenant's bytes and CPU gather before all groups are told their sum.
+	AnnounceAfter Duration `default:"50ms" draw:"1ms.."`
+	// RowsPerMessage is how many rows one message carries.
+	RowsPerMessage Count `default:"4096" draw:"1.."`
+	// MaxBacklogBytes is the backlog toward a group beyond which it is sent only what it has to act on.
+	MaxBacklogBytes Bytes `default:"32MiB" draw:"1B.."`
+}

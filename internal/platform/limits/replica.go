@@ -1,0 +1,209 @@
+package limits
+
+// Replica limits the work that a replica does outside its state machine.
+type Replica struct {
+	// Making entries.
+
+	// EntryBytes is the size at which a batch of inputs is closed.
+	EntryBytes Bytes `default:"1MiB" draw:"1B.."`
+	// MaxQueuedBytes is how much may wait for an entry. Further inputs are turned away, to be sent again. Clients
+	// may always have half as much waiting.
+	MaxQueuedBytes Bytes `default:"16MiB" draw:"2B.."`
+	// SmallCallBytes is the size up to which a client's call may use a quarter more.
+	SmallCallBytes Bytes `default:"4KiB" draw:"1B.."`
+	// MaxUncommitted is how many entries may wait for their commit.
+	MaxUncommitted Entries `default:"4" draw:"1..16"`
+	// MaxUnapplied bounds the entries between a new one and the state machine. Under overload the backlog must wait in
+	// mailboxes, where control messages can pass it, and not in the log, where they can't.
+	MaxUnapplied Entries `default:"2" draw:"1..16"`
+	// MaxFollowerLag is how far a majority may be known to trail in applying, which is a successor's first delay.
+	MaxFollowerLag Entries `default:"1024" draw:"1.."`
+	// MaxUnverified is how many entries may wait for a majority's traces, with all that they have produced. It must be
+	// less than KeptTraces.
+	MaxUnverified Entries `default:"15" draw:"3.."`
+	// MinGap is the least time between entries while inputs overlap.
+	MinGap Duration `default:"1ms" draw:"1us..5ms"`
+	// MaxGap is the most.
+	MaxGap Duration `default:"40ms" draw:"1us.."`
+	// UsualWait is what a commit takes on a machine that isn't overloaded. Longer waits widen the gap.
+	UsualWait Duration `default:"4ms" draw:"1us.."`
+	// CrowdMemory is how long the gap is kept after inputs last overlapped.
+	CrowdMemory Duration `default:"50ms" draw:"1us..1s"`
+	// MaxWork is the most handlers' time, by their fuel, that a leader allows one entry.
+	MaxWork Duration `default:"48ms" draw:"1us.."`
+
+	// Giving up leadership.
+
+	// SlowBy is how much of a leader's delay a follower must be able to save for the leader to count as slow. A hand-over
+	// makes calls wait too, and healthy machines differ by a few milliseconds.
+	SlowBy Duration `default:"30ms" draw:"5ms.."`
+	// SlowFor is how long a leader must be slow before it gives way, unless earlier hand-overs have been in vain.
+	SlowFor Duration `default:"200ms" draw:"50ms.."`
+	// StuckAfter is the saving from which it gives way even then.
+	StuckAfter Duration `default:"2s" draw:"1500ms.."`
+	// DelayWindow is the time over which delays are averaged. It must hold several ticks.
+	DelayWindow Duration `default:"1s" draw:"400ms.."`
+	// HandOverInterval is the least time between a leader's attempts to hand over.
+	HandOverInterval Duration `default:"300ms" draw:"1ms.."`
+	// HandOverWait is how long a planned stop waits for a successor.
+	HandOverWait Duration `default:"1s" draw:"1ms.."`
+	// HandOverPoll is how often it looks for one.
+	HandOverPoll Duration `default:"5ms" draw:"1ms..50ms"`
+	// DoubtAfter is another group's silence after which a leader has a follower try to reach it, and the time between
+	// tries.
+	DoubtAfter Duration `default:"200ms" draw:"1ms.."`
+	// DoubtTimeout is how long a group that answers a follower has to answer the leader too.
+	DoubtTimeout Duration `default:"600ms" draw:"1ms.."`
+	// DoubtTTL is how long the leader goes on probing after a follower last heard from the group. It must span two
+	// tries.
+	DoubtTTL Duration `default:"1s" draw:"500ms..2s"`
+	// LeastTenure keeps a group from passing the lead round and round if each replica lacks some link. A leader needs
+	// that long to do any work.
+	LeastTenure Duration `default:"2s" draw:"200ms.."`
+
+	// Applying entries.
+
+	// FeedEntries is how many entries the machine lane is given at a time, so that what else is asked of it waits
+	// little.
+	FeedEntries Entries `default:"16" draw:"1.."`
+	// FeedBytes is the same in bytes.
+	FeedBytes Bytes `default:"1MiB" draw:"1B.."`
+	// RunTime is how long the applier keeps its lane to itself, if it has more entries.
+	RunTime Duration `default:"2ms" draw:"1us.."`
+	// PressedAfter is how long calls must have been waiting for a group to count as overloaded.
+	PressedAfter Duration `default:"1s" draw:"1us.."`
+	// MaxDirtyBytes is the unwritten state at which a checkpoint is due, unless a third of the cache is less. A
+	// checkpoint for every entry would only make a run slow.
+	MaxDirtyBytes Bytes `default:"32MiB" draw:"4KiB.."`
+	// ReplayTime is how long a majority of a group may take, after a restart, to apply the entries since their
+	// checkpoints. A checkpoint for every entry would only make a run slow.
+	ReplayTime Duration `default:"2s" draw:"1ms.."`
+	// EarlyReplayBytes is how much of the log may be handed to the machine lane while the rest is still being read. It
+	// stays in memory until it has been applied.
+	EarlyReplayBytes Bytes `default:"128MiB" draw:"1B.."`
+	// ModuleLoaders is how many modules are loaded at a time, and how many are compiled if the cache has lost them.
+	ModuleLoaders Count `default:"3" draw:"1.."`
+	// ColdRead is what a replay is taken to spend on a key that is not in the cache.
+	ColdRead Duration `default:"20us" draw:"1us..100us"`
+	// TidyInterval is the time between the steps in which records are written back before a checkpoint.
+	TidyInterval Duration `default:"500us" draw:"1us..10ms"`
+	// IdleBytes is how little the log must grow in a tick for compactions not to be paced for its sake.
+	IdleBytes DiskBytes `default:"8KiB" draw:"1B.."`
+	// TailBytes is how much of the log stays in memory, for the entries that are on their way to followers.
+	TailBytes Bytes `default:"2MiB" draw:"1B.."`
+
+	// Filling the cache.
+
+	// PrefetchAfter is how many of a service's keys must miss the cache between two checkpoints for all to be read.
+	PrefetchAfter Count `default:"2048" draw:"1.."`
+	// PrefetchPageBytes is how much of that is added to the cache at a time.
+	PrefetchPageBytes Bytes `default:"1MiB" draw:"1B.."`
+	// PrefetchPages is how many such pages may be under way, and so come between two long entries.
+	PrefetchPages Count `default:"48" draw:"1.."`
+
+	// Disks that hang.
+
+	// DiskProbeInterval is the time between the writes by which a replica tests each of its disks.
+	DiskProbeInterval Duration `default:"2s" draw:"100ms.."`
+	// DiskTimeout is how long a write may take before its replica says that it isn't ready. It must outlast the writes
+	// of a disk that is only slow.
+	DiskTimeout Duration `default:"5s" draw:"3s.."`
+	// MaxDiskProofs is how many questions may wait for a disk's next probe.
+	MaxDiskProofs Count `default:"64" draw:"1.."`
+
+	// Full disks.
+
+	// ReserveBytes is the size of the disk's reserve, unless both 64 MiB and an eighth of the disk are less. Package diskspace says who
+	// may use it. It must hold a few checkpoints, and several segments of the log.
+	ReserveBytes DiskBytes `default:"512MiB" draw:"1MiB.."`
+	// UnreadableOpenings is through how many openings a file must stay unreadable to be taken for damaged. A node waits twice
+	// as long before each, which makes 23 s.
+	UnreadableOpenings Count `default:"9" draw:"2.."`
+	// SpaceRetry is how long a checkpoint, or a spare segment of the log, waits after it was refused disk space.
+	SpaceRetry Duration `default:"250ms" draw:"10ms..1s"`
+	// SpaceTimeout is how long a replica that is short of disk space waits for trouble to pass by itself: before it
+	// gives up its state, before it unpins an image that nobody is reading, and as a leader before it has writes
+	// rejected for the sake of a full replica, because one with space has gone silent. A request to erase a state lasts
+	// as long, so it must outlast StandingInterval.
+	SpaceTimeout Duration `default:"5s" draw:"2s.."`
+
+	// Sending streams.
+
+	// FrameBytes is the size at which a frame of slices is closed.
+	FrameBytes Bytes `default:"512KiB" draw:"1B.."`
+	// FlightBytes is how much may be sent to one group and not acknowledged.
+	FlightBytes Bytes `default:"4MiB" draw:"1B.."`
+	// FrameCost spaces the rounds of sending by the number of frames in the last, so that a leader with 47 peers
+	// batches more instead of spending its core on packets.
+	FrameCost Duration `default:"300us" draw:"1us..5ms"`
+	// MinPause is the shortest pause between rounds that is worth a timer.
+	MinPause Duration `default:"1ms" draw:"1us..10ms"`
+	// AckDelay is how long an acknowledgement waits for something to travel with, plus a millisecond for each peer.
+	// One for half of Move.WindowBytes doesn't wait.
+	AckDelay Duration `default:"8ms" draw:"1us..30ms"`
+	// ProbeAfter is the time without an acknowledgement after which a group's leader is polled, and if that is silent,
+	// its other replicas are asked who leads.
+	ProbeAfter Duration `default:"120ms" draw:"1ms..500ms"`
+	// HeardLately is how long after its leader's last word a group counts as reachable for a freeze. It must span a
+	// round trip and the time to the next entry.
+	HeardLately Duration `default:"300ms" draw:"150ms..1s"`
+
+	// Replicas' reports to their leader.
+
+	// StandingInterval is the time between a replica's reports.
+	StandingInterval Duration `default:"1s" draw:"20ms.."`
+	// BusyStandingInterval is the same while the group waits for a copy, a compilation or an index.
+	BusyStandingInterval Duration `default:"100ms" draw:"20ms..500ms"`
+	// ProgressInterval is the time between the log's records of how far copies have got.
+	ProgressInterval Duration `default:"400ms" draw:"10ms.."`
+	// CopyGrace is how long a majority that has a copy or a module waits for the other live replicas.
+	CopyGrace Duration `default:"10s" draw:"1us.."`
+	// ApplyGrace is how long a majority that has applied an index does.
+	ApplyGrace Duration `default:"500ms" draw:"1us.."`
+	// ChaseWindow is the time within which a replica that needs a second state from a peer counts as chasing its
+	// group.
+	ChaseWindow Duration `default:"5m" draw:"1ms.."`
+	// ChaseGrace is how long sources keep their copies for such a replica.
+	ChaseGrace Duration `default:"3m" draw:"1ms.."`
+	// ChaseSilence is its silence after which they no longer are.
+	ChaseSilence Duration `default:"3s" draw:"1ms.."`
+
+	// Comparing states.
+
+	// KeptAudits is at how many indices a leader keeps its replicas' traces.
+	KeptAudits Count `default:"64" draw:"1.."`
+	// KeptTraces is how many of its own traces a replica keeps in memory. They must span the entries by which
+	// the replicas of a busy group differ.
+	KeptTraces Entries `default:"4096" draw:"16.."`
+	// WitnessTimeout is the silence after which a peer is taken to be out of touch. It must be long beside any delay
+	// of a healthy network.
+	WitnessTimeout Duration `default:"2s" draw:"1s..4s"`
+	// InquiryTTL is how long a replica goes on asking for its peers' traces after it last had cause to. It must
+	// outlast WitnessTimeout.
+	InquiryTTL Duration `default:"10s" draw:"5s.."`
+
+	// Applying recorded effects instead of running handlers.
+
+	// ScribeTerm is how long one follower verifies the leader's handlers.
+	ScribeTerm Duration `default:"500ms" draw:"1ms..2s"`
+	// ScribeMaxLag is how far behind a follower may seem, and be chosen. Its reports are up to Machine.AuditEntries
+	// old.
+	ScribeMaxLag Entries `default:"384" draw:"1.."`
+	// VouchInterval is how long a leader gathers digests for it.
+	VouchInterval Duration `default:"12ms" draw:"1us..100ms"`
+	// TranscriptTimeout is its silence after which the other followers run the handlers themselves.
+	TranscriptTimeout Duration `default:"80ms" draw:"1us..200ms"`
+	// MaxTranscriptBytes is how many bytes of transcripts a replica keeps. An entry with a longer one is run by all.
+	MaxTranscriptBytes Bytes `default:"16MiB" draw:"1B.."`
+	// MaxTranscripts is how many transcripts it keeps.
+	MaxTranscripts Count `default:"4096" draw:"1.."`
+
+	// Exports.
+
+	// ExportPageBytes is the size of a page. It leaves room in the body of the call that imports the page.
+	ExportPageBytes Bytes `default:"256KiB" draw:"1B.."`
+	// ExportWait is how long an export waits for a checkpoint to read.
+	ExportWait Duration `default:"10s" draw:"1ms.."`
+	// ExportPoll is how often it looks for one.
+	ExportPoll Duration `default:"20ms" draw:"1ms.."`
+}

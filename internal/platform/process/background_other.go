@@ -1,0 +1,6 @@
+//go:build !linux
+
+package process
+
+// RunInBackground does nothing here.
+func RunInBackground() {}

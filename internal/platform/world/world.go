@@ -1,0 +1,69 @@
+// Package world is all that a replica or a router knows of the outside, apart from its files: clocks,
+// chance, the network, and somewhere to run. A process provides it with goroutines and sockets, and the
+// simulation with one seeded queue of events. Code written against it has no goroutine, lock-step wait or
+// clock of its own, so the same code runs in both.
+package world
+
+import (
+	"time"
+
+	"meridian/internal/protocol/grid"
+)
+
+// A Lane runs functions one at a time, in the order given. Different lanes run side by side. Its methods
+// may be called from anywhere, and never wait for f.
+type Lane interface {
+	Do(f func())
+	After(d time.Duration, f func())
+}
+
+// Work says what a lane's functions do, so that a world can run them, or time them, to suit.
+type Work uint8
+
+const (
+	// Brief functions never block. If their lane is idle, they may run at once on the caller's goroutine.
+	Brief Work = iota
+	// Compute functions keep a core busy for milliseconds.
+	Compute
+	// Sync functions wait for a small write to reach the disk, and others wait for them.
+	Sync
+	// Probe functions wait for a small write to reach the disk, only to see that it does.
+	Probe
+	// Background functions take long, and nothing urgent waits for them.
+	Background
+)
+
+// A World serves one life of one node. When that ends, its lanes run nothing more.
+type World interface {
+	// Now is the wall clock, which may jump.
+	Now() grid.Time
+	// Elapsed is the time since some fixed moment. It never goes back, and it counts pauses and suspensions.
+	Elapsed() time.Duration
+	// Random returns bits that no other life of any node will draw.
+	Random() uint64
+	// NewLane adds a lane.
+	NewLane(name string, work Work) Lane
+	// Spread calls job with each number below n, side by side if there are cores for that, and returns when
+	// all have returned. It begins with the lowest. Only one lane may use it.
+	Spread(n int, job func(i int))
+	// Send never blocks. The frame may be lost, delayed or repeated, but not changed, so neither end may
+	// write to it afterwards.
+	Send(to grid.NodeID, channel grid.Channel, frame []byte)
+}
+
+// A Node is what a world delivers to. Its methods may be called from any goroutine.
+type Node interface {
+	// Receive takes a frame from an authenticated peer, and may keep it.
+	Receive(from grid.NodeID, frame []byte)
+	// Lost says that a connection to the peer has broken. It is a hint, and may never come.
+	Lost(peer grid.NodeID)
+}
+
+// HandOff is lane.Do for a caller that has more to do: f doesn't run on its goroutine.
+func HandOff(lane Lane, f func()) {
+	if l, ok := lane.(interface{ HandOff(func()) }); ok {
+		l.HandOff(f)
+	} else {
+		lane.Do(f)
+	}
+}

@@ -1,0 +1,194 @@
+package grid
+
+import (
+	"time"
+
+	"meridian/internal/protocol/wire"
+)
+
+// A SessionID names a client's session. The gateway derives it from the session's name and the subject
+// of the token, so one client can't reach another's.
+type SessionID [2]uint64
+
+// Subject returns the part of the id that all sessions of one subject share. A service divides its room by it.
+func (id SessionID) Subject() uint32 { return uint32(id[0] >> 32) }
+
+// An AttemptID tells a gateway's attempts at one call apart, across its lives too.
+type AttemptID uint32
+
+// An Era is a rising number that a service gives its clients, and that they put in the identities of later calls. It proves that
+// such a call is too new to have run and been forgotten, whatever its stamp says: see host/eras.go. 0 is none.
+type Era uint64
+
+// A ClientCall is one attempt at a call from outside. Unlike a call between services it is in no group's
+// custody until it runs: any attempt may be lost, and the gateway resends.
+type ClientCall struct {
+	To        ServiceID
+	Epoch     Epoch  // of the route that the gateway used
+	Gateway   uint16 // where the outcome goes
+	Attempt   AttemptID
+	Caller    Caller
+	Session   SessionID
+	Number    uint64 // from 1, for each session and service
+	Received  uint64 // the client has the outcomes up to this number, and won't ask again
+	FirstSent Time
+	Era       Era
+	Deadline  Time          // the wall time after which it is rejected instead of begun, or 0
+	Waited    time.Duration // since an earlier attempt was Taken, which counts toward MaxGapWait
+	Method    []byte        // empty, like the body, if the gateway takes the deadline to have passed; then it is Busy until it has
+	Body      []byte
+}
+
+// Withdrawn is the Deadline of a resend whose client has itself counted OutcomeTTL since the first attempt, and only wants
+// its doubt ended. It is 1 in the milliseconds that clients send. Like any deadline that has passed, it lets nothing begin.
+const Withdrawn = Time(time.Millisecond)
+
+// Methods that the platform handles itself. Only a token that may deploy can call them.
+const (
+	// MethodImport stores a page of pairs in a service that was created for an import.
+	MethodImport = "$import"
+	// MethodOpen ends an import. Its body is the digest of all pairs, as eight bytes, little end first.
+	MethodOpen = "$open"
+)
+
+// OpenAlready is why MethodOpen is rejected by a service that is open, and no longer has that digest.
+const OpenAlready = "the service is not being imported: it is open already, and has changed since"
+
+// hasCaller is set in the encoding of the attempt, if a Caller follows that.
+const hasCaller = 1 << 32
+
+func (c *ClientCall) appendAttempt(b []byte) []byte {
+	if len(c.Caller) == 0 {
+		return wire.Uint(b, c.Attempt)
+	}
+	return wire.Bytes(wire.Uint(b, uint64(c.Attempt)|hasCaller), c.Caller)
+}
+
+func readAttempt(r *wire.Reader) (AttemptID, Caller) {
+	attempt := r.Uint()
+	if attempt&hasCaller == 0 {
+		return AttemptID(attempt), nil
+	}
+	return AttemptID(attempt), r.Bytes()
+}
+
+// CallerOf returns the Caller of a ClientCall, given what follows its Header.
+func CallerOf(rest []byte) Caller {
+	r := wire.Read(rest)
+	r.Uint() // the gateway
+	_, caller := readAttempt(&r)
+	return caller
+}
+
+// hasEra is set in the encoding of the gateway, if an Era comes before the session.
+const hasEra = 1 << 16
+
+// Append encodes c as a message of KindClientCall.
+func (c *ClientCall) Append(b []byte) []byte {
+	b = appendHeader(b, KindClientCall, c.To, c.Epoch)
+	if c.Era == 0 {
+		b = c.appendAttempt(wire.Uint(b, c.Gateway))
+	} else {
+		b = wire.Uint(c.appendAttempt(wire.Uint(b, uint64(c.Gateway)|hasEra)), c.Era)
+	}
+	b = wire.Fixed(wire.Fixed(b, c.Session[0]), c.Session[1])
+	b = wire.Uint(wire.Uint(b, c.Number), c.Received)
+	b = wire.Uint(wire.Uint(wire.Uint(b, c.FirstSent), c.Deadline), c.Waited)
+	return append(wire.Bytes(b, c.Method), c.Body...)
+}
+
+// Decode is the inverse of Append. The call aliases b.
+func (c *ClientCall) Decode(b []byte) error {
+	r := wire.Read(b)
+	if Kind(r.Uint()) != KindClientCall {
+		return wire.ErrMalformed
+	}
+	c.To, c.Epoch = ServiceID(r.Uint()), Epoch(r.Uint())
+	gateway := r.Uint()
+	c.Attempt, c.Caller = readAttempt(&r)
+	if c.Gateway, c.Era = uint16(gateway), 0; gateway&hasEra != 0 {
+		c.Era = Era(r.Uint())
+	}
+	c.Session = SessionID{r.Fixed(), r.Fixed()}
+	c.Number, c.Received, c.FirstSent, c.Deadline = r.Uint(), r.Uint(), Time(r.Uint()), Time(r.Uint())
+	c.Waited, c.Method, c.Body = time.Duration(r.Uint()), r.Bytes(), r.Rest()
+	return r.Err()
+}
+
+// A Status says what became of a call.
+type Status uint8
+
+// Outcomes. They are final and saved: every resend gets the same.
+const (
+	Replied  Status = iota // the body is the reply
+	Rejected               // the call had no effect and never will; the body says why
+	NoReply                // the call ran, and the service let the deadline for its reply pass
+	Lost                   // only between services: the outcome was lost with a dead group, so the call may have had its effect
+)
+
+// Answers to one attempt at a client's call. They leave no record, and name the attempt.
+const (
+	// Expired: the record is gone. The call will not run now, but it may have run.
+	Expired Status = iota + 16
+	// Moved: this attempt was not accepted. Send it, and every other unanswered call to the service, by
+	// the route in the answer.
+	Moved
+	// Busy: this attempt was not accepted, for lack of room. Try again.
+	Busy
+	// Gap: this attempt was not accepted, because a lower number didn't come within MaxGapWait.
+	Gap
+	// UnknownSession: as Gap, but the service has no record of the session, which may have expired.
+	UnknownSession
+	// BadStamp: this attempt was not accepted, because its stamp is too far from the group's wall time, or its era has yet to come.
+	BadStamp
+	// OverShare: as Busy, but what has no room is this session's subject. Others' calls should not wait behind it.
+	OverShare
+	// NoRoomToReply: as Busy, but what has no room is a reply that this one call gives to a service. No other call should wait behind it.
+	NoRoomToReply
+	// Private: this attempt was not accepted, because the service is not open to the caller's tenant.
+	Private
+	// OverQuota: this attempt was not accepted, because the service's tenant is over its quota of CPU. The Wait is until it no longer is.
+	OverQuota
+)
+
+// Taken says that an attempt has left the service's queue, and that its outcome will come later: the reply has been put
+// off, or the call is waiting for a lower number. It names the attempt, which stays open.
+const Taken Status = 14
+
+// ReasonDeadline is the reason in the reject of a call that has not begun by its deadline.
+const ReasonDeadline = "the call's deadline had passed when its turn came"
+
+// An Answer is what a group tells a gateway about a ClientCall. It may come late, or twice: a new leader
+// answers again for the entries that it has still to apply. One with the number 0 is about no call, and only gives a
+// service's new route.
+type Answer struct {
+	Service ServiceID
+	Session SessionID
+	Number  uint64
+	Status  Status
+	Attempt AttemptID // the one that is turned away; 0 in an outcome, which speaks for all
+	Route   Route     // where the call ran, or for Moved where to go
+	// Wait is about how long a further call from a client would wait for the service, to the millisecond.
+	Wait time.Duration
+	// Era is the service's. It comes with an outcome, and with Expired or BadStamp if the call's own era is the reason for those.
+	Era  Era
+	Body []byte
+}
+
+// Append encodes a.
+func (a *Answer) Append(b []byte) []byte {
+	b = wire.Uint(b, a.Service)
+	b = wire.Fixed(wire.Fixed(b, a.Session[0]), a.Session[1])
+	b = wire.Uint(wire.Uint(wire.Uint(b, a.Number), a.Status), a.Attempt)
+	b = wire.Uint(wire.Uint(wire.Uint(b, a.Route.Owner), a.Route.Epoch), a.Wait.Milliseconds())
+	return wire.Bytes(wire.Uint(b, a.Era), a.Body)
+}
+
+// Read takes the next Answer from r.
+func (a *Answer) Read(r *wire.Reader) {
+	a.Service, a.Session = ServiceID(r.Uint()), SessionID{r.Fixed(), r.Fixed()}
+	a.Number, a.Status, a.Attempt = r.Uint(), Status(r.Uint()), AttemptID(r.Uint())
+	a.Route = Route{Owner: GroupID(r.Uint()), Epoch: Epoch(r.Uint())}
+	a.Wait = time.Duration(min(r.Uint(), uint64(MaxSpan.Milliseconds()))) * time.Millisecond
+	a.Era, a.Body = Era(r.Uint()), r.Bytes()
+}

@@ -1,0 +1,119 @@
+package grid
+
+import (
+	"math"
+
+	"meridian/internal/protocol/wire"
+)
+
+// A Channel is one of the connections between two nodes. Each keeps its frames in order, and may lose
+// any of them.
+type Channel uint8
+
+const (
+	// Urgent carries consensus, streams and calls.
+	Urgent Channel = iota
+	// Bulk carries copies, which must not queue ahead of anything urgent.
+	Bulk
+	// Pulse carries only heartbeats and their answers, while a large entry stands in front of those on Urgent.
+	Pulse
+)
+
+// A FrameKind is the first byte of what one node sends another.
+type FrameKind byte
+
+// Frames between any node and a replica.
+const (
+	// FrameProbe asks who leads the receiver's group. A gateway's holds a control.Clock, and a replica's nothing.
+	// To a gateway it only says that the sender's group is there.
+	FrameProbe FrameKind = iota + 1
+	// FrameLeader holds a Leadership of the sender's group. It answers a probe, or anything that was sent
+	// to a replica that doesn't lead and was therefore dropped. A new leader also announces itself so.
+	// In the answer to a gateway, a count follows: see Leadership.FrameWithCount.
+	FrameLeader
+	// FrameCalls holds ClientCalls for the leader, each behind its length.
+	FrameCalls
+	// FrameAnswers holds Answers for a gateway.
+	FrameAnswers
+	// FrameSubmit holds an exchange whose body the leader puts in the log. A resend is put there again.
+	FrameSubmit
+	// FrameAsk holds an exchange whose body is a control.Question. Any replica answers from what it has.
+	FrameAsk
+	// FrameResponse holds the exchange that answers a FrameSubmit or, as a control.Report, a FrameAsk.
+	FrameResponse
+	// FrameRelay holds a Relay.
+	FrameRelay
+)
+
+// Frames between replicas.
+const (
+	FrameSlices      FrameKind = iota + 16 // leader to leader: part of a stream
+	FrameConsensus                         // inside a group
+	FrameStanding                          // inside a group: what a replica has done
+	FrameFetch                             // asks for pages of a copy
+	FramePage                              // answers a FrameFetch
+	FrameTranscripts                       // inside a group: what an entry's handlers did, or a digest of that
+	FrameTrace                             // inside a group: asks for a peer's trace, or gives it
+)
+
+// FrameUpgrade holds an upgrade.Exchange. It passes between any two nodes, whatever their formats, so its number is frozen.
+const FrameUpgrade FrameKind = 255
+
+// EveryGateway takes the place of a gateway's index, for an answer that goes to all of them.
+const EveryGateway uint16 = math.MaxUint16
+
+// AppendExchange encodes a request or its response, which the asker's id ties together.
+func AppendExchange(b []byte, kind FrameKind, id uint64, body []byte) []byte {
+	return append(wire.Fixed(append(b, byte(kind)), id), body...)
+}
+
+// DecodeExchange takes a frame without its first byte.
+func DecodeExchange(content []byte) (id uint64, body []byte, err error) {
+	r := wire.Read(content)
+	return r.Fixed(), r.Rest(), r.Err()
+}
+
+// A Leadership says which replica leads a group. It is only ever a hint.
+type Leadership struct {
+	Term  uint64
+	Index uint16
+	Known bool
+}
+
+// Frame encodes l as a FrameLeader.
+func (l Leadership) Frame() []byte {
+	return wire.Bool(wire.Uint(wire.Uint([]byte{byte(FrameLeader)}, l.Term), l.Index), l.Known)
+}
+
+// DecodeLeadership takes a FrameLeader without its first byte.
+func DecodeLeadership(content []byte) (Leadership, error) {
+	r := wire.Read(content)
+	return readLeadership(&r), r.Err()
+}
+
+func readLeadership(r *wire.Reader) Leadership {
+	return Leadership{Term: r.Uint(), Index: uint16(r.Uint()), Known: r.Bool()}
+}
+
+// FrameWithCount is Frame for one gateway. It adds how many FrameAnswers the sender has sent to that gateway since it
+// started. Frames keep their order, so the gateway can tell whether any of those has been lost.
+func (l Leadership) FrameWithCount(answerFrames uint64) []byte {
+	return wire.Uint(l.Frame(), answerFrames)
+}
+
+// DecodeAnswerCount takes a FrameLeader without its first byte, and returns its count if it has one.
+func DecodeAnswerCount(content []byte) (answerFrames uint64, ok bool) {
+	r := wire.Read(content)
+	readLeadership(&r)
+	return r.Uint(), r.Err() == nil
+}
+
+// Learn takes a hint, and reports whether it is news. If so, all that was sent to the group and has not
+// been answered may be lost.
+func (l *Leadership) Learn(hint Leadership) bool {
+	news := hint.Known && (!l.Known || hint.Term > l.Term)
+	if news {
+		*l = hint
+	}
+	return news
+}

@@ -1,0 +1,150 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian/internal/protocol/grid"
+)
+
+// Every message between raft and a peer passes through here. One that goes out is put in an envelope that
+// says how far we can be believed; one that comes in reaches raft only as far as its envelope allows.
+
+func (n *Node) send(m *pb.Message) {
+	to := indexOf(m.GetTo())
+	p := &n.peers[to]
+	if fromLeader(m.GetType()) {
+		if !n.Leading() || m.GetTo() != p.id {
+			return
+		}
+		if m.GetType() == pb.MsgApp && n.hold(to, m) {
+			return
+		}
+	}
+	if m.GetType() == pb.MsgVoteResp && p.life != p.candidate {
+		return // the candidate restarted while our vote was being flushed, and its log may now be older
+	}
+	n.shareCommit(to, m)
+	n.transmit(to, m)
+	if m.GetType() == pb.MsgSnap {
+		n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // it is only a position, so it is sent already
+	}
+}
+
+func fromLeader(t pb.MessageType) bool {
+	return t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgSnap || t == pb.MsgTimeoutNow
+}
+
+func (n *Node) transmit(to int, m *pb.Message) {
+	p := &n.peers[to]
+	e := envelope{standing: n.trust.standing, toLife: p.life, stable: n.Stable(), message: m}
+	if n.Leading() {
+		e.floor, e.admitted, e.hurry = n.floor, p.admissible(n.trust.proven, n.trust.match[to]), n.hurries(to)
+	}
+	channel := grid.Urgent
+	if isPulse(m) {
+		channel = grid.Pulse
+	}
+	n.World.Send(grid.NodeID{Group: n.Self.Group, Index: uint16(to)}, channel, e.frame())
+}
+
+// A pulse is a heartbeat that goes round the entries which are on their way, since those may take longer than an election
+// timeout to arrive. Raft copies its context into the answer.
+const pulseContext = "pulse"
+
+func isPulse(m *pb.Message) bool { return string(m.GetContext()) == pulseContext }
+
+// pulse is called at each of a leader's ticks. It gives up in the end: the entries may never arrive, and another leader's might.
+func (n *Node) pulse() {
+	if n.Limits.SlowCommit.Reached(n.World.Elapsed() - n.vote.committedAt) {
+		return
+	}
+	match := n.matches()
+	for i := range n.others {
+		if n.Limits.PulseBytes.Reached(n.Log.Bytes(match[i])) {
+			n.transmit(i, &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(n.term), Context: []byte(pulseContext)})
+		}
+	}
+}
+
+// Receive takes a grid.FrameConsensus without its first byte. One that is malformed is dropped.
+func (n *Node) Receive(from int, content []byte) {
+	e, err := decodeEnvelope(content)
+	if err != nil || from >= n.Replicas || from == int(n.Self.Index) {
+		return
+	}
+	n.LearnStable(e.stable)
+	n.meet(from, e.standing)
+	m, p := e.message, &n.peers[from]
+	if m == nil || e.precedes(p.standing) { // admission doesn't vouch for what a life said before it
+		return
+	}
+	if !n.trust.accepts(m.GetType(), e.toLife) {
+		n.transmit(from, nil)
+		return
+	}
+	m.From, m.To = new(voterID(from)), new(n.id())
+	switch m.GetType() {
+	case pb.MsgPreVote, pb.MsgVote:
+		p.deaf = true
+		n.onVoteRequest(from, m)
+	case pb.MsgPreVoteResp, pb.MsgVoteResp:
+		p.deaf = false
+		n.onVote(from, m)
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		p.deaf = false
+		if n.Leading() {
+			m.From, p.answeredAt = new(p.id), n.World.Elapsed()
+			if m.GetType() == pb.MsgAppResp {
+				p.flowing = !m.GetReject()
+			} else if m.GetTerm() == n.term {
+				n.learnCommit(m.GetCommit())
+			}
+		}
+		if !isPulse(m) { // raft would take it that its last append was lost, and send another copy
+			n.step(m)
+		}
+		n.admit()
+	default:
+		if m.GetTerm() >= n.term {
+			n.heardLeader()
+			n.floor, n.hurried = e.floor, e.hurry
+			if e.admitted && e.toLife == n.trust.life {
+				n.becomeAdmitted()
+			}
+		}
+		if taken := n.entriesThatFit(m.GetEntries()); taken < len(m.GetEntries()) {
+			if n.refused {
+				return // the leader answers each reply with a whole window of appends, so replies to all would multiply
+			}
+			n.Event("entries refused for lack of disk space")
+			m.Entries, n.refused = m.Entries[:taken], true // the rest still says who leads, and what is committed
+		}
+		if m.GetType() != pb.MsgTimeoutNow || n.Trusted() && (n.trust.fit || p.recovering) {
+			n.step(m)
+		}
+	}
+}
+
+// entriesThatFit returns how many of these the log has space for. An empty entry takes no more than a vote. It may be a
+// fence, which after a power cut every replica must hold.
+func (n *Node) entriesThatFit(entries []*pb.Entry) int {
+	bytes := 0
+	for i, e := range entries {
+		if bytes += len(e.Data); len(e.Data) > 0 && n.LogFull != nil && n.LogFull(bytes) {
+			return i
+		}
+	}
+	return len(entries)
+}
+
+// accepts reports whether a replica may act on a message that was addressed to toLife.
+func (s standing) accepts(kind pb.MessageType, toLife uint64) bool {
+	switch kind {
+	case pb.MsgPreVote: // it binds nobody, and its answer tells the candidate of our life
+		return true
+	case pb.MsgVote: // all voters that don't count must have been recovering at one moment: when they were asked
+		return s.counts() || toLife == s.life
+	}
+	return toLife == 0 || toLife == s.life // otherwise it was meant for a life that knew more than we do
+}

@@ -1,0 +1,172 @@
+package consensus
+
+import "meridian/internal/protocol/grid"
+
+// After each step of the model, candidates and leaders count the answers that they have. This is where the
+// real rules decide, and where the two invariants are checked.
+
+// enough says why the replicas that have given an answer, with the one that asked, are enough, or returns 0.
+// Of a replica that has answered in several lives, the asker may have heard any one.
+func (m *groupModel) enough(w *groupState, asker int, answer set, rule enoughRule) reason {
+	var tally func(i int, q quorum) reason
+	tally = func(i int, q quorum) reason {
+		if i == m.replicas {
+			switch {
+			case !rule(q, m.replicas, m.oldDisks, !m.allReturn):
+				return 0
+			case q.counted >= grid.Majority(m.replicas):
+				return byMajority
+			case rule(q, m.replicas, m.oldDisks, false):
+				return byEveryone
+			case q.counted+q.vouched >= grid.Majority(m.replicas):
+				return byWord
+			}
+			return byPowerCut
+		}
+		r, answered := &w.replicas[i], false
+		for c := range classes {
+			if i == asker && c == r.class || i != asker && r.answers[c]&answer != 0 {
+				answered = true
+				if why := tally(i+1, m.rules.add(q, standings[c])); why != 0 {
+					return why
+				}
+			}
+		}
+		if answered {
+			return 0
+		}
+		return tally(i+1, q)
+	}
+	return tally(0, quorum{})
+}
+
+// settle has each candidate and leader draw every conclusion that its answers allow. A real one may be slower,
+// but to win, prove or commit sooner can only break an invariant sooner. Then settle checks the committed entries,
+// and forgets what can no longer matter, so that more states are equal.
+func (m *groupModel) settle(w *groupState) {
+	var open set // the answers that somebody may still count
+	for i := range m.replicas {
+		c := w.replicas[i].runs
+		if c == 0 {
+			continue
+		}
+		if w.campaigns[c].entries == 0 && !m.win(w, i) {
+			open |= c.bit()
+			continue
+		}
+		m.prove(w, i)
+		m.commit(w, i)
+		open |= w.campaigns[c].entries
+	}
+	for _, c := range w.campaigns {
+		for e := entryID(1); c.entries != 0 && w.committed>>e != 0; e++ {
+			if w.committed&e.bit() != 0 && w.entries[e].term < c.term && w.entries[c.entries.first()].log&e.bit() == 0 {
+				w.finding = entryLost
+			}
+		}
+	}
+	m.forget(w, open)
+}
+
+// win reports whether a candidate has enough votes, and if so makes it the leader.
+func (m *groupModel) win(w *groupState, candidate int) bool {
+	r := &w.replicas[candidate]
+	why := m.enough(w, candidate, r.runs.bit(), m.rules.enoughVotes)
+	if why == 0 {
+		return false
+	}
+	for _, other := range w.campaigns {
+		if other.entries != 0 && other.term == r.term {
+			w.finding = twoLeaders
+		}
+	}
+	m.appendEntry(w, candidate)
+	if r.class != counted {
+		w.campaigns[r.runs].fence = r.log
+	}
+	if m.goal != nil {
+		w.wonBy = why
+	}
+	return true
+}
+
+// prove finds the fences that enough replicas hold, and the lives that those admit.
+func (m *groupModel) prove(w *groupState, leader int) {
+	c := w.campaigns[w.replicas[leader].runs]
+	for e := entryID(c.entries.last()); c.entries&^w.proven != 0 && e > 0; e-- {
+		if c.entries&^w.proven&e.bit() != 0 && m.enough(w, leader, e.bit(), m.rules.enoughHolders) != 0 {
+			w.proven |= c.entries & w.entries[e].log
+		}
+	}
+	for i := range m.replicas {
+		r := &w.replicas[i]
+		if r.class == counted || i != leader && (r.term != c.term || r.runs != 0) { // only a follower hears that it is admitted
+			continue
+		}
+		p, match := r.asPeer(c), (r.early & c.entries).last()
+		if i == leader {
+			p.fence, match = uint64(c.fence), maxEntries
+			r.admissible = r.admissible || c.fence == 0
+		}
+		if m.rules.anyFence {
+			p.fence = c.entries.first()
+		}
+		r.admissible = r.admissible || m.rules.admissible(&p, (w.proven&c.entries).last(), match)
+	}
+}
+
+// commit is Raft's rule: an entry of the leader's own term that a majority of the voters has acknowledged.
+func (m *groupModel) commit(w *groupState, leader int) {
+	c := w.campaigns[w.replicas[leader].runs]
+	t := trust{fence: uint64(c.fence), proven: (w.proven & c.entries).last()}
+	for e := entryID(1); c.entries>>e != 0; e++ {
+		if c.entries&^w.committed&e.bit() == 0 {
+			continue
+		}
+		acks, recovered := 0, false
+		for i := range m.replicas {
+			r, acked := &w.replicas[i], i == leader
+			for class := range classes {
+				acked = acked || r.answers[class]&e.bit() != 0 && m.rules.commitsWith(&t, standings[class])
+			}
+			if acked {
+				acks++
+				recovered = recovered || m.goal != nil && r.class == counted && r.fault == m.goal.after && r.answers[counted]&e.bit() != 0
+			}
+		}
+		if acks >= grid.Majority(m.replicas) {
+			w.committed |= e.bit()
+			if recovered && c.term > 1 && w.wonBy == m.goal.wonBy && acks == grid.Majority(m.replicas) {
+				w.finding = goalReached
+			}
+		}
+	}
+}
+
+// forget clears each field that no later step will read.
+func (m *groupModel) forget(w *groupState, open set) {
+	// Only these two broken rules ask who campaigned, or for whom a vote was.
+	remember := m.rules.repeatsVotes || m.rules.misaddressesVotes
+	over := w.electionsOver()
+	for i := range m.replicas {
+		r := &w.replicas[i]
+		if over && r.runs == 0 {
+			r.vote, r.log = 0, 0
+		}
+		for c := range r.answers {
+			r.answers[c] &= open &^ (w.proven & w.committed)
+		}
+		r.early &= open
+		if r.newer &= open; r.class == rebuilding && r.admissible {
+			r.newer = 0
+		}
+		if !remember {
+			r.launched, r.vote = 0, min(r.vote, 1)
+		}
+	}
+	for c := range campaignID(maxCampaigns) {
+		if open&c.bit() == 0 && !remember {
+			w.campaigns[c].log = 0
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian/internal/protocol/grid"
+)
+
+// An entry costs each replica a wake-up, two packets and a flush, whatever its size, and only a majority's
+// are waited for. So a busy leader sends each entry at once to a few followers, the prompt ones, and to
+// the rest in batches. To Raft that is a slow link, so it can cost time and nothing else. When commits fall
+// behind, everyone is sent everything, and a prompt follower that has dawdled changes places with another.
+
+// spareFollowers is the number of prompt followers beyond what a commit needs, so that one hiccup costs nothing.
+const spareFollowers = 1
+
+// thrift is a leader's record of this.
+type thrift struct {
+	busy     bool
+	last     uint64 // the log's last index, at the last tick
+	commit   uint64
+	waiting  bool   // for the batch timer
+	summoned uint64 // see Summon
+}
+
+// Busy reports whether this node leads, and makes entries so often that its followers get them in batches.
+func (n *Node) Busy() bool { return n.thrift.busy && n.Leading() }
+
+// Summon names, by a bit for each, the followers that are to hear of each commit and apply it at once. They are always
+// prompt. With none named, all that are prompt do so.
+func (n *Node) Summon(followers uint64) { n.thrift.summoned = followers }
+
+// hurries reports whether a follower is to apply each commit at once.
+func (n *Node) hurries(index int) bool {
+	return n.eager || n.thrift.summoned>>index&1 != 0 || n.thrift.summoned == 0 && !n.peers[index].batched
+}
+
+// choosePrompt is called at each tick.
+func (n *Node) choosePrompt() {
+	t, match, now := &n.thrift, n.matches(), n.World.Elapsed()
+	var order []*peer
+	for step := 1; step < n.Replicas; step++ { // as they would campaign
+		i := (int(n.Self.Index) + step) % n.Replicas
+		p := &n.peers[i]
+		switch {
+		case !n.Live(i) || !p.flowing:
+			p.dawdledAt = now + 2 // the very last
+		case match[i] < t.commit:
+			p.dawdledAt = now + 1
+		case t.summoned != 0 && t.summoned>>i&1 == 0:
+			p.dawdledAt = now
+		}
+		order = append(order, p)
+	}
+	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Compare(a.dawdledAt, b.dawdledAt) })
+	t.busy, t.last, t.commit = n.Limits.BusyEntries.Reached(max(n.Log.Last(), t.last)-t.last), n.Log.Last(), n.commit
+	for rank, p := range order {
+		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
+	}
+}
+
+// hold reports whether it has kept an append back. Otherwise it has sent whatever must go before it.
+func (n *Node) hold(to int, m *pb.Message) bool {
+	p := &n.peers[to]
+	if held := p.held; len(held.GetEntries()) > 0 {
+		if m.GetTerm() != held.GetTerm() || m.GetIndex() != held.GetIndex()+uint64(len(held.Entries)) {
+			n.release(to)
+		} else {
+			held.Entries, held.Commit = append(held.Entries, m.Entries...), m.Commit
+			p.heldBytes += entryBytes(m)
+			if !n.mayBatch(to, m) {
+				n.release(to)
+			}
+			return true
+		}
+	}
+	p.held, p.heldBytes = nil, entryBytes(m)
+	switch {
+	case len(m.Entries) == 0: // it only brings the commit index, and the next entry may overtake it
+		if p.flowing && !n.hurries(to) {
+			p.held = m
+		}
+	case n.mayBatch(to, m):
+		m.Entries, p.held = slices.Clip(m.Entries), m
+		n.releaseLater()
+	}
+	return p.held != nil
+}
+
+// mayBatch is false for a follower that is still being sent committed entries. It is behind, and Raft may send it
+// nothing more until it has answered.
+func (n *Node) mayBatch(to int, m *pb.Message) bool {
+	p := &n.peers[to]
+	behind := m.GetIndex()+uint64(len(m.Entries)) <= n.commit
+	return p.batched && p.flowing && !behind && !n.hurries(to) && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
+		!n.Limits.BatchEntries.Reached(len(p.held.GetEntries())) && !n.Limits.HedgeEntries.Reached(n.Log.Last()-n.commit)
+}
+
+func entryBytes(m *pb.Message) (bytes int) {
+	for _, e := range m.Entries {
+		bytes += len(e.Data)
+	}
+	return bytes
+}
+
+func (n *Node) releaseLater() {
+	if n.thrift.waiting {
+		return
+	}
+	n.thrift.waiting = true
+	n.Lane.After(n.Limits.BatchInterval.Use(), func() {
+		n.thrift.waiting = false
+		for i, p := range n.others {
+			if len(p.held.GetEntries()) > 0 {
+				n.release(i)
+			}
+		}
+	})
+}
+
+func (n *Node) releaseHeld() {
+	for i := range n.others {
+		n.release(i)
+	}
+}
+
+func (n *Node) release(to int) {
+	if p := &n.peers[to]; p.held != nil {
+		n.transmit(to, p.held)
+		p.held = nil
+	}
+}

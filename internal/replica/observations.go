@@ -1,0 +1,555 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host"
+)
+
+// What a replica does outside the log may differ from its peers', so the state machine must not see it.
+// Each replica tells the leader its standing, and the leader puts what enough of them agree on in the log.
+
+// audited reports whether replicas compare their traces at an index.
+func (r *Replica) audited(index uint64) bool {
+	return index%r.cfg.Limits.Machine.AuditEntries.Use() == 0
+}
+
+func (r *Replica) standingInterval() *limits.Duration {
+	if c := &r.state.tasks; len(c.Compile)+len(c.Copies)+len(c.Checks)+len(c.Frozen)+len(c.Reached) > 0 {
+		return &r.limits.BusyStandingInterval
+	}
+	return &r.limits.StandingInterval
+}
+
+// stand tells the leader this replica's standing.
+func (r *Replica) stand() {
+	r.stoodAt = r.world.Elapsed()
+	wall := r.wall.Now() // even with no leader to tell, since a step is timed from when it is first seen
+	if !r.known.Known {
+		return
+	}
+	r.disk.reported = r.disk.credit
+	s := &control.Standing{
+		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring,
+		Compiled: r.state.modules.compiled, Uncompiled: r.state.modules.uncompiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
+		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
+		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: r.durable(),
+		Starved: r.disk.starvedLong, EraseRequest: r.disk.request, Delay: r.delays.report(), Backoff: r.delays.gaveWay.backoffFor(r.known.Term),
+	}
+	for _, c := range r.state.copies {
+		if c.Near {
+			s.Near = append(s.Near, uint64(c.Move))
+		}
+		if c.Done {
+			s.Copied = append(s.Copied, uint64(c.Move))
+		} else {
+			s.Copying = append(s.Copying, &control.Progress{Move: uint64(c.Move), Bytes: c.Bytes})
+		}
+	}
+	for _, c := range r.state.tasks.Checks {
+		if c.Verified {
+			s.Verified = append(s.Verified, uint64(c.Move))
+		} else if c.Invalid {
+			s.Invalid = append(s.Invalid, uint64(c.Move))
+		}
+	}
+	s.Lacking, s.Frozen, s.Squeeze = r.state.tasks.Lacking, r.state.tasks.Frozen, r.tellSqueeze()
+	s.VerifiedBytes = r.verifier.BytesRead()
+	r.noteDone(s)
+	if r.leader != nil {
+		r.leader.observations.take(int(r.cfg.Self.Index), s)
+	} else {
+		r.sendStanding(int(r.known.Index), s)
+	}
+}
+
+func (r *Replica) sendStanding(to int, s *control.Standing) {
+	r.world.Send(grid.NodeID{Group: r.cfg.Self.Group, Index: uint16(to)}, grid.Urgent, control.Append([]byte{byte(grid.FrameStanding)}, s))
+}
+
+func (r *Replica) onStanding(from int, content []byte) {
+	s := new(control.Standing)
+	switch {
+	case proto.Unmarshal(content, s) != nil:
+	case s.Diverged:
+		r.onDiverged(s.Applied)
+	case s.MayErase != 0:
+		r.onMayErase(s.MayErase, s.Applied)
+	case s.SpaceAdvice != nil:
+		r.onSpaceAdvice(from, s.SpaceAdvice)
+	case s.Ping != nil:
+		r.delays.onPing(from, r.known.Known && from == int(r.known.Index), s.Ping)
+	case s.Canvass != nil:
+		r.onCanvass(from, s.Canvass)
+	case s.Reach != nil:
+		r.onReach(from, grid.GroupID(min(*s.Reach, uint32(grid.Registry))), s)
+	case r.leader != nil:
+		r.leader.observations.take(from, s)
+	}
+}
+
+func (r *Replica) onDiverged(index uint64) {
+	if s := &r.state; !s.restoring && s.since < index && index <= s.applied {
+		r.cfg.Log.Error("this replica's state differs from the majority's", "index", index)
+		r.cfg.Event("diverged")
+		r.restore(index, "its state had diverged from the majority's")
+	}
+}
+
+// observations is a leader's summary of its replicas' standings.
+type observations struct {
+	r         *Replica
+	standings []*control.Standing
+	steady    leaderClock
+	wall      wallEstimate
+	traces    map[uint64][]uint64
+
+	heardAt, chasingSince [grid.MaxReplicas]time.Duration
+	requestedAt           [grid.MaxReplicas]time.Duration // when its present request to erase was first heard
+
+	news       *control.Observations // for the next entry
+	agreed     map[task]agreement
+	outwaited  map[grid.MoveID][]int    // the replicas that were not near the end of a copy when their grace for that ran out
+	frozenAt   map[uint64]time.Duration // when it first saw each move frozen
+	reported   map[grid.MoveID]int64
+	reportedAt time.Duration
+	reportedOn int  // how many replicas' standings that was
+	checking   bool // some replica has got on with verifying since the last report
+	stalled    task // a copy that the leader has, and with which no majority is getting on
+	stalledAt  time.Duration
+	credits
+	canvass         canvass
+	unhinderedAt    time.Duration // when no takeover was last kept from being stable for the sake of holders
+	majorityApplied uint64
+	quickestFlush   time.Duration // of the live replicas'
+}
+
+// noteDone keeps since when this replica has had each of the modules and copies for which a majority waits CopyGrace.
+func (r *Replica) noteDone(s *control.Standing) {
+	before := r.state.doneAt
+	r.state.doneAt = map[task]time.Duration{}
+	note := func(c task) { r.state.doneAt[c] = cmp.Or(before[c], r.stoodAt) }
+	for _, hash := range s.Compiled {
+		note(task{module: string(hash)})
+	}
+	for _, c := range r.state.tasks.Copies {
+		if stage := nextStage(c); reached(c.Move, stage)(s) {
+			note(task{move: c.Move, stage: stage})
+		}
+	}
+}
+
+// A task is a module to compile, a stage of a move's copy, a service to freeze, or an index to reach.
+type task struct {
+	module     string
+	uncompiled bool // that module is to be unloaded instead
+	move       grid.MoveID
+	stage      control.Ready_Stage
+	frozen     bool
+	index      uint64
+}
+
+type agreement struct {
+	since  time.Duration // that a majority has done it
+	logged bool
+	late   []int // the replicas that were no longer waited for when it was logged
+}
+
+func newObservations(r *Replica) observations {
+	n := r.cfg.Replicas
+	return observations{
+		r: r, standings: make([]*control.Standing, n), steady: newLeaderClock(r), traces: map[uint64][]uint64{}, outwaited: map[grid.MoveID][]int{},
+		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(), credits: newCredits(r), unhinderedAt: r.world.Elapsed(),
+	}
+}
+
+func (f *observations) take(from int, s *control.Standing) {
+	if f.heardAt[from] = f.r.world.Elapsed(); !f.standings[from].GetChasing() {
+		f.chasingSince[from] = f.heardAt[from]
+	}
+	if s.ImageRequest != 0 && s.ImageRequest != f.standings[from].GetImageRequest() {
+		f.note().PinImage = true
+	}
+	if s.EraseRequest != f.standings[from].GetEraseRequest() {
+		f.requestedAt[from] = f.heardAt[from]
+	}
+	if before := f.standings[from]; before != nil { // what a new leader hears first is no progress
+		f.checking = f.checking || f.checkedBytes(s) != f.checkedBytes(before)
+	}
+	f.standings[from] = s
+	f.takeClocks(from, s)
+	f.review()
+	f.adviseOnSpace(from, s)
+	f.audit(from, s)
+}
+
+// ofMajority returns the highest value that a majority of the replicas reach.
+func ofMajority[T cmp.Ordered](f *observations, value func(index int, s *control.Standing) T) (T, bool) {
+	values := make([]T, 0, grid.MaxReplicas)
+	for i, s := range f.standings {
+		if s != nil {
+			values = append(values, value(i, s))
+		}
+	}
+	slices.Sort(values)
+	if i := len(values) - grid.Majority(len(f.standings)); i >= 0 {
+		return values[i], true
+	}
+	var none T
+	return none, false
+}
+
+func (f *observations) note() *control.Observations {
+	if f.news == nil {
+		f.news = new(control.Observations)
+	}
+	return f.news
+}
+
+func (f *observations) proposed() { f.news = nil }
+
+// review looks for news.
+func (f *observations) review() {
+	if applied, ok := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Applied }); ok {
+		f.majorityApplied = applied
+	}
+	f.reviewStable()
+	f.quickestFlush = f.r.node.FlushTime()
+	for i, s := range f.standings {
+		if s != nil && f.r.node.Live(i) {
+			f.quickestFlush = min(f.quickestFlush, time.Duration(s.FlushNanos))
+		}
+	}
+	f.reviewCredit()
+	tasks, before := &f.r.state.tasks, f.agreed
+	f.agreed = nil
+	f.reviewModules(before)
+	maps.DeleteFunc(f.outwaited, func(move grid.MoveID, _ []int) bool {
+		return !slices.ContainsFunc(tasks.Copies, func(c host.Copy) bool { return c.Move == move })
+	})
+	for _, c := range tasks.Copies {
+		stage := nextStage(c)
+		switch ok, _ := f.agree(before, task{move: c.Move, stage: stage}, &f.r.limits.CopyGrace, reached(c.Move, stage)); {
+		case ok && stage == control.Ready_NEAR:
+			f.note().Near = append(f.note().Near, uint64(c.Move))
+			if late := f.agreed[task{move: c.Move, stage: stage}].late; len(late) > 0 {
+				f.outwaited[c.Move] = late
+			}
+		case ok:
+			f.note().Copied = append(f.note().Copied, uint64(c.Move))
+		}
+	}
+	for _, c := range tasks.Checks {
+		if f.unverifiable(c.Move) {
+			f.refuse(c.Move)
+		}
+		if !c.Verified {
+			continue // a leader that has yet to verify its own copy would keep the frozen service waiting for that
+		}
+		if c.NoModule || !f.holdersKeepUp(c.Move) {
+			continue
+		}
+		if ok, _ := f.agree(before, task{move: c.Move, stage: control.Ready_VERIFIED}, &f.r.limits.ApplyGrace, reached(c.Move, control.Ready_VERIFIED)); ok {
+			f.note().Verified = append(f.note().Verified, uint64(c.Move))
+		}
+	}
+	frozenAt := f.frozenAt
+	f.frozenAt = nil
+	for _, own := range tasks.Frozen { // if a majority has another state, the audit has this leader rebuilt
+		if !f.registryOutlasts(own.Move, frozenAt) {
+			continue
+		}
+		shares := func(s *control.Standing) bool {
+			return slices.ContainsFunc(s.Frozen, func(other *control.Frozen) bool { return other.Move == own.Move && other.Digest == own.Digest })
+		}
+		if ok, _ := f.agree(before, task{move: grid.MoveID(own.Move), frozen: true}, nil, shares); ok {
+			f.note().Frozen = append(f.note().Frozen, &control.Frozen{Move: own.Move, Digest: own.Digest})
+		}
+	}
+	for _, index := range tasks.Reached {
+		has := func(s *control.Standing) bool { return s.Durable >= index }
+		if index > f.r.node.Stable() || f.chased(has) {
+			break
+		}
+		if ok, everyone := f.agree(before, task{index: index}, &f.r.limits.ApplyGrace, has); ok && index > f.note().Applied {
+			f.news.Everyone = everyone && (f.news.Applied == 0 || f.news.Everyone)
+			f.news.Applied = index
+		}
+	}
+	f.reportCopies()
+}
+
+func (f *observations) refuse(move grid.MoveID) {
+	if !slices.Contains(f.news.GetInvalid(), uint64(move)) {
+		f.note().Invalid = append(f.note().Invalid, uint64(move))
+	}
+}
+
+// registryOutlasts reports whether the registry has been heard since a move's freeze. It was heard shortly before, but most
+// of the time in which its fall would strand the service lies between the two. Without a seal the source can thaw by itself.
+func (f *observations) registryOutlasts(move uint64, before map[uint64]time.Duration) bool {
+	at, known := before[move]
+	if !known {
+		at = f.r.world.Elapsed()
+	}
+	if f.frozenAt == nil {
+		f.frozenAt = map[uint64]time.Duration{}
+	}
+	f.frozenAt[move] = at
+	return f.r.leader.streamSender.heardSince(grid.Registry, at)
+}
+
+func nextStage(c host.Copy) control.Ready_Stage {
+	if c.Until == 0 {
+		return control.Ready_NEAR
+	}
+	return control.Ready_COPIED
+}
+
+// reached returns a test of whether a replica has got to a stage with a move's copy.
+func reached(move grid.MoveID, stage control.Ready_Stage) func(*control.Standing) bool {
+	return func(s *control.Standing) bool {
+		return slices.Contains([...][]uint64{s.Near, s.Copied, s.Verified}[stage], uint64(move))
+	}
+}
+
+// unverifiable reports whether the replicas whose copy is invalid leave no majority that could verify one.
+func (f *observations) unverifiable(move grid.MoveID) bool {
+	possible := 0
+	for _, s := range f.standings {
+		if !slices.Contains(s.GetInvalid(), uint64(move)) {
+			possible++
+		}
+	}
+	return possible < grid.Majority(len(f.standings))
+}
+
+// chased reports whether a source is to keep its copy for a replica that is chasing the group. Each copy that
+// such a replica misses costs it a whole new state, during which it would miss the next.
+func (f *observations) chased(has func(*control.Standing) bool) bool {
+	now := f.r.world.Elapsed()
+	for i, s := range f.standings {
+		if s.GetChasing() && !has(s) && !f.r.limits.ChaseSilence.Reached(now-f.heardAt[i]) && !f.r.limits.ChaseGrace.Reached(now-f.chasingSince[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// agree reports, once, that a majority has done a task and that the other live replicas have too, or have
+// had their time, if they are given any.
+func (f *observations) agree(before map[task]agreement, c task, grace *limits.Duration, has func(*control.Standing) bool) (news, everyone bool) {
+	done, late := 0, make([]int, 0, grid.MaxReplicas)
+	for i, s := range f.standings {
+		switch {
+		case s != nil && s.Sound && has(s) && f.r.node.Live(i):
+			done++
+		case f.r.node.Live(i) && (s == nil || s.Sound) && !f.slow(i) && !f.hadItsGrace(c, i):
+			late = append(late, i)
+		}
+	}
+	a, known := before[c]
+	if !a.logged && done < grid.Majority(len(f.standings)) {
+		return false, false
+	}
+	now := f.r.world.Elapsed()
+	if !known {
+		a.since = now
+		if at, ok := f.r.state.doneAt[c]; ok && at < f.r.leader.since { // or no grace would end while leaders keep changing
+			a.since = at
+		}
+	}
+	if news = !a.logged && (len(late) == 0 || grace == nil || grace.Reached(now-a.since)); news {
+		a.late = slices.Clone(late)
+	}
+	if a.logged = a.logged || news; f.agreed == nil {
+		f.agreed = map[task]agreement{}
+	}
+	f.agreed[c] = a
+	return news, done == len(f.standings)
+}
+
+// hadItsGrace reports whether a replica has been waited for once in a move's copy, and still has no byte of it.
+func (f *observations) hadItsGrace(c task, index int) bool {
+	s := f.standings[index]
+	return c.stage == control.Ready_COPIED && slices.Contains(f.outwaited[c.move], index) &&
+		!slices.Contains(s.GetNear(), uint64(c.move)) && copyingBytes(s, c.move) == 0
+}
+
+// reportCopies tells the machine, and so the registry, how far a majority has got. While any copy gets
+// on, those that wait their turn behind it are reported too: they aren't stuck.
+func (f *observations) reportCopies() {
+	now, copies := f.r.world.Elapsed(), f.r.state.tasks.Copies
+	if len(copies)+len(f.reported)+len(f.r.state.tasks.Checks) == 0 || !f.r.limits.ProgressInterval.Reached(now-f.reportedAt) {
+		return
+	}
+	f.reportedAt = now
+	checking := f.checking
+	f.reportChecks()
+	before := f.reported
+	f.reported = map[grid.MoveID]int64{}
+	movingFrom := map[grid.GroupID]bool{}
+	for _, c := range copies {
+		f.reported[c.Move], _ = ofMajority(f, func(_ int, s *control.Standing) int64 {
+			if slices.Contains(s.Copied, uint64(c.Move)) {
+				return c.Bytes
+			}
+			return copyingBytes(s, c.Move)
+		})
+		movingFrom[c.Source] = movingFrom[c.Source] || f.reported[c.Move] != before[c.Move]
+	}
+	// What a leader hears first from a replica is no progress, though it may raise the majority's figure.
+	if heard := len(f.standings) - count(f.standings, nil); heard != f.reportedOn || heard < grid.Majority(len(f.standings)) {
+		f.reportedOn = heard
+		return
+	}
+	stalled, own := task{}, f.standings[f.r.cfg.Self.Index]
+	for _, c := range copies {
+		next := task{move: c.Move, stage: nextStage(c)}
+		if movingFrom[c.Source] {
+			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
+		} else if _, agreed := f.agreed[next]; !agreed && !c.Paused && stalled.move == 0 && own != nil && reached(c.Move, next.stage)(own) {
+			stalled = next
+		}
+	}
+	for _, c := range f.r.state.tasks.Checks {
+		next := task{move: c.Move, stage: control.Ready_VERIFIED}
+		if _, agreed := f.agreed[next]; !agreed && !checking && c.Verified && !c.Passed && !c.Paused && !c.NoModule && stalled.move == 0 {
+			stalled = next
+		}
+	}
+	if stalled != f.stalled {
+		f.stalled, f.stalledAt = stalled, now
+	}
+}
+
+// otherCopier returns a follower that should try to lead, if a copy has long been stalled and the leader doesn't hear all
+// replicas. Those may have the copy too, and that follower may hear them. It is any one, since the first may be as cut off.
+func (f *observations) otherCopier() (follower int, ok bool) {
+	if f.stalled.move == 0 || f.r.world.Elapsed()-f.stalledAt < 2*f.r.cfg.Limits.Consensus.CommitTimeout.Get() {
+		return 0, false
+	}
+	var able []int
+	hearsAll := true
+	for i, s := range f.standings {
+		if hearsAll = hearsAll && f.r.node.Live(i); s.GetSound() && f.maySucceed(i, reached(f.stalled.move, f.stalled.stage)) {
+			able = append(able, i)
+		}
+	}
+	if hearsAll || len(able) == 0 {
+		return 0, false
+	}
+	return able[f.r.world.Random()%uint64(len(able))], true
+}
+
+// copyingBytes returns how much a replica has of a copy that it is still fetching.
+func copyingBytes(s *control.Standing, move grid.MoveID) int64 {
+	for _, p := range s.GetCopying() {
+		if p.Move == uint64(move) {
+			return p.Bytes
+		}
+	}
+	return 0
+}
+
+// reportChecks tells the registry that the moves which are being verified aren't stuck, if any replica is reading
+// its copy back or fetching it late.
+func (f *observations) reportChecks() {
+	for _, c := range f.r.state.tasks.Checks {
+		if f.checking {
+			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Stage: control.Progress_VERIFYING})
+		}
+	}
+	f.checking = false
+}
+
+// checkedBytes changes while a replica reads copies back or fetches them late. A late copy may never catch up with the
+// writes, so only its first rounds count.
+func (f *observations) checkedBytes(s *control.Standing) int64 {
+	bytes := s.VerifiedBytes
+	for _, c := range f.r.state.tasks.Checks {
+		bytes += min(copyingBytes(s, c.Move), 2*c.Bytes)
+	}
+	return bytes
+}
+
+// audit compares the traces that replicas had at one index, and tells any that is outvoted.
+func (f *observations) audit(from int, s *control.Standing) {
+	if s.Trace == 0 {
+		return
+	}
+	traces := f.traces[s.Applied]
+	if traces == nil {
+		if f.r.limits.KeptAudits.Reached(len(f.traces)) {
+			delete(f.traces, slices.Min(slices.Collect(maps.Keys(f.traces))))
+		}
+		traces = make([]uint64, len(f.standings))
+		f.traces[s.Applied] = traces
+	}
+	traces[from] = s.Trace
+	for i, own := range traces {
+		outvoted := slices.ContainsFunc(traces, func(other uint64) bool {
+			return own != 0 && other != 0 && other != own && count(traces, other) >= grid.Majority(len(traces))
+		})
+		if !outvoted {
+			continue
+		}
+		if traces[i] = 0; i == int(f.r.cfg.Self.Index) {
+			f.r.control.Do(func() { f.r.onDiverged(s.Applied) })
+		} else {
+			f.r.sendStanding(i, &control.Standing{Applied: s.Applied, Diverged: true})
+		}
+	}
+	if own := traces[f.r.cfg.Self.Index]; own != 0 && count(traces, own)+count(traces, 0) < len(traces) {
+		f.r.inquire() // if nobody comes to break the tie, that is reported
+	}
+}
+
+func count[T comparable](values []T, v T) (n int) {
+	for _, other := range values {
+		if other == v {
+			n++
+		}
+	}
+	return n
+}
+
+// bestFollower prefers one that has caught up. But a leader with no state gives way to any that has one.
+func (f *observations) bestFollower() (best int, ok bool) {
+	if best, ok = f.furthest((*control.Standing).GetSound); ok || !f.r.state.restoring {
+		return best, ok
+	}
+	return f.furthest(func(s *control.Standing) bool { return s.GetApplied() > 0 })
+}
+
+// copyHolder returns a follower that has verified a copy which the leader lacks. That one should lead, or the group's
+// calls would wait at the takeover.
+func (f *observations) copyHolder() (holder int, ok bool) {
+	for _, c := range f.r.state.tasks.Checks {
+		if verified := reached(c.Move, control.Ready_VERIFIED); c.Lacking {
+			return f.furthest(func(s *control.Standing) bool { return s.GetSound() && verified(s) })
+		}
+	}
+	return 0, false
+}
+
+func (f *observations) furthest(able func(*control.Standing) bool) (best int, ok bool) {
+	for i, s := range f.standings {
+		if f.maySucceed(i, able) && (!ok || s.Applied > f.standings[best].Applied) {
+			best, ok = i, true
+		}
+	}
+	return best, ok
+}
+
+func (f *observations) maySucceed(index int, able func(*control.Standing) bool) bool {
+	return index != int(f.r.cfg.Self.Index) && able(f.standings[index]) && f.r.node.Live(index) && !f.slow(index)
+}

@@ -1,0 +1,120 @@
+package transfer
+
+import (
+	"math"
+	"time"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/storage/store"
+)
+
+// A pull is one copy: of a move's space, or with Move 0 of the whole store.
+type pull struct {
+	host.Copy
+	Status
+	ingest    *store.Ingest
+	at        store.Progress // the ingest's, also while that is closed
+	needed    bool           // its move is sealed, or the state machine or the stable index is waiting for it
+	abandoned bool           // its space has been dropped, or the store has failed
+
+	// Of a move:
+	outranked  bool  // its sender has told it to give way
+	roundBegan int64 // at.Bytes then
+	roundBytes int64 // that the last round was expected to have, or 0
+	shunned    bool  // the source's replicas have all refused it in turn
+	borrowing  bool  // it is asking its own peers, since the source is out of reach
+	lost       bool  // no replica has the changes since at.Since any more
+
+	catchUp // of the whole store
+	window
+	ahead   *nextStripe // or nil
+	partner int         // the replica to ask for the next such stripe
+
+	replica     int // of the source
+	turns       int // to another replica, since the last page
+	refusals    int // the same, but a page takes it back only to where the leader is still asked
+	unknownTo   uint
+	forgottenBy uint
+	pace        time.Duration // when a copy that names a rate may fetch again
+	dueAt       time.Duration // of the next fetch, after a refusal or when it gives way
+	heardAt     time.Duration // of the last page
+	turnedAt    time.Duration // to this replica
+}
+
+func (l *pull) resume(at store.Progress) {
+	l.at, l.Status.Bytes, l.Done, l.Near = at, at.Bytes, at.Covers(l.Until), at.Done
+}
+
+func (l *pull) close() {
+	if l.ingest != nil {
+		l.ingest.Close()
+		l.ingest = nil
+	}
+}
+
+// active reports whether there is anything to fetch now. The last round has to wait for the mirror to start.
+func (l *pull) active() bool {
+	awaitsMirror := l.Near && l.Until == 0 && (l.lost || l.at.Next == nil && l.at.Since != 0)
+	return !l.Done && !l.abandoned && !awaitsMirror && (!l.Paused || l.needed)
+}
+
+// until returns the index that ends the copy, once a round has reached it.
+func (l *pull) until() uint64 {
+	if l.Copy.Move != 0 && l.Until == 0 {
+		return math.MaxUint64
+	}
+	return l.Until
+}
+
+// oldestUseful returns the lowest index from which the next page may come.
+func (l *pull) oldestUseful() uint64 {
+	if l.Copy.Move == 0 {
+		return l.oldestImage()
+	}
+	if l.at.Next == nil || l.at.Oldest >= l.Until { // this round can be the last
+		return l.Until
+	}
+	return 0
+}
+
+// advance moves past a page that the ingest has taken. Rounds go on until little is left, or until they stop halving: a service that
+// writes half as fast as it is copied is left to its mirror, which can slow it.
+func (l *pull) advance(got page, nearBytes *limits.DiskBytes) {
+	expected := got.changedBytes
+	if l.at.Since == 0 {
+		expected += l.Copy.Bytes
+	}
+	if l.at.Next == nil {
+		l.Near = l.Near || l.roundBytes != 0 && expected > l.roundBytes/2
+		l.roundBegan, l.roundBytes = l.at.Bytes, expected
+	}
+	l.at = l.ingest.Progress()
+	l.Near = l.Near || l.at.Done || !nearBytes.Exceeded(expected-(l.at.Bytes-l.roundBegan))
+}
+
+// left returns about how many bytes are still to come.
+func (l *pull) left() int64 { return max(0, l.Copy.Bytes-l.at.Bytes) }
+
+// priority is the relief that a copy brings for each byte that is left.
+func (l *pull) priority() float64 {
+	if l.needed {
+		return math.Inf(1)
+	}
+	return grid.Relief(l.Load, l.left())
+}
+
+// contestedRelief is fetch.relief. A copy whose mirror has started has little left, and waiting would cost its source.
+func (l *pull) contestedRelief() float64 {
+	if l.Copy.Move == 0 || l.BytesPerSecond != 0 || l.Until != 0 {
+		return 0
+	}
+	return grid.Relief(l.Load, l.Copy.Bytes)
+}
+
+// worthCaching reports whether the service is busy for its size, or may be. Caching its values costs a third of a copy's
+// CPU time, and one that spends under 1% of a core on 100 MiB would not earn that back.
+func (l *pull) worthCaching() bool {
+	return l.Load == 0 || grid.Relief(l.Load, l.Copy.Bytes) >= grid.Relief(0.01, 100<<20)
+}

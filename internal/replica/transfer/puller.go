@@ -1,0 +1,462 @@
+package transfer
+
+import (
+	"cmp"
+	"errors"
+	"math/bits"
+	"slices"
+	"time"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/storage/store"
+)
+
+// A Status is how far a move's copy has got.
+type Status struct {
+	Move  grid.MoveID
+	Bytes int64
+	Near  bool // little is left, so the source may start its mirror
+	Done  bool // and on disk
+	// Unavailable says that the copy is needed, and that for now it can't be fetched. The puller keeps trying.
+	Unavailable bool
+}
+
+// A Puller fetches what its replica needs. All its methods are called on Lane, and so are its callbacks.
+type Puller struct {
+	Self           grid.NodeID
+	Replicas       int
+	Store          *store.Store
+	World          world.World
+	Lane           world.Lane
+	Limits         *limits.Transfer
+	NearBytes      *limits.DiskBytes // left to copy, at which a copy is near its end
+	PageBytes      int
+	BytesPerSecond int64
+
+	// Progressed says how far the wanted copies are: when one ends, and now and then between.
+	Progressed func([]Status)
+	// NeedImage says whether a catch-up is waiting for the followers to pin an image.
+	NeedImage func(needed bool)
+	// Cached says that a page may have been added to a cache.
+	Cached func()
+	// NeedSpace says that a catch-up has ended unfinished: a peer is serving its store, but the disk is too full for it.
+	NeedSpace func()
+	// Refused says that a catch-up begins again, because the state that a peer was sending is wrong. Unless that peer
+	// has sent all of it alone, the fault may be another's.
+	Refused func(peer int, alone bool, why error)
+	Failed  func(error)
+	Event   func(name string)
+
+	pulls      []*pull
+	caughtUp   catchUpMeter
+	sharedPace time.Duration                  // when the copies that name no rate may fetch again
+	latencies  map[grid.GroupID]time.Duration // from a fetch to a page, of the last page from each group
+	reportedAt time.Duration
+	timerAt    time.Duration
+}
+
+func (p *Puller) newPull(c host.Copy) *pull {
+	now := p.World.Elapsed()
+	if p.latencies == nil {
+		p.latencies = map[grid.GroupID]time.Duration{}
+	}
+	// Each replica starts with its own counterpart, so the load is spread over the source.
+	return &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), partner: int(p.Self.Index) + 1, heardAt: now, turnedAt: now}
+}
+
+// Want sets the copies to fetch.
+func (p *Puller) Want(copies []host.Copy) {
+	old := p.pulls
+	p.pulls = nil
+	for _, c := range copies {
+		if i := slices.IndexFunc(old, func(l *pull) bool { return l.Copy.Move == c.Move }); i >= 0 {
+			if old[i].Copy != c {
+				old[i].dueAt, old[i].pace = 0, 0
+			}
+			old[i].Copy, old[i].Done = c, old[i].at.Covers(c.Until)
+			p.pulls, old = append(p.pulls, old[i]), slices.Delete(old, i, i+1)
+			continue
+		}
+		l := p.newPull(c)
+		progress, err := p.Store.Arrived(c.Space)
+		if err != nil {
+			p.Failed(err)
+			return
+		}
+		l.resume(progress)
+		if progress.Bytes > 0 && !progress.Done {
+			p.Event("copy resumed")
+		}
+		p.pulls = append(p.pulls, l)
+	}
+	for _, l := range old {
+		l.close()
+	}
+	for _, l := range p.pulls {
+		if l.Sealed {
+			p.need(l)
+		}
+	}
+	p.report()
+	p.run()
+}
+
+// Need says that the state machine or the stable index is waiting for a copy, which is then fetched at once, even if it is paused.
+func (p *Puller) Need(move grid.MoveID) {
+	for _, l := range p.pulls {
+		if l.Copy.Move == move {
+			p.need(l)
+		}
+	}
+	p.run()
+}
+
+func (p *Puller) need(l *pull) {
+	if !l.needed {
+		l.needed, l.unknownTo, l.heardAt = true, 0, p.World.Elapsed()
+	}
+}
+
+// Close abandons every copy, on Lane or after that has stopped.
+func (p *Puller) Close() {
+	for _, l := range p.pulls {
+		l.close()
+	}
+	p.pulls = nil
+}
+
+// run sends the fetches that are due, and sets a timer for the next.
+func (p *Puller) run() {
+	now := p.World.Elapsed()
+	active := slices.DeleteFunc(slices.Clone(p.pulls), func(l *pull) bool { return !l.active() })
+	slices.SortStableFunc(active, func(a, b *pull) int { return cmp.Compare(b.priority(), a.priority()) })
+	var next time.Duration
+	wakeAt := func(at time.Duration) {
+		if next == 0 || at < next {
+			next = max(at, now+1)
+		}
+	}
+	running := 0
+	for _, l := range active {
+		if l.inFlight > 0 && now >= p.timeoutAt(l) {
+			p.Limits.FetchTimeout.Use()
+			p.refused(l, busy)
+		}
+		if p.Limits.MaxPulls.Reached(running) {
+			l.heardAt = now // its silence is our doing
+			continue
+		}
+		if l.active() {
+			p.fetch(l)
+		}
+		if l.inFlight > 0 {
+			wakeAt(p.timeoutAt(l))
+		}
+		if l.active() && (p.hasRoom(l) || p.mayAskAhead(l)) {
+			wakeAt(p.nextFetchAt(l))
+		}
+		if l.refusals < p.Replicas && l.BytesPerSecond == 0 && !l.outranked { // one that is stuck or held back keeps no other waiting
+			running++
+		}
+	}
+	if next != 0 && (p.timerAt <= now || next < p.timerAt) {
+		p.timerAt = next
+		p.Lane.After(next-now, func() {
+			if p.timerAt == next {
+				p.timerAt = 0
+				p.run()
+			}
+		})
+	}
+}
+
+// fetch asks for as many more pages as a copy may have now, if any.
+func (p *Puller) fetch(l *pull) {
+	due := func() bool { return p.World.Elapsed() >= p.nextFetchAt(l) }
+	if l.lost && due() && !p.startOver(l) {
+		return
+	}
+	if s := l.ahead; s != nil && s.nonce == 0 && due() { // its first page says where a third stripe can start
+		p.ask(l, &s.window, s.sender, s.next, func() bool { return p.mayAskAhead(l) })
+	}
+	p.ask(l, &l.window, l.replica, l.at.Next, func() bool { return due() && p.hasRoom(l) })
+	if s := l.ahead; s != nil {
+		p.ask(l, &s.window, s.sender, s.next, func() bool { return due() && p.mayAskAhead(l) })
+	}
+}
+
+// ask adds pages to a window for as long as it may, and tells the sender. The next page to come starts at the key from.
+func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() bool) {
+	now, size, before := p.World.Elapsed(), p.pageSize(l, w), w.inFlight
+	for may() {
+		// A page is charged when it is asked for, so that copies side by side can't overshoot together.
+		expected := int64(size)
+		if l.at.Since == 0 && w.taken == 0 {
+			expected = min(expected, l.left()+1)
+		}
+		p.charge(l, expected)
+		w.inFlight, w.charged = w.inFlight+1, w.charged+expected
+	}
+	if w.inFlight == before {
+		return
+	}
+	if before == 0 {
+		w.silentSince = now
+	}
+	if w.nonce == 0 {
+		w.nonce = p.World.Random() | 1
+	}
+	if l.Copy.Move == 0 && l.image.Pin == 0 {
+		p.requestImage(l)
+	}
+	f := fetch{
+		nonce: w.nonce, first: w.taken, pages: uint64(w.inFlight), askedAt: now,
+		move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.Replicas-1,
+		unshared: l.unshared, relief: l.contestedRelief(), maxBytes: size, from: from, end: w.end,
+	}
+	f.unconfirmed = l.needed || l.shunned // the source may have no majority to confirm a state, and the copy is verified anyway
+	if l.shunned {
+		f.missed = l.missed
+	}
+	if w.taken == 0 && p.mayStripe(l) {
+		f.stripeBytes = p.stripeBytes(l)
+	}
+	p.World.Send(grid.NodeID{Group: p.senders(l), Index: uint16(sender)}, grid.Bulk, f.frame())
+}
+
+// startOver begins a copy again. The mirror has started by now, so one round will do.
+func (p *Puller) startOver(l *pull) bool {
+	p.Event("copy begun again")
+	if !p.openIngest(l) {
+		return false
+	}
+	if err := l.ingest.StartOver(); err != nil {
+		p.abandon(l, err)
+		return false
+	}
+	l.at, l.lost, l.forgottenBy = store.Progress{}, false, 0
+	return true
+}
+
+// senders returns the group whose replicas are being asked.
+func (p *Puller) senders(l *pull) grid.GroupID {
+	if l.borrowing {
+		return p.Self.Group
+	}
+	return l.Source
+}
+
+// changeSenders is for a copy that is needed, and that the source doesn't give. A peer that has taken the service over
+// may have kept it. So from now on the two groups are asked by turns, and the copy is unavailable once both have been.
+func (p *Puller) changeSenders(l *pull) {
+	if l.borrowing && !l.Unavailable {
+		l.Unavailable = true
+		p.report()
+	} else if !l.Unavailable {
+		p.Event("copy unavailable") // from the source
+	}
+	l.borrowing, l.turns, l.unknownTo, l.forgottenBy = !l.borrowing, 0, 0, 0
+	p.turn(l)
+}
+
+// turn goes on to the source's next replica.
+func (p *Puller) turn(l *pull) {
+	if l.replica == int(p.Self.Index) && l.refusals == 1 && l.Copy.Move != 0 {
+		// Our counterpart probably leads. Its share is spread over the others, not piled on its neighbour.
+		l.replica += int(l.Copy.Move) % max(1, p.Replicas-1)
+	}
+	l.replica, l.turnedAt = (l.replica+1)%p.Replicas, p.World.Elapsed()
+	for i := 0; i < p.Replicas && p.senders(l) == p.Self.Group && (l.replica == int(p.Self.Index) || p.avoids(l)); i++ {
+		l.replica = (l.replica + 1) % p.Replicas
+	}
+}
+
+func (p *Puller) refused(l *pull, v verdict) {
+	now := p.World.Elapsed()
+	p.closeWindow(l)
+	l.dueAt = now + p.Limits.RetryInterval.Use()<<min(5, l.refusals/p.Replicas)
+	switch v {
+	case unknown:
+		l.unknownTo |= 1 << l.replica
+	case forgotten:
+		l.forgottenBy |= 1 << l.replica
+	}
+	askedAll := l.turns >= p.Replicas
+	sourceFailed := bits.OnesCount(l.unknownTo) >= grid.Majority(p.Replicas) || p.Limits.UnavailableAfter.Exceeded(now-l.heardAt)
+	switch {
+	case l.borrowing && v == forgotten: // a peer has all of it, but no changes
+		l.lost = true
+	case l.forgottenBy != 0 && askedAll: // the leader too
+		l.lost, l.Near = true, true
+		p.report()
+	case l.needed && (l.borrowing && askedAll || !l.borrowing && sourceFailed && (askedAll || !l.Unavailable)):
+		p.changeSenders(l)
+	case v == soon && !p.Limits.CheckpointTimeout.Reached((now-l.turnedAt)>>min(2, l.refusals/p.Replicas)):
+	case v == unknown && l.Copy.Move != 0 && !l.needed && !p.Limits.FetchTimeout.Reached(now-l.heardAt):
+		// A follower learns of a move a little after its leader. Were we to turn, all our peers would end up
+		// at whichever replica learns first, and that may be the leader.
+	case l.image.Pin != 0:
+		p.seekImage(l)
+	default:
+		l.refusals, l.turns = l.refusals+1, l.turns+1
+		l.shunned = l.shunned || l.turns >= p.Replicas
+		p.turn(l)
+	}
+}
+
+// Lost says that the connection to a peer has ended, so that no fetch waits for its answer.
+func (p *Puller) Lost(peer grid.NodeID) {
+	for _, l := range p.pulls {
+		if l.inFlight > 0 && p.senders(l) == peer.Group && l.replica == int(peer.Index) {
+			p.refused(l, busy)
+		}
+	}
+	p.run()
+}
+
+// Receive takes a grid.FramePage without its first byte.
+func (p *Puller) Receive(from grid.NodeID, content []byte) {
+	got, err := decodePage(content)
+	if err != nil {
+		return
+	}
+	if got.verdict == served && p.latencies != nil { // a page that is too late to be taken shows best what the link is like
+		p.latencies[from.Group] = p.World.Elapsed() - got.askedAt
+	}
+	i := slices.IndexFunc(p.pulls, func(l *pull) bool {
+		return p.senders(l) == from.Group && (l.expects(got) || l.ahead != nil && l.ahead.expects(got))
+	})
+	if i < 0 {
+		return
+	}
+	switch l := p.pulls[i]; {
+	case !l.expects(got):
+		p.receiveAhead(l, got)
+	case got.number < l.taken: // a repeat
+	case !l.isNext(got, l.at.Next):
+		p.Event("page missing")
+		p.closeWindow(l)
+	case got.verdict == served:
+		p.take(l, got)
+	case got.verdict == equivalent && l.image.Pin != 0:
+		p.changeSender(l, got)
+	default:
+		p.refused(l, got.verdict)
+	}
+	p.run()
+}
+
+func (p *Puller) take(l *pull, got page) {
+	p.count(l, &l.window, got)
+	if got.number == 0 {
+		p.openStripe(l)
+	}
+	p.write(l, got)
+}
+
+// write gives the ingest the page that comes next.
+func (p *Puller) write(l *pull, got page) {
+	now := p.World.Elapsed()
+	l.heardAt, l.unknownTo, l.forgottenBy, l.turns = now, 0, 0, 0
+	if l.refusals >= p.Replicas {
+		l.refusals = p.Replicas - 1 // it goes on insisting, since nobody else has served it
+	}
+	if l.outranked = got.outranked; l.outranked {
+		l.dueAt = now + p.Limits.GiveWayTime.Use()
+	}
+	opened := p.open(l, got)
+	if !opened || got.Next == nil {
+		p.closeWindow(l)
+	}
+	if !opened {
+		return
+	}
+	if err := l.ingest.Add(got.Page, l.until()); err != nil {
+		p.abandon(l, err)
+		return
+	}
+	if l.borrowing && got.Next == nil {
+		p.Event("copy fetched from a peer")
+	}
+	before := l.Status
+	l.advance(got, p.NearBytes)
+	l.Status.Bytes, l.Unavailable = l.Status.Bytes+int64(len(got.Pairs)), false
+	p.Cached()
+	if l.Done = l.at.Done; l.Done {
+		l.close()
+		p.charge(l, int64(p.PageBytes)) // ending a copy takes several syncs, whatever its size
+	}
+	switch {
+	case l.Done && l.Copy.Move == 0:
+		p.pulls = nil
+		l.restored()
+	case l.Done || l.Near != before.Near || before.Unavailable || p.Limits.StatusInterval.Exceeded(now-p.reportedAt):
+		p.report()
+	}
+	if l.end != nil && l.endsAt(got.Next) {
+		p.endStripe(l)
+	}
+}
+
+// open makes sure that there is an ingest for a page, and reports whether the page is the next for it.
+func (p *Puller) open(l *pull, got page) bool {
+	if l.Copy.Move == 0 {
+		return p.openCatchUp(l, got)
+	}
+	return p.openIngest(l)
+}
+
+func (p *Puller) openIngest(l *pull) bool {
+	if l.ingest == nil {
+		var err error
+		l.ingest, err = p.Store.Ingest(l.Space)
+		if err != nil {
+			p.abandon(l, err)
+		} else {
+			l.ingest.Warm(l.worthCaching())
+		}
+	}
+	return l.ingest != nil
+}
+
+func (p *Puller) abandon(l *pull, err error) {
+	l.Done, l.abandoned = false, true
+	p.closeWindow(l)
+	l.close()
+	if errors.Is(err, store.ErrNoSpace) {
+		p.awaitSpace(l)
+	} else if errors.Is(err, store.ErrWrongState) {
+		l.abandoned = false
+		p.refuseState(l, err)
+	} else if !errors.Is(err, store.ErrDropped) { // that is an abort, of which we are about to hear
+		p.Failed(err)
+	}
+}
+
+// awaitSpace takes up a move's copy later that the disk had no space for. If a majority lacks the space, the state
+// machine has the move aborted meanwhile. A catch-up ends instead.
+func (p *Puller) awaitSpace(l *pull) {
+	p.Event("copy waited for disk space")
+	l.abandoned, l.Unavailable, l.dueAt = false, l.needed, p.World.Elapsed()+p.Limits.SpaceInterval.Use()
+	if l.Copy.Move == 0 {
+		p.pulls = nil
+		p.NeedSpace()
+	} else if progress, err := p.Store.Arrived(l.Space); err != nil {
+		p.Failed(err)
+	} else {
+		l.resume(progress)
+		p.report()
+	}
+}
+
+func (p *Puller) report() {
+	p.reportedAt = p.World.Elapsed()
+	statuses := make([]Status, len(p.pulls))
+	for i, l := range p.pulls {
+		statuses[i] = l.Status
+	}
+	p.Progressed(statuses)
+}

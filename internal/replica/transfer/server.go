@@ -1,0 +1,200 @@
+package transfer
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/storage/store"
+)
+
+// A Shelf is what a replica has to offer.
+type Shelf struct {
+	Offers     map[grid.MoveID]host.Offer
+	Kept       map[grid.MoveID]store.SpaceID    // see host.Tasks
+	Finals     []*store.Duplicate               // of those, the ones that no checkpoint has passed
+	Sealed     map[grid.MoveID]*store.Duplicate // see host.Tasks
+	Checkpoint uint64                           // the index of the last one that is on disk
+	Lacking    bool                             // the replica lacks a state, or a copy that it needs to go on, so no newer checkpoint is coming
+	Waits      Wait                             // for that copy
+	Sharing    bool                             // it is writing a checkpoint that the other followers are writing too
+	Leading    bool
+}
+
+// A Wait is that of a replica which has applied up to an index, and needs a move's copy to go on. Move is 0 for none.
+type Wait struct {
+	Move  grid.MoveID
+	Index uint64
+}
+
+// A Server answers fetches. It reads from checkpoints, which holds up no state machine.
+type Server struct {
+	Self   grid.NodeID
+	Store  *store.Store
+	World  world.World
+	Lane   world.Lane
+	Limits *limits.Transfer
+	// NeedCheckpoint asks for a checkpoint at an index or later.
+	NeedCheckpoint func(index uint64)
+	// NeedWitnesses asks for the state to be compared with the peers', and for Confirm to be called.
+	NeedWitnesses func()
+
+	mu        sync.Mutex
+	shelf     Shelf
+	confirmed atomic.Uint64
+	lentAt    atomic.Int64
+
+	// On Lane:
+	best    bestCopy
+	cursors map[reader]cursor
+	images  []*image // oldest first
+	waiting uint64   // the pin of the unshared image that is to be served once it is confirmed
+}
+
+// Stock replaces the shelf, from any lane. An offer must be withdrawn before a checkpoint can drop its
+// space.
+func (s *Server) Stock(shelf Shelf) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shelf = shelf
+}
+
+// Confirm says, from any lane, up to which index the state is known not to have diverged. No later image
+// is given to a peer, and no later page to a move that can wait.
+func (s *Server) Confirm(index uint64) { s.confirmed.Store(index) }
+
+func (s *Server) stocked() Shelf {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shelf
+}
+
+// Receive takes a grid.FrameFetch without its first byte, on Lane.
+func (s *Server) Receive(from grid.NodeID, content []byte) {
+	f, err := decodeFetch(content)
+	if err != nil {
+		return
+	}
+	switch {
+	case f.move != 0:
+		s.sendPages(from, f, func(f *fetch, shelf Shelf) page {
+			if _, kept := shelf.Kept[f.move]; kept && from.Group == s.Self.Group {
+				return s.serveKept(f, shelf)
+			} else if shelf.Sealed[f.move] != nil && from.Group == s.Self.Group {
+				return s.serveSealed(f, shelf)
+			} else if from.Group != s.Self.Group && from.Group != shelf.Offers[f.move].Reader {
+				return page{verdict: unknown}
+			}
+			return s.serveMove(f, shelf)
+		})
+	case from.Group != s.Self.Group:
+		s.sendPages(from, f, func(*fetch, Shelf) page { return page{verdict: unknown} })
+	case f.pages == 0:
+		s.renew(s.equivalentTo(f.image))
+	default:
+		s.sendPages(from, f, s.serveStore)
+	}
+}
+
+func (s *Server) serveMove(f *fetch, shelf Shelf) page {
+	offer, offered := shelf.Offers[f.move]
+	switch oldest := max(offer.Since, f.since, f.atLeast); {
+	case !offered:
+		return page{verdict: unknown}
+	case shelf.Leading && !f.insist:
+		return page{verdict: busy}
+	case shelf.Checkpoint < oldest:
+		s.NeedCheckpoint(oldest)
+		s.NeedWitnesses()
+		return page{verdict: soon}
+	}
+	// A replica that has diverged would spoil every copy that it sends a page of.
+	s.NeedWitnesses()
+	p := s.readCheckpoint(f, offer)
+	if p.verdict == served && p.Index > s.confirmed.Load() && !f.unconfirmed {
+		p.Release()
+		return page{verdict: soon}
+	}
+	return p
+}
+
+// serveKept gives a peer a service as it arrived. That needs no witnesses, since the peer has the seal to check it by.
+func (s *Server) serveKept(f *fetch, shelf Shelf) (p page) {
+	space := shelf.Kept[f.move]
+	i := slices.IndexFunc(shelf.Finals, func(d *store.Duplicate) bool { return d.To == space })
+	progress, err := s.Store.Arrived(space)
+	switch {
+	case err != nil || !progress.Done && i < 0:
+		return page{verdict: unknown}
+	case f.since != 0:
+		return page{verdict: forgotten}
+	case progress.Done:
+		p.Page, err = s.Store.ReadPage(space, f.from, f.maxBytes)
+		p.Index = progress.Newest
+	default:
+		p.Page, err = s.Store.ReadDuplicate(shelf.Finals[i], f.from, f.maxBytes)
+	}
+	if _, still := s.stocked().Kept[f.move]; !still || err != nil {
+		return page{verdict: unknown}
+	}
+	s.lentAt.Store(int64(s.World.Elapsed()))
+	return p
+}
+
+// serveSealed is serveKept before the takeover.
+func (s *Server) serveSealed(f *fetch, shelf Shelf) page {
+	if f.since != 0 {
+		return page{verdict: forgotten}
+	}
+	read, err := s.Store.ReadDuplicate(shelf.Sealed[f.move], f.from, f.maxBytes)
+	if err != nil || s.stocked().Sealed[f.move] == nil {
+		return page{verdict: unknown}
+	}
+	return page{Page: read}
+}
+
+// LentAt returns when a peer was last given a page of a service as it arrived. Any lane may ask.
+func (s *Server) LentAt() time.Duration { return time.Duration(s.lentAt.Load()) }
+
+func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
+	var err error
+	p.changedBytes = s.Store.ChangedBytes(offer.Space, cmp.Or(f.since, offer.Since))
+	if f.end == nil && f.stripeBytes > 0 {
+		f.end = s.stripeEnd(f, offer, p.changedBytes)
+	}
+	if p.end = f.end; f.since == 0 {
+		p.Page, err = s.Store.ReadStripe(offer.Space, f.from, f.end, f.maxBytes)
+	} else {
+		p.Page, err = s.Store.ReadChanges(offer.Space, f.since, f.from, f.end, f.maxBytes)
+	}
+	switch _, still := s.stocked().Offers[f.move]; {
+	case still && errors.Is(err, store.ErrForgotten):
+		return page{verdict: forgotten}
+	case !still || err != nil:
+		return page{verdict: unknown}
+	}
+	p.outranked = s.best.outranks(f.relief, s.World.Elapsed(), s.Limits.GiveWayTime.Get())
+	return p
+}
+
+// stripeEnd returns where a new stripe ends, or nil if its round is too short to divide. It takes a later round's
+// changes to be spread evenly over the space.
+func (s *Server) stripeEnd(f *fetch, offer host.Offer, changedBytes int64) []byte {
+	roundBytes := offer.Bytes
+	if f.since != 0 {
+		roundBytes = min(roundBytes, changedBytes)
+	}
+	stripes := roundBytes / int64(f.stripeBytes)
+	if stripes < 2 {
+		return nil
+	}
+	end, _ := s.Store.SplitKey(offer.Space, f.from, int(offer.Bytes/stripes)) // reading the page meets any error again
+	return end
+}

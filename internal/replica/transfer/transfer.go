@@ -1,0 +1,129 @@
+// Package transfer copies state from replica to replica, outside every log: one service's space for a
+// move, or a whole store for a replica that has to catch up.
+//
+// The receiver pulls, several pages at a time (window.go), and keeps its place on its own disk. A move's space comes in
+// rounds: first all of it, and then what the source's checkpoints have changed since (store.Progress). The sender keeps
+// nothing that a receiver needs, so either end may crash, and any other replica of the source can go on. A whole
+// store has to come from one moment, so for that the followers all pin an image of one index (images.go), and any
+// of them can go on from where another has stopped (catchup.go).
+package transfer
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/storage/store"
+)
+
+// A fetch asks for consecutive pages of one round, from a key on. It may repeat some that an earlier fetch has asked for.
+type fetch struct {
+	nonce       uint64        // of the window
+	first       uint64        // the number, in that window, of the page that starts at from
+	pages       uint64        // how many, or 0 only to renew the image's lease
+	askedAt     time.Duration // by the receiver's clock
+	move        grid.MoveID   // or 0 for the whole store
+	image       store.ImageID // of the whole store; zero for a new one
+	since       uint64        // for a move, the index after which it wants the changes, or 0 for all pairs
+	atLeast     uint64        // the lowest index of which a page is of any use
+	insist      bool          // even if the sender leads, and has better things to do
+	unshared    bool          // a new image need not be one that other replicas have pinned too
+	unconfirmed bool          // a move's page need not be from a confirmed state: a takeover waits, or all have refused
+	missed      Wait          // at which the receiver gave up its own state, once all have refused it another
+	relief      float64       // that the copy brings for each byte, or 0 if it neither gives way nor is given way to
+	maxBytes    int           // of each page
+	from        []byte
+	end         []byte // of the window's stripe, or nil
+	stripeBytes int    // for a window's first page: about how long the sender should make its stripe, or 0 for none
+}
+
+const (
+	maxPageBytes = 1 << 20
+	maxPages     = 64
+)
+
+func (f *fetch) frame() []byte {
+	b := wire.Fixed([]byte{byte(grid.FrameFetch)}, f.nonce)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, f.first), f.pages), f.askedAt), f.move)
+	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendImageID(b, f.image), f.since), f.atLeast), f.insist), f.unshared)
+	b = wire.Bytes(wire.Uint(wire.Fixed(wire.Bool(b, f.unconfirmed), math.Float64bits(f.relief)), f.maxBytes), f.from)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, f.end), f.stripeBytes), f.missed.Move), f.missed.Index)
+}
+
+func decodeFetch(content []byte) (fetch, error) {
+	r := wire.Read(content)
+	return fetch{
+		nonce: r.Fixed(), first: r.Uint(), pages: min(r.Uint(), maxPages), askedAt: time.Duration(r.Uint()),
+		move: grid.MoveID(r.Uint()), image: readImageID(&r), since: r.Uint(), atLeast: r.Uint(), insist: r.Bool(),
+		unshared: r.Bool(), unconfirmed: r.Bool(), relief: math.Float64frombits(r.Fixed()), maxBytes: int(min(r.Uint(), maxPageBytes)), from: r.Bytes(),
+		end: keyOrNil(r.Bytes()), stripeBytes: int(min(r.Uint(), maxPages*maxPageBytes)), missed: Wait{grid.MoveID(r.Uint()), r.Uint()},
+	}, r.Err()
+}
+
+func appendImageID(b []byte, id store.ImageID) []byte {
+	return wire.Fixed(wire.Uint(wire.Fixed(b, id.Pin), id.Index), id.Trace)
+}
+
+func readImageID(r *wire.Reader) store.ImageID {
+	return store.ImageID{Pin: r.Fixed(), Index: r.Uint(), Trace: r.Fixed()}
+}
+
+type verdict uint8
+
+const (
+	served     verdict = iota
+	soon               // a checkpoint, or its confirmation, is on its way
+	busy               // ask another replica
+	unknown            // no such move or image here
+	forgotten          // the changes since that index are not kept here
+	equivalent         // this replica has an image of the same state, and can go on with it from the key Next
+)
+
+// A page is one of the answers to a fetch. Any verdict but served is the last answer.
+type page struct {
+	nonce        uint64
+	number       uint64
+	askedAt      time.Duration // of the fetch
+	from         []byte        // the key at which it starts
+	end          []byte        // of its stripe, or nil
+	verdict      verdict
+	image        store.ImageID
+	changedBytes int64 // of the changes that are kept since the index that was asked for
+	outranked    bool  // the sender is serving a copy that brings more relief, so this one should wait
+	store.Page
+}
+
+// frame puts the pairs last, so that they are copied once, into memory that need not be cleared first.
+func (p *page) frame() []byte {
+	head := wire.Bytes(wire.Uint(wire.Uint(wire.Fixed(nil, p.nonce), p.number), p.askedAt), p.from)
+	head = appendImageID(wire.Uint(wire.Bytes(head, p.end), p.verdict), p.image)
+	head = wire.Uint(wire.Bytes(wire.Bool(wire.Uint(head, p.changedBytes), p.outranked), p.Next), p.Index)
+	sum := wire.Fixed([]byte{byte(grid.FramePage)}, xxh3.HashSeed(p.Pairs, xxh3.Hash(head)))
+	return bytes.Join([][]byte{sum, head, p.Pairs}, nil)
+}
+
+func decodePage(content []byte) (page, error) {
+	r := wire.Read(content)
+	sum := r.Fixed()
+	p := page{
+		nonce: r.Fixed(), number: r.Uint(), askedAt: time.Duration(r.Uint()), from: r.Bytes(), end: keyOrNil(r.Bytes()),
+		verdict: verdict(r.Uint()), image: readImageID(&r), changedBytes: int64(r.Uint()), outranked: r.Bool(),
+		Page: store.Page{Next: keyOrNil(r.Bytes()), Index: r.Uint(), Pairs: r.Rest()},
+	}
+	if r.Err() != nil || sum != xxh3.HashSeed(p.Pairs, xxh3.Hash(content[8:len(content)-len(p.Pairs)])) {
+		return page{}, wire.ErrMalformed
+	}
+	return p, nil
+}
+
+// keyOrNil is for a key at which something ends, which can't be the empty one.
+func keyOrNil(key []byte) []byte {
+	if len(key) == 0 {
+		return nil
+	}
+	return key
+}

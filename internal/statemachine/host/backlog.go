@@ -1,0 +1,251 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"meridian/internal/platform/admission"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/sandbox"
+)
+
+// A backlog is cheap at a gateway, where it is in no log and can be refused. Inside the grid it is dear: each call that
+// waits is remembered by seven replicas at both ends, and written into their checkpoints. So a backlog is pushed back to
+// where it comes from, in three steps. None of them does anything on a grid that keeps up.
+//
+//  1. A service whose mailbox has a long wait, or is nearly full, says so in each outcome.
+//  2. The caller's group then refuses, in the caller's handler, a call that would wait too long. And a caller
+//     begins no client's call while it has more than its share of calls that wait long, at their callees or as outcomes
+//     in its own mailbox. So old work is finished before new work is begun.
+//  3. Each answer to a gateway says how long a client's call would wait, and the gateway holds back the rest.
+//
+// A callee that is frozen or down, or that puts its replies off, reports no wait. Its callers' clients are
+// therefore served as usual.
+
+// A notice is what a group has lately heard of a callee's backlog.
+type notice struct {
+	drainedAt grid.Time // when the calls that were waiting will have run; 0 if they weren't waiting long
+	until     grid.Time // when the notice lapses
+	full      bool      // the callee is near its share of its group's memory
+
+	noRoomUntil grid.Time // as a caller, it has no room for large replies: see overflow.go
+
+	// What a callee says is a round trip old, and a flood can send it seconds of work in that time. So the group adds up
+	// the calls with deadlines that it has sent since. It then sends them as fast as they are served, and not in waves.
+	each        time.Duration // that one call adds to the wait
+	bookedUntil grid.Time     // when those calls will have run
+}
+
+// A mailbox is a queue of messages, with an estimate of the wait in it.
+type mailbox struct {
+	queue[[]byte]
+	estimate admission.Queue
+	movedAt  grid.Time // when a message last left it, or joined it while it was empty
+	posted   int       // messages, in this entry
+}
+
+func (m *mailbox) add(message []byte, now grid.Time) {
+	if m.len() == 0 {
+		m.estimate.Begin(time.Duration(now))
+		m.movedAt = now
+	}
+	m.push(message)
+}
+
+func (m *mailbox) take(now grid.Time) []byte {
+	m.estimate.Serve(time.Duration(now))
+	m.movedAt = now
+	return m.pop()
+}
+
+func (m *mailbox) wait(now grid.Time) time.Duration {
+	if m.len() == 0 {
+		return 0
+	}
+	return m.estimate.Wait(time.Duration(now), m.len())
+}
+
+// nearlyFull reports whether a service has half of what may wait for it. The other half is for the calls that are on
+// their way when its callers hear of that.
+func (s *service) nearlyFull(waiting admission.Pool) bool {
+	return !waiting.Admits(2*s.activeBytes(), 0)
+}
+
+// longWait returns the expected wait for a message from a service, or 0 if that isn't long.
+func (s *service) longWait() time.Duration {
+	if wait := s.mail.wait(s.shard.env.Now); !s.frozen() && s.shard.limits.LongWait.Exceeded(wait) {
+		return wait
+	}
+	return 0
+}
+
+func (s *service) backlog(full bool) grid.Backlog {
+	b := grid.Backlog{Wait: s.longWait(), Full: full}
+	if b.Wait > 0 {
+		b.Each = b.Wait / time.Duration(s.mail.len())
+	}
+	return b
+}
+
+// noteBacklog takes what a callee has said of its mailbox.
+func (h *Host) noteBacklog(callee grid.ServiceID, b grid.Backlog) {
+	if b == (grid.Backlog{}) {
+		if len(h.noticed) > 0 && h.rows[callee].notice != nil {
+			n := h.rows[callee].notice
+			n.drainedAt, n.full = 0, false
+		}
+		return
+	}
+	n := h.noticeOf(callee)
+	n.until = h.env.Now.Add(h.limits.NoticeTTL.Clamp(max(b.Wait, h.limits.LongWait.Get())))
+	if n.drainedAt, n.full, n.each = 0, b.Full, b.Each; b.Wait > 0 {
+		n.drainedAt = h.env.Now.Add(b.Wait)
+	}
+}
+
+// noticeOf returns a callee's notice, which it makes if there is none.
+func (h *Host) noticeOf(callee grid.ServiceID) *notice {
+	r := &h.rows[callee]
+	if r.notice == nil {
+		r.notice, h.noticed = new(notice), append(h.noticed, callee)
+	}
+	return r.notice
+}
+
+// book counts a call with a deadline that has been sent to the callee.
+func (n *notice) book(now grid.Time) {
+	n.bookedUntil = min(max(n.bookedUntil, n.drainedAt, now).Add(n.each), now.Add(grid.MaxSpan))
+}
+
+func (h *Host) dropLapsedNotices() {
+	h.noticed = slices.DeleteFunc(h.noticed, func(id grid.ServiceID) bool {
+		r := &h.rows[id]
+		if n := r.notice; max(n.until, n.noRoomUntil) <= h.env.Now {
+			r.notice = nil
+		} else if n.until <= h.env.Now {
+			*n = notice{noRoomUntil: n.noRoomUntil}
+		}
+		return r.notice == nil
+	})
+}
+
+func (h *Host) unansweredPool() admission.Pool {
+	pool := admission.Pool{Size: h.limits.UnansweredCalls.Get(), Reserve: h.limits.ReserveCalls.Get()}
+	for _, w := range h.shards {
+		pool.Used += w.unanswered
+	}
+	return pool
+}
+
+func (r *row) backlogged() bool { return r.notice != nil && r.notice.drainedAt != 0 }
+
+// tooBusy reports whether a callee has said that it can't take a call with this deadline, which may be 0. An estimate
+// may be far off, so a call must be expected to begin in half of the time that it has.
+func (w *shard) tooBusy(callee *row, deadline grid.Time) bool {
+	n := callee.notice
+	if n == nil {
+		return false
+	}
+	return n.full || w.limits.LongestWait.Exceeded(n.drainedAt.Sub(w.env.Now)) ||
+		deadline != 0 && max(n.drainedAt, n.bookedUntil).Sub(w.env.Now) > deadline.Sub(w.env.Wall())/2
+}
+
+// calleeWork is the fuel that is charged for looking at one of a service's callees.
+const calleeWork = sandbox.FuelPerMicrosecond / 64
+
+// holdsClients reports whether a service must have some outcomes before it begins another client's call. Those may
+// be long in coming, while other services keep it or its callees busy. So one client is let in after each LongestHold.
+func (s *service) holdsClients() bool {
+	h := s.shard.host
+	if pool := h.round.unanswered; pool.Admits(s.unanswered.calls, 0) || pool.Admits(s.backloggedCalls(), 0) {
+		return false
+	}
+	h.limits.UnansweredCalls.Use()
+	h.limits.ReserveCalls.Use()
+	return !h.limits.LongestHold.Reached(h.env.Now.Sub(s.clients.movedAt))
+}
+
+// backloggedCalls counts the service's unanswered calls that wait long in a mailbox, or whose outcomes will.
+func (s *service) backloggedCalls() (n int) {
+	h := s.shard.host
+	if s.longWait() > 0 {
+		return s.unanswered.calls
+	}
+	if len(h.noticed) > 0 {
+		s.debt += int64(s.callees.len()) * calleeWork
+		for id, c := range s.callees.rows.all {
+			if h.rows[id].backlogged() {
+				n += c.calls
+			}
+		}
+	}
+	return n
+}
+
+// recheckHeld gives a turn to the services that hold their clients. Each gets one anyway when it has an outcome, but
+// the others' outcomes may have made room too.
+func (h *Host) recheckHeld() {
+	if h.env.Now < h.recheckAt {
+		return
+	}
+	h.recheckAt = grid.Never
+	for s := range h.services {
+		if s.clients.len() > 0 {
+			s.enlist()
+		}
+	}
+}
+
+// waitsForStream reports whether a service has so much waiting for a stream that it must sit out its turns. This can't
+// deadlock: no acknowledgement waits for a handler. A group that is down holds up nobody.
+func (s *service) waitsForStream() bool {
+	w := s.shard
+	for to := range w.env.Streams.Long {
+		if !w.stalled(to) && w.limits.StreamShareBytes.Reached(w.env.Streams.Waiting(s.id, to)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *service) appendBacklog(b []byte) []byte {
+	for _, m := range [...]*mailbox{&s.mail, &s.clients} {
+		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.estimate.Since), m.estimate.From), m.estimate.Served), m.movedAt), m.len())
+		for message := range m.all {
+			b = s.shard.host.appendMessage(b, message)
+		}
+	}
+	return wire.Int(b, s.clientsAhead)
+}
+
+func (s *service) readBacklog(r *wire.Reader) {
+	for _, m := range [...]*mailbox{&s.mail, &s.clients} {
+		m.estimate = admission.Queue{Since: time.Duration(r.Uint()), From: time.Duration(r.Uint()), Served: int(r.Uint())}
+		m.movedAt = grid.Time(r.Uint())
+		for _, message := range readMessages(r) {
+			m.push(message)
+			s.countMail(message, +1)
+		}
+	}
+	s.clientsAhead = r.Int()
+}
+
+func (h *Host) appendNotices(b []byte) []byte {
+	b = wire.Uint(wire.Uint(b, h.recheckAt), len(h.noticed))
+	for _, id := range h.noticed {
+		n := h.rows[id].notice
+		b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, id), n.drainedAt), n.until), n.full)
+		b = wire.Uint(wire.Uint(wire.Uint(b, n.noRoomUntil), n.each), n.bookedUntil)
+	}
+	return b
+}
+
+func (h *Host) readNotices(r *wire.Reader) {
+	h.recheckAt = grid.Time(r.Uint())
+	for range r.Count() {
+		if id := grid.ServiceID(r.Uint()); h.mustKnow(id, r) {
+			*h.noticeOf(id) = notice{grid.Time(r.Uint()), grid.Time(r.Uint()), r.Bool(), grid.Time(r.Uint()), time.Duration(r.Uint()), grid.Time(r.Uint())}
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package host
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/machine"
+)
+
+// withWritersLeaving begins a move to group 1 of each service, whose calls write 1 MiB. The moves get as far as their mirrors.
+func withWritersLeaving(t *testing.T, ids ...grid.ServiceID) *bench {
+	g, value := newBench(t), make([]byte, sandbox.MaxValue)
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
+		return errors.Join(h.Put([]byte("k"), value), h.Reply(nil))
+	}
+	for _, id := range ids {
+		g.clientOf(id, 1, 1, nil)
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: uint64(id), Service: uint32(id), Destination: 1}}}).Encode())
+		g.ready(id, control.Ready_NEAR)
+	}
+	return g
+}
+
+func (g *bench) ready(id grid.ServiceID, stage control.Ready_Stage) {
+	g.stream(1, (&control.Message{Kind: &control.Message_Ready{Ready: &control.Ready{Move: uint64(id), Stage: stage}}}).Encode())
+}
+
+func TestHeavyWritersShareOneCreditBeforeTheirWritesCanBeSent(t *testing.T) {
+	g := withWritersLeaving(t, a, b)
+	for n := range uint64(100) {
+		g.clientOf(a, 1, n+2, nil)
+		g.clientOf(b, 1, n+2, nil)
+	}
+	backlog := func() int64 { return g.host.departures[1].mirror.backlog() + g.host.departures[2].mirror.backlog() }
+	before := backlog()
+	if first := g.host.firstCredit(); before < first || before > first*3/2 {
+		t.Fatalf("they have written %d MiB", before>>20)
+	}
+	g.restart()
+	for range 400 {
+		g.wait(5 * time.Millisecond)
+	}
+	if more, earned := backlog()-before, 500*defaults.Move.DrainBytesPerMs.Get(); more < earned*4/5 || more > earned*6/5 {
+		t.Fatalf("in two seconds they have written %d MiB more", more>>20)
+	}
+}
+
+func TestOnlyAShortBacklogIsSentGently(t *testing.T) {
+	gentle := defaults.Move.DrainBytesPerMs.Get() / gentleShare
+	for mebibytes, hurried := range map[uint64]bool{4: false, 28: true} {
+		g := withWritersLeaving(t, a)
+		for n := range mebibytes {
+			g.clientOf(a, 1, n+2, nil)
+		}
+		g.ready(a, control.Ready_COPIED)
+		if rate := g.host.drainRate(); rate < gentle || (rate > gentle) != hurried || g.host.departures[1].slowed {
+			t.Errorf("a backlog of %d MiB is sent at %d bytes in each millisecond", mebibytes, rate)
+		}
+	}
+}
+
+// The destination has nothing more to report once it has verified its copies.
+func TestAVerifiedMoveReportsItsProgressAndFreezesAServiceThatNeverRests(t *testing.T) {
+	g := withWritersLeaving(t, a)
+	g.ready(a, control.Ready_COPIED)
+	g.ready(a, control.Ready_VERIFIED)
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error { return h.Put([]byte("k"), make([]byte, 100<<10)) }
+	var calls [][]byte
+	for n := range uint64(5000) {
+		calls = append(calls, call(a, n+1, n, "set"))
+	}
+	g.stream(2, calls...)
+	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}, WorkMicros: 48_000}
+	s, streams := g.host.rows[a].service, &g.host.env.Streams
+	for !s.frozen() {
+		if s.mail.len() == 0 {
+			t.Fatal("it is not frozen while it has calls")
+		}
+		reports, sending := streams.Mark(grid.Registry), s.leaving.mirror.hasFull()
+		g.now = g.now.Add(defaults.Move.ReportInterval.Get())
+		g.apply(machine.Inputs{}.Ack(1, streams.Mark(1)))
+		if sending && streams.Mark(grid.Registry) == reports {
+			t.Fatal("the registry has not been told of what was sent")
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package host
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+)
+
+// A callee that answers an inquiry with Lost knows only that it has sent the real outcome. That may still be on its way, by
+// an older and longer route. So the caller's group holds such an answer as a doubt, and has the grid flushed twice.
+//
+// For a flush, the registry brings the table of every live group up to date. Each then waits until all that it has sent has
+// been acknowledged, and says so. After the first, the real outcome can only be on a stream from a group that knows where the
+// caller runs. After the second it has come, or it was in the dead group. That holds if the caller stays where it is, so a doubt
+// is settled only for the epoch in which it arose. A caller that has moved doubts again.
+//
+// While a live group is down, no flush ends: it may have the outcome.
+//
+// The same goes for a call that an early one waits for, if their caller was lost with the dead group, and so can't inquire.
+
+// A doubt is a call whose outcome is said to be lost. One with no number is for the calls that the second service made to the first.
+type doubt struct {
+	caller, callee grid.ServiceID
+	number         uint64
+	epoch          grid.Epoch // of the caller
+}
+
+type doubts struct {
+	all      []doubt
+	flushing int  // how many of the first of those the flushes under way are for
+	second   bool // the flush under way is the second
+	// asked is empty until the registry has said whom it has asked. Some may have answered before that.
+	asked, answered []grid.GroupID
+
+	owed []owedFlush // to other groups, or to this one
+}
+
+type owedFlush struct {
+	asker grid.GroupID
+	marks map[grid.GroupID]uint64 // that its streams' acknowledgements must reach; nil until they are known
+}
+
+// onLost takes a callee's word that an outcome is lost, or the result of the flushes.
+func (w *shard) onLost(s *service, m *grid.Message) int64 {
+	p, ok := s.pending.get(callNumber(m.Number))
+	epoch := w.host.rows[s.id].Epoch
+	if m.Kind == grid.KindLost && m.Number == 0 && m.CallersEpoch == epoch { // after a move they have come again, and been doubted again
+		w.env.Note("calls of a lost service dropped")
+		s.dropEarly(func(key earlyKey) bool { return key.from == m.From })
+	}
+	if ok && p.handler > 0 && !s.deleted && (m.Kind != grid.KindLost || m.CallersEpoch != epoch) {
+		w.env.Note("lost outcome doubted")
+		w.doubts = append(w.doubts, doubt{s.id, m.From, m.Number, epoch})
+		return 0
+	}
+	return w.onOutcome(s, &grid.Message{From: m.From, Number: m.Number, Status: grid.Lost, Body: []byte(reasonOutcomeLost)})
+}
+
+// doubtCalls is for a caller with an early call.
+func (w *shard) doubtCalls(s *service, from grid.ServiceID) {
+	d := doubt{s.id, from, 0, w.host.rows[s.id].Epoch}
+	if w.host.rows[from].lost && !slices.Contains(w.doubts, d) && !slices.Contains(w.host.doubts.all, d) {
+		w.doubts = append(w.doubts, d)
+	}
+}
+
+func (h *Host) onFlush(m *control.Flush) {
+	d := &h.doubts
+	d.owed = append(d.owed, owedFlush{asker: grid.GroupID(m.Asker)})
+	for _, group := range m.Groups {
+		d.asked = append(d.asked, grid.GroupID(group))
+	}
+}
+
+func (h *Host) onFlushed(from grid.GroupID) {
+	if d := &h.doubts; d.flushing > 0 && !slices.Contains(d.answered, from) {
+		d.answered = append(d.answered, from)
+	}
+}
+
+// unflushed returns the live groups that have yet to answer.
+func (h *Host) unflushed() []grid.GroupID {
+	return slices.DeleteFunc(slices.Clone(h.doubts.asked), func(group grid.GroupID) bool {
+		return slices.Contains(h.doubts.answered, group) || h.env.Streams.Closed(group)
+	})
+}
+
+// advanceDoubts ends an entry, and returns when it wants the next.
+func (h *Host) advanceDoubts() (wake grid.Time) {
+	d, wake := &h.doubts, grid.Never
+	owed := d.owed[:0]
+	for _, f := range d.owed {
+		if !h.flush(&f) {
+			owed = append(owed, f)
+		}
+	}
+	d.owed = owed
+	if d.flushing > 0 && (len(d.asked) == 0 || len(h.unflushed()) > 0) {
+		return wake
+	}
+	if d.second {
+		for _, settled := range d.all[:d.flushing] {
+			h.desk().send(&grid.Message{Kind: grid.KindLost, To: settled.caller, From: settled.callee, Number: settled.number, CallersEpoch: settled.epoch})
+		}
+		h.merge(h.desk())
+		d.all, d.flushing, wake = slices.Clone(d.all[d.flushing:]), 0, h.env.Now
+	}
+	if d.second, d.asked, d.answered = d.flushing > 0, nil, nil; !d.second {
+		d.flushing = len(d.all)
+	}
+	if d.flushing > 0 {
+		h.tellRegistry(&control.Message{Kind: &control.Message_Flush{Flush: new(control.Flush)}})
+	}
+	return wake
+}
+
+// flush does this group's part, and reports whether that is done.
+func (h *Host) flush(f *owedFlush) bool {
+	if f.marks == nil {
+		if h.forwardsOverflow() {
+			return false
+		}
+		f.marks = h.env.Streams.Flush()
+	}
+	for group, mark := range f.marks {
+		if h.env.Streams.Acked(group) < mark {
+			return false
+		}
+	}
+	if f.asker == h.env.Group {
+		h.onFlushed(f.asker)
+		return true
+	}
+	h.env.Streams.Flush() // a retirement may have had outcomes sent again since, and the answer must follow those
+	h.env.Tell(f.asker, &control.Message{Kind: &control.Message_Flushed{Flushed: true}})
+	return true
+}
+
+// describeDoubts is for status.
+func (h *Host) describeDoubts() []string {
+	if groups := h.unflushed(); len(groups) > 0 {
+		return []string{fmt.Sprintf("%d outcomes may have been lost with a retired group: their callers wait until groups %v have passed on all that they hold", len(h.doubts.all), groups)}
+	}
+	return nil
+}
+
+func (d *doubts) append(b []byte) []byte {
+	b = wire.Uint(wire.Bool(wire.Uint(b, d.flushing), d.second), len(d.all))
+	for _, one := range d.all {
+		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, one.caller), one.callee), one.number), one.epoch)
+	}
+	for _, groups := range [...][]grid.GroupID{d.asked, d.answered} {
+		b = wire.Uint(b, len(groups))
+		for _, group := range groups {
+			b = wire.Uint(b, group)
+		}
+	}
+	b = wire.Uint(b, len(d.owed))
+	for _, f := range d.owed {
+		b = wire.Uint(wire.Bool(wire.Uint(b, f.asker), f.marks != nil), len(f.marks))
+		for _, group := range slices.Sorted(maps.Keys(f.marks)) {
+			b = wire.Uint(wire.Uint(b, group), f.marks[group])
+		}
+	}
+	return b
+}
+
+func readDoubts(r *wire.Reader) (d doubts) {
+	d.flushing, d.second = int(r.Uint()), r.Bool()
+	for range r.Count() {
+		d.all = append(d.all, doubt{grid.ServiceID(r.Uint()), grid.ServiceID(r.Uint()), r.Uint(), grid.Epoch(r.Uint())})
+	}
+	for _, groups := range [...]*[]grid.GroupID{&d.asked, &d.answered} {
+		for range r.Count() {
+			*groups = append(*groups, grid.GroupID(r.Uint()))
+		}
+	}
+	for range r.Count() {
+		f, known := owedFlush{grid.GroupID(r.Uint()), map[grid.GroupID]uint64{}}, r.Bool()
+		for range r.Count() {
+			group := grid.GroupID(r.Uint())
+			f.marks[group] = r.Uint()
+		}
+		if !known {
+			f.marks = nil
+		}
+		d.owed = append(d.owed, f)
+	}
+	return d
+}

@@ -1,0 +1,79 @@
+package host
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/machine"
+)
+
+func (g *bench) freshCall(session uint64, era grid.Era) grid.ClientCall {
+	return grid.ClientCall{To: a, Epoch: 1, Session: grid.SessionID{session}, Number: 1, FirstSent: g.now, Era: era, Method: []byte("set")}
+}
+
+// expectStatus sends a call, and returns the era in its answer.
+func (g *bench) expectStatus(c grid.ClientCall, want grid.Status) grid.Era {
+	g.t.Helper()
+	g.answers = nil
+	g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+	g.expect(g.answers[0].Status, fmt.Sprint(want))
+	return g.answers[0].Era
+}
+
+func TestFreshCallsAreServedWhenTheTrueTimeReachesForgottenStamps(t *testing.T) {
+	g, resendAll := overflowAhead(t)
+	g.wait(2 * time.Hour)
+	era := g.expectStatus(g.freshCall(1000, 0), grid.Expired)
+	var served []grid.ClientCall
+	for minute := range uint64(30) {
+		served = append(served, g.freshCall(1000+minute, era))
+		era = g.expectStatus(served[minute], grid.Replied)
+		g.restart()
+		resendAll()
+		for _, c := range served {
+			g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+		}
+		g.expect(g.ran, "[]")
+		g.wait(time.Minute)
+	}
+	g.expectStatus(g.freshCall(2000, served[0].Era), grid.Expired)
+}
+
+// The wall time goes back in the very moment in which the session is forgotten, so only its era can stop the resend.
+func TestAnEraIsStaleByTheTimeThatItsSessionIsForgotten(t *testing.T) {
+	lower(t, &defaults.Host.ShelfBytes, 1)
+	g := newBench(t)
+	g.setWall(0)
+	c := g.freshCall(2, g.expectStatus(g.freshCall(1, 0), grid.Replied))
+	g.expectStatus(c, grid.Replied)
+	for g.host.rows[a].service.sessions.len() > 0 {
+		g.wait(100 * time.Millisecond)
+	}
+	g.setWall(c.FirstSent.Sub(g.now))
+	g.expectStatus(c, grid.Expired)
+}
+
+// Its era would still be recent when its session is forgotten. It may be from the service that this one was exported from.
+func TestACallDoesNotRunBeforeItsEra(t *testing.T) {
+	g := newBench(t)
+	era := g.expectStatus(g.freshCall(1, 1<<63), grid.BadStamp)
+	g.expectStatus(g.freshCall(1, era+1), grid.BadStamp)
+	g.expectStatus(g.freshCall(1, era), grid.Replied)
+}
+
+func TestACallThatHasExpiredStaysSoThoughItsEraIsRecent(t *testing.T) {
+	lower(t, &defaults.Host.ShelfBytes, 1)
+	g := newBench(t)
+	c := g.freshCall(2, g.expectStatus(g.freshCall(1, 0), grid.Replied))
+	g.setWall(time.Hour)
+	g.expect(g.expectStatus(c, grid.Expired), "0")
+	g.passSeconds(5 * time.Second)
+	g.setWall(-5 * time.Second)
+	g.restart()
+	c.Era = g.expectStatus(c, grid.Expired)
+	c.Session[0]++
+	g.expectStatus(c, grid.Replied)
+}

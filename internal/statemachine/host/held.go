@@ -1,0 +1,162 @@
+package host
+
+import (
+	"slices"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+)
+
+// A frozen service's messages are held at its source. The commit is three hops from the seal: the destination, the registry,
+// and then every group. If the source forwarded the messages only when it heard of the commit, they would wait for a fourth
+// hop, and for the log of a group that is often overloaded. So the source sends copies of them behind its last writes, and the
+// destination runs those in the entry that brings the commit.
+//
+// Of a message and its copy exactly one is delivered, because both ends act on the registry's one decision:
+//
+//	           the source                                the destination
+//	commit     drops the originals, and ends the copies  delivers the copies, also those that come later
+//	abort      puts the originals back in the mailboxes  drops the copies, also those that come later
+//
+// So an abort needs nothing of the destination, which may be dead. A copy names its move and not an epoch, because the next
+// attempt at an aborted move would give the service the same epoch. Nobody may answer a client's attempt until the decision,
+// and then only the end that delivers it: a gateway takes Moved or Busy to mean that the attempt will never run.
+//
+// internal/testing/model checks these rules, and journal/held-calls.md has the figures.
+
+// copyHeld ends an entry for a frozen service. It takes the oldest messages from its mailboxes, as far as the move's bound
+// allows, and sends their copies. What is left in the mailboxes is forwarded after the commit.
+func (h *Host) copyHeld(d *departure) {
+	s, sent := d.service, len(d.copied.messages)
+	for _, box := range [...]*mailbox{&s.mail, &s.clients} {
+		for box.len() > 0 && !h.moves.HeldCopyBytes.Exceeded(d.copied.bytes+chargeFor(*box.slot(0))) && !isEncodedStub(*box.slot(0)) {
+			d.copied.add(box.pop()) // it is still charged to the service
+		}
+	}
+	if fresh := d.copied.messages[sent:]; len(fresh) > 0 {
+		h.env.Note("held messages copied")
+		h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: fresh}}})
+	}
+}
+
+// dropOriginals is the source's part after a commit.
+func (h *Host) dropOriginals(d *departure) {
+	for _, message := range d.copied.messages {
+		d.service.countMail(message, -1)
+	}
+	h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Last: true}}})
+}
+
+// restoreOriginals is the source's part after an abort.
+func (d *departure) restoreOriginals() {
+	for _, message := range slices.Backward(d.copied.messages) {
+		d.service.mailboxFor(message).pushFront(message)
+	}
+}
+
+// heldCopies are what a destination has of one move's copies. It has this record from the first copy or the seal until the
+// abort, or until it has both the commit and the last copy. So the move has been committed
+// if the record has outlasted the arrival.
+type heldCopies struct {
+	source  grid.GroupID
+	waiting parked // for the decision; they are counted in Host.parkedBytes
+	ended   bool   // no more will come
+}
+
+func (h *Host) expectCopies(a *arrival) {
+	if h.heldCopies[a.move] == nil {
+		h.heldCopies[a.move] = &heldCopies{source: a.source}
+	}
+}
+
+func (h *Host) onHeld(from grid.GroupID, m *control.Held) {
+	if a := h.arrivals[grid.MoveID(m.Move)]; a != nil && a.source == from && a.following() {
+		h.expectCopies(a)
+	}
+	c := h.heldCopies[grid.MoveID(m.Move)]
+	if c == nil || c.source != from {
+		h.env.Note("copies of an aborted move dropped")
+		return
+	}
+	for _, message := range m.Messages {
+		h.keepCopy(c, message)
+	}
+	c.ended = m.Last
+	h.deliverCopies(grid.MoveID(m.Move))
+}
+
+func (h *Host) keepCopy(c *heldCopies, message []byte) {
+	if len(message) > 0 {
+		c.waiting.add(message)
+		h.parkedBytes += chargeFor(message)
+	}
+}
+
+// deliverCopies does nothing unless the move has been committed to this group. The service may since have left again.
+func (h *Host) deliverCopies(move grid.MoveID) {
+	c := h.heldCopies[move]
+	if c == nil || h.arrivals[move] != nil {
+		return
+	}
+	copies := c.waiting
+	c.waiting, h.parkedBytes = parked{}, h.parkedBytes-copies.bytes
+	for _, message := range copies.messages {
+		if !isClientCall(message) || !h.strays(move, message) {
+			h.env.Note("copy delivered")
+			h.Deliver(message)
+		}
+	}
+	if c.ended {
+		delete(h.heldCopies, move)
+	}
+}
+
+// strays reports whether a copy could run in a service that the move has not brought. The source doesn't speak for the clients
+// of those. If it is only that the service has left and come back, the gateway sends the call again.
+func (h *Host) strays(move grid.MoveID, message []byte) bool {
+	_, to, epoch, _ := grid.Header(message)
+	if !h.knows(to) || epoch > h.rows[to].Epoch {
+		return true
+	}
+	s := h.rows[to].service
+	return s != nil && !arrivedBy(s.space, move)
+}
+
+// dropCopies is the destination's part after an abort.
+func (h *Host) dropCopies(move grid.MoveID) {
+	if c := h.heldCopies[move]; c != nil {
+		h.parkedBytes -= c.waiting.bytes
+		delete(h.heldCopies, move)
+	}
+}
+
+// endCopiesFrom is for a source that has been retired, and so can't say which copy was its last. The registry has
+// decided all its moves before that.
+func (h *Host) endCopiesFrom(source grid.GroupID) {
+	for _, move := range inOrder(h.heldCopies) {
+		if h.heldCopies[move].source == source {
+			h.onHeld(source, &control.Held{Move: uint64(move), Last: true})
+		}
+	}
+}
+
+// carriedBy returns the services' messages that one message on a stream stands for.
+func carriedBy(message []byte) [][]byte {
+	if m, err := control.Decode(message); err == nil {
+		return m.GetHeld().GetMessages()
+	}
+	return [][]byte{message}
+}
+
+func (h *Host) appendHeldCopies(c *heldCopies, b []byte) []byte {
+	return h.appendMessages(wire.Bool(wire.Uint(b, c.source), c.ended), c.waiting.messages)
+}
+
+func (h *Host) readHeldCopies(move grid.MoveID, r *wire.Reader) {
+	c := &heldCopies{source: grid.GroupID(r.Uint()), ended: r.Bool()}
+	for _, message := range readMessages(r) {
+		h.keepCopy(c, message)
+	}
+	h.heldCopies[move] = c
+}

@@ -1,0 +1,260 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"meridian/internal/platform/admission"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/sandbox"
+	"meridian/internal/storage/store"
+)
+
+// A meter is one service's load as this replica has seen it.
+type meter struct {
+	fuel, calls          int64 // since the last sample
+	busy, callsPerSecond float64
+	demand               float64 // busy, with the growth of its backlog added
+	waiting              int     // at the last sample
+	timing
+}
+
+type meters struct {
+	unloads       uint64 // of modules, for the budget
+	compilerWaits uint64 // see instanceMaker
+
+	calls, forwarded uint64
+	fuel             int64
+	busy             float64
+	refusals         uint64
+	refused          []*control.Refused // in the last period
+}
+
+// Work returns about how long all handlers have run since the host was loaded.
+func (h *Host) Work() time.Duration {
+	return time.Duration(h.meters.fuel/sandbox.FuelPerMicrosecond) * time.Microsecond
+}
+
+// Runs reports whether a space is that of a service which runs here.
+func (h *Host) Runs(space store.SpaceID) bool {
+	for s := range h.services {
+		if s.space == space {
+			return true
+		}
+	}
+	return false
+}
+
+// smoothing is the weight of the newest sample.
+const smoothing = 0.5
+
+// Sample turns what has been counted over a period into rates. The replica was applying entries for a
+// share busy of it, which is split among the services by their fuel.
+func (h *Host) Sample(period time.Duration, busy float64) {
+	blend := func(rate *float64, sample float64) { *rate += smoothing * (sample - *rate) }
+	blend(&h.meters.busy, busy)
+	fuel := int64(1)
+	for s := range h.services {
+		fuel += s.meter.fuel
+	}
+	h.sampleBlocked(period, fuel > 1)
+	h.sampleRefused(period)
+	for s := range h.services {
+		m := &s.meter
+		waiting := s.queued()
+		share := busy * float64(m.fuel) / float64(fuel)
+		blend(&m.busy, share)
+		blend(&m.demand, share*(1+float64(max(0, waiting-m.waiting))/float64(max(1, m.calls))))
+		blend(&m.callsPerSecond, float64(m.calls)/period.Seconds())
+		h.meters.calls += uint64(m.calls)
+		m.fuel, m.calls, m.waiting = 0, 0, waiting
+		m.timing.fade()
+	}
+}
+
+// Answer implements machine.Logic.
+func (h *Host) Answer(q *control.Question) *control.Report {
+	switch q := q.Kind.(type) {
+	case *control.Question_Resolve:
+		rows := &control.Rows{Version: h.version}
+		ids := slices.Clone(q.Resolve.Services)
+		for _, address := range q.Resolve.Addresses {
+			ids = append(ids, uint32(h.ids[address]))
+		}
+		for _, id := range ids {
+			if h.knows(grid.ServiceID(id)) {
+				r := &h.rows[id]
+				rows.Rows = append(rows.Rows, &control.Row{
+					Service: id, Address: r.address, Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.deleted, Access: r.access.Access,
+				})
+			}
+		}
+		return &control.Report{Rows: rows}
+	case *control.Question_Usage:
+		return &control.Report{Usage: h.describeUsage(q.Usage.Tenant)}
+	case *control.Question_Load:
+		return &control.Report{Load: h.describeLoad(q.Load)}
+	}
+	return &control.Report{Error: "a group that runs services can't answer that"}
+}
+
+func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
+	load := &control.Load{
+		Version: h.version, Busy: h.meters.busy, Stuck: h.stuck(), Blocked: h.blocked.longest(),
+		Leaving: uint32(len(h.departures)), Arriving: uint32(len(h.arrivals)), OldCopies: uint32(len(h.oldCopies)),
+		Calls: h.meters.calls, Forwarded: h.meters.forwarded, CalendarLead: h.describeCalendars(grid.Time(q.SteadyTime)),
+		Refusals: h.meters.refusals, Refused: h.meters.refused,
+		WaitingMemory: describePool(h.waitingPool()), RecordMemory: describePool(h.recordPool()),
+		UnansweredCalls: describePool(h.unansweredPool()), Modules: h.describeModules(),
+	}
+	for _, w := range h.shards {
+		load.Rejects += w.rejects
+	}
+	for _, parked := range h.parked {
+		load.Waiting += int64(len(parked.messages))
+	}
+	load.Waiting += int64(len(h.doubts.all))
+	for _, o := range h.overflows {
+		load.Waiting += int64(o.next - o.first)
+	}
+	for _, c := range h.heldCopies {
+		load.Waiting += int64(len(c.waiting.messages))
+	}
+	var listed []*service
+	for s := range h.services {
+		load.Waiting += s.waiting()
+		wait := s.expectedWait()
+		load.LongestWaitNanos = max(load.LongestWaitNanos, int64(wait))
+		if wait > h.limits.LongWait.Get() && !s.overCPU() {
+			load.LongWaits = append(load.LongWaits, &control.LongWait{Address: h.rows[s.id].address, Calls: s.waiting(), Nanos: int64(wait)})
+		}
+		if !s.deleted {
+			load.Services++
+			load.Bytes += s.data.Bytes
+			load.CallsPerSecond += s.meter.callsPerSecond
+			if q.All || q.Busiest > 0 {
+				listed = append(listed, s)
+			}
+		}
+	}
+	load.LongWaits = control.Longest(load.LongWaits)
+	if len(listed) == 0 {
+		for _, id := range q.Services {
+			if h.knows(grid.ServiceID(id)) && h.rows[id].service != nil {
+				listed = append(listed, h.rows[id].service)
+			}
+		}
+	}
+	listed = slices.DeleteFunc(listed, func(s *service) bool { return q.Tenant != nil && s.tenant.name != *q.Tenant })
+	slices.SortStableFunc(listed, func(a, b *service) int { return cmp.Compare(b.meter.demand, a.meter.demand) })
+	if !q.All && q.Busiest > 0 {
+		listed = listed[:min(len(listed), int(q.Busiest))]
+	}
+	for _, s := range listed {
+		load.Top = append(load.Top, &control.ServiceLoad{
+			Service: uint32(s.id), Address: h.rows[s.id].address, Busy: s.meter.demand, Module: moduleID(s.module),
+			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.data.Bytes, Waiting: s.waiting(),
+			WaitingBytes: int64(s.mailBytes), RecordBytes: int64(s.chargedBytes), WaitNanos: int64(s.expectedWait()),
+		})
+	}
+	return load
+}
+
+func describePool(p admission.Pool) *control.Pool {
+	return &control.Pool{Used: int64(p.Used), Size: int64(p.Size), Share: int64(max(p.Share(), p.EqualPart(), p.Reserve))}
+}
+
+// expectedWait is that in the slower of the service's two mailboxes.
+func (s *service) expectedWait() time.Duration {
+	return max(s.mail.wait(s.shard.env.Now), s.clients.wait(s.shard.env.Now))
+}
+
+func (s *service) waiting() int64 {
+	n := s.queued() + len(s.early) + len(s.earlyClients)
+	for l := range s.aside.lines.all {
+		n += l.len()
+	}
+	if s.leaving != nil {
+		n += len(s.leaving.copied.messages)
+	}
+	return int64(n)
+}
+
+func (h *Host) stuck() (reasons []string) {
+	if trouble := h.diskTrouble(); trouble != "" {
+		reasons = append(reasons, trouble)
+	}
+	return slices.Concat(reasons, h.describeUnburied(), h.describeDoubts(), h.describeFailures(), h.restingServices())
+}
+
+// SpaceOf returns the space of a service that runs here, for an export.
+func (h *Host) SpaceOf(id grid.ServiceID) (store.SpaceID, bool) {
+	if !h.knows(id) || h.rows[id].service == nil || h.rows[id].deleted {
+		return 0, false
+	}
+	return h.rows[id].service.space, true
+}
+
+// Export reads a page of a service's own keys from a snapshot, on any lane. They keep their tag, so that
+// they add up to the digest that the service has kept.
+func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes int) (*control.ExportPage, error) {
+	value, ok, err := image.Get(space, headKey)
+	if err != nil || !ok {
+		return nil, errors.Join(errors.New("the service is not in this replica's checkpoint"), err)
+	}
+	r := wire.Read(value)
+	head := readHead(&r)
+	switch {
+	case head.deleted:
+		return nil, errDeleted
+	case head.importing:
+		return &control.ExportPage{Importing: true}, nil
+	}
+	start := from
+	if len(from) == 0 {
+		start = []byte{tagData}
+	}
+	page, err := image.ReadSpace(space, start, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	export := &control.ExportPage{Digest: head.data.Digest, Module: head.module[:]}
+	if len(from) == 0 {
+		for _, kind := range []struct {
+			tag   byte
+			count *uint32
+		}{{tagTimer, &export.Timers}, {tagPending, &export.Calls}, {tagKept, &export.Calls}, {tagTicket, &export.Replies}} {
+			count, err := countRecords(image, space, kind.tag, maxBytes)
+			if *kind.count += count; err != nil {
+				return nil, err
+			}
+		}
+	}
+	if len(page.Next) > 0 && page.Next[0] <= tagData {
+		export.Next = page.Next
+	}
+	return export, store.EachPair(page.Pairs, func(key, value []byte) error {
+		if key[0] == tagData {
+			export.Pairs = store.AppendPair(export.Pairs, key, value)
+		}
+		return nil
+	})
+}
+
+// countRecords counts a service's records of one kind in a snapshot.
+func countRecords(image *store.Snapshot, space store.SpaceID, tag byte, pageBytes int) (count uint32, err error) {
+	for from := []byte{tag}; len(from) > 0 && from[0] == tag && err == nil; {
+		page, failure := image.ReadSpace(space, from, pageBytes)
+		from, err = page.Next, errors.Join(failure, store.EachPair(page.Pairs, func(key, _ []byte) error {
+			if key[0] == tag {
+				count++
+			}
+			return nil
+		}))
+	}
+	return count, err
+}

@@ -1,0 +1,96 @@
+package host
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
+)
+
+func TestModulesThatDoNotFitTakeTurnsAndNoHandlerWaitsForALoad(t *testing.T) {
+	const modules, first, entries, budget = 24, 10, 400, 112 << 20
+	g := newBench(t)
+	g.host.onModuleBudget(budget)
+	loadedInAnEntry := 0
+	g.expectServed()
+	g.host.programs.load = func([]byte) (sandbox.Program, error) {
+		loadedInAnEntry++
+		return g, nil
+	}
+	ran := map[string]int{}
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		ran[m.Self]++
+		return h.Reply(nil)
+	}
+	// The replicas load what they are asked to, and the next entry says so.
+	load := func() {
+		g.observations = new(control.Observations)
+		for _, hash := range g.host.compilingInOrder() {
+			g.host.Warm(hash, g)
+			g.observations.Compiled = append(g.observations.Compiled, hash[:])
+		}
+	}
+	for id := range uint32(modules) {
+		code := fmt.Append(make([]byte, 2<<20), id)
+		hash := sha256.Sum256(code)
+		g.now = g.now.Add(time.Millisecond)
+		g.host.onModule(&control.Module{Hash: hash[:], Code: code})
+		load()
+		g.rows(&control.Row{Service: first + id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
+	}
+	for n := range uint64(entries) {
+		calls := [][]byte{call(a, n+1, n, "set")}
+		for id := range grid.ServiceID(modules) {
+			calls = append(calls, call(first+id, n+1, n, "set"))
+		}
+		g.now = g.now.Add(10 * time.Millisecond)
+		g.stream(1, calls...)
+		g.expect(ran["a"], fmt.Sprint(n+1))
+		load()
+	}
+	g.expect(fmt.Sprint(loadedInAnEntry, len(ran)), fmt.Sprint(0, modules+1))
+	g.atMost("modules in memory", len(g.host.programs.modules), budget/grid.ModuleMemory(2<<20)+1)
+	before := g.host.residences.append(nil)
+	g.restart()
+	g.expect(g.host.residences.append(nil), fmt.Sprint(before))
+}
+
+func TestAModuleThatWasOnlyIdleKeepsItsRankAndSmallOnesAreLoadedTogether(t *testing.T) {
+	const modules, first = 400, 10
+	g, ran := newBench(t), map[string]int{}
+	g.host.onModuleBudget(192 << 20)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		ran[m.Self]++
+		return h.Reply(nil)
+	}
+	pass := func(d time.Duration) {
+		for range d / (20 * time.Millisecond) {
+			g.observations = new(control.Observations)
+			for _, hash := range g.host.compilingInOrder() {
+				g.observations.Compiled = append(g.observations.Compiled, hash[:])
+			}
+			g.wait(20 * time.Millisecond)
+		}
+	}
+	pass(defaults.Host.ModuleIdle.Get() + time.Second)
+	for id := range uint32(modules) {
+		hash := sha256.Sum256(fmt.Append(nil, id))
+		g.now = g.now.Add(time.Millisecond)
+		g.host.onModule(&control.Module{Hash: hash[:], Code: fmt.Append(nil, id)})
+		g.rows(&control.Row{Service: first + id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
+	}
+	for n := range uint64(8) {
+		calls := [][]byte{call(a, n+1, n, "set")}
+		for id := range grid.ServiceID(modules) {
+			calls = append(calls, call(first+id, n+1, n, "set"))
+		}
+		g.stream(1, calls...)
+		pass(500 * time.Millisecond)
+		g.expect(ran["a"], fmt.Sprint(n+1))
+	}
+	g.expect(len(ran), fmt.Sprint(modules+1))
+}

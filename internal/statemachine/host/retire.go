@@ -1,0 +1,187 @@
+package host
+
+import (
+	"maps"
+	"slices"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+)
+
+// A group that is retired while it is dead may take messages with it: those that it had acknowledged and not yet
+// passed on. Nobody knows which they were. Nor can the calls on the streams to it simply be sent elsewhere, because
+// it may have forwarded them just before it died, and they would run twice.
+//
+// So no call is sent again. Instead every service sends an inquiry to each callee that owes it an outcome, and
+// the callee, which knows the last call that it ran from that caller, settles each call:
+//
+//	it has not run                  Rejected, with a copy like any outcome. The callee will drop the call if it still arrives
+//	it has run, and was deferred    nothing: the reply is still to come
+//	it has run, and was answered    that outcome again (given.go). With no copy, Lost, which the caller believes only if
+//	                                the real outcome is nowhere (doubts.go)
+//
+// An inquiry follows the calls that it names, as a message of the same sender on the same stream. So a call that the dead
+// group never touched is not rejected, unless one of its ends is moving just then.
+//
+// The dead group may come back, and acknowledge what a group sends it that has yet to hear of the retirement. So an inquiry
+// waits until the callee's group knows the caller's route. And when a group does hear, its services ask their callers to inquire
+// again, for the calls that those have made since.
+
+const (
+	reasonNeverRan    = "the call was lost with a group that was retired while it was down"
+	reasonOutcomeLost = "the outcome was lost with a group that was retired while it was down"
+)
+
+// Condemned lists the groups that gateways must not call: see machine.Answer.
+func (h *Host) Condemned() []uint32 { return slices.Clone(h.condemned) }
+
+// onRetire comes after the rows that leave the retired group without services, so nothing is routed to it again.
+func (h *Host) onRetire(m *control.Retire) {
+	if m.Condemned {
+		h.condemned = append(h.condemned, m.Group)
+		return
+	}
+	for _, slice := range h.env.Streams.Close(grid.GroupID(m.Group)) {
+		for r := wire.Read(slice.Data); r.More(); {
+			// Unlike a call, an outcome may safely arrive twice.
+			for _, message := range carriedBy(r.Bytes()) {
+				if len(message) > 0 && grid.Kind(message[0]) == grid.KindOutcome {
+					h.Deliver(slices.Clone(message))
+				}
+			}
+		}
+	}
+	h.endCopiesFrom(grid.GroupID(m.Group))
+	h.recountBytes()
+	if !m.Dead {
+		return
+	}
+	h.env.Note("dead group retired")
+	for _, lost := range m.LostServices {
+		if id := grid.ServiceID(lost); h.knows(id) {
+			h.rows[id].lost = true
+			h.saveRow(id, &h.rows[id])
+		}
+	}
+	for s := range h.services {
+		for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
+			s.shard.doubtCalls(s, key.from)
+		}
+		s.shard.inquire(s, true, func(grid.ServiceID) bool { return true })
+		for _, caller := range slices.Sorted(maps.Keys(maps.Collect(s.callers.rows.all))) {
+			s.shard.send(&grid.Message{Kind: grid.KindInquireAgain, To: grid.ServiceID(caller), From: s.id})
+		}
+		h.merge(s.shard)
+	}
+}
+
+// inquire changes nothing in the service, which may be frozen. An inquiry that is not to settle the calls has no number, and only
+// brings the copies of their outcomes, and word of which have been given.
+func (w *shard) inquire(s *service, settle bool, of func(callee grid.ServiceID) bool) {
+	unanswered := map[grid.ServiceID][]callNumber{}
+	for number, p := range s.pending.rows.all {
+		if of(p.callee) {
+			unanswered[p.callee] = append(unanswered[p.callee], number)
+		}
+	}
+	for _, to := range slices.Sorted(maps.Keys(unanswered)) {
+		var numbers []byte
+		for _, number := range slices.Sorted(slices.Values(unanswered[to])) {
+			numbers = wire.Uint(numbers, number)
+		}
+		c, _ := s.callees.get(calleeID(to))
+		if !settle {
+			c.last = 0
+		}
+		w.send(&grid.Message{Kind: grid.KindInquiry, To: to, From: s.id, Number: c.last, CallersEpoch: w.host.rows[s.id].Epoch, Body: numbers})
+	}
+}
+
+// settlesCalls reports whether a message is an inquiry that rejects the calls which have not come before it.
+func settlesCalls(message []byte) bool {
+	var m grid.Message
+	return m.Decode(message) == nil && m.Kind == grid.KindInquiry && m.Number != 0
+}
+
+// knowsInquirer parks an inquiry whose answers we might route to the dead group.
+func (h *Host) knowsInquirer(from grid.ServiceID, message []byte) bool {
+	var m grid.Message
+	known := m.Decode(message) != nil || m.CallersEpoch <= h.rows[from].Epoch
+	if !known {
+		h.park(from, message)
+	}
+	return known
+}
+
+// onInquiry settles the calls that an inquiry names, and lets the caller's later calls run.
+func (w *shard) onInquiry(s *service, m *grid.Message) {
+	deferred := map[uint64]bool{}
+	for _, t := range s.tickets.rows.all {
+		if t.service == m.From {
+			deferred[t.number] = true
+		}
+	}
+	w.charge((s.tickets.len()+len(s.early))*reviewWork, 0)
+	c, _ := s.callers.get(callerID(m.From))
+	unsettled := readNumbers(m.Body)
+	if w.sendGiven(s, m.From, unsettled); m.Number == 0 {
+		w.send(&grid.Message{Kind: grid.KindGiven, To: m.From, From: s.id, Number: c.lastRun, Body: appendNumbers(nil, deferred)})
+		return
+	}
+	lastRun := c.lastRun
+	if m.Number > lastRun { // first, since the copies of the rejects belong to this record
+		c.lastRun, c.askAt, c.skippedCalls = m.Number, s.clock.Add(s.remembersCallers()), true
+		s.callers.put(s, callerID(m.From), c)
+		s.sweepBy(c.askAt)
+	}
+	for r := wire.Read(m.Body); r.More(); {
+		w.charge(outcomeWork, 0)
+		switch to := (&asker{service: m.From, number: r.Uint()}); {
+		case deferred[to.number] || !unsettled[to.number]:
+		case to.number > lastRun && !s.standIn:
+			w.conclude(s, to, grid.Rejected, []byte(reasonNeverRan))
+		default:
+			w.sendOutcome(s, to, grid.Lost, []byte(reasonOutcomeLost))
+		}
+	}
+	if m.Number <= lastRun {
+		return
+	}
+	s.dropEarly(func(key earlyKey) bool { return key.from == m.From && key.after < m.Number })
+	s.releaseEarly(earlyKey{m.From, m.Number})
+}
+
+func appendNumbers(b []byte, set map[uint64]bool) []byte {
+	for _, number := range slices.Sorted(maps.Keys(set)) {
+		b = wire.Uint(b, number)
+	}
+	return b
+}
+
+func readNumbers(b []byte) map[uint64]bool {
+	set := map[uint64]bool{}
+	for r := wire.Read(b); r.More(); {
+		set[r.Uint()] = true
+	}
+	return set
+}
+
+func (s *service) dropEarly(drop func(earlyKey) bool) {
+	for key, message := range s.early {
+		if drop(key) {
+			s.countMail(message, -1)
+			s.shard.discard(message)
+			delete(s.early, key)
+		}
+	}
+}
+
+// recreateDeleted stands in for a deleted service whose owner was retired while it was dead, so that calls to it
+// are still rejected. It has none of the old one's records, so it has forgotten every call that the old one could have run.
+func (h *Host) recreateDeleted(id grid.ServiceID, epoch grid.Epoch) {
+	s := h.newService(id, recreatedSpace(id, epoch))
+	s.unsaved, s.head = true, head{sweepAt: grid.Never, deleted: true, buried: true, standIn: true}
+	s.forgotten = stamps{{0, h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get())}}
+	h.adopt(s)
+}

@@ -1,0 +1,347 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/store"
+)
+
+const savedFormat = 19
+
+// Formats has the version of what this package writes, for package formats.
+var Formats = []int{savedFormat}
+
+// Tidy does a little of the next Save's work, and reports whether it has been through all services.
+// Spread over many entries, it leaves Save only what was touched meanwhile.
+func (h *Host) Tidy() (done bool) {
+	for records := 0; !h.limits.TidyRecords.Reached(records); h.tidied++ {
+		if h.tidied >= len(h.rows) {
+			h.tidied = 0
+			return true
+		}
+		if s := h.rows[h.tidied].service; s != nil && s.unsaved {
+			records += 4 + s.unsavedRecords + len(s.outcomes)
+			s.save()
+		}
+	}
+	return false
+}
+
+// Save implements machine.Logic. It returns all that is in no service's space.
+func (h *Host) Save() (parts [][]byte) {
+	b := append(make([]byte, 0, savedPartBytes), savedFormat)
+	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.overdrawn))
+	h.saveTenants()
+	for s := range h.services {
+		s.save()
+		b = s.appendState(wire.Uint(b, s.id))
+	}
+	b = wire.Uint(b, 0)
+	for i := range ringQueues {
+		for _, w := range h.shards {
+			for _, sh := range w.turns {
+				for s := range sh.queues()[i].all {
+					b = wire.Uint(b, s.id)
+				}
+			}
+		}
+		b = wire.Uint(b, 0)
+	}
+	b = wire.Uint(b, len(h.parked))
+	for _, id := range slices.Sorted(maps.Keys(h.parked)) {
+		b = h.appendMessages(wire.Uint(b, id), h.parked[id].messages)
+	}
+	b = wire.Uint(wire.Uint(h.appendNotices(b), h.overrun), h.lastSlowShard)
+	b = wire.Uint(wire.Uint(wire.Uint(b, h.stranded), h.strandedAt), h.slowUntil)
+	b = wire.Uint(h.residences.append(b), len(h.compiling))
+	for _, hash := range h.compilingInOrder() {
+		b = wire.Bytes(b, hash[:])
+	}
+	h.track()
+	b = h.appendMoves(h.appendOverflows(h.roll.append(h.doubts.append(b))))
+	for _, group := range h.condemned {
+		b = wire.Uint(b, group)
+	}
+	parts, h.savedParts = append(h.savedParts, b), nil
+	return parts
+}
+
+const (
+	// sharedMessageBytes is the size from which a waiting message is a part of its own in what Save returns.
+	sharedMessageBytes = 128
+	// savedPartBytes is the size of the parts that the others are copied into.
+	savedPartBytes = 64 << 10
+)
+
+// appendMessage adds a waiting message to what Save returns. All but the shortest are shared and not copied, so that
+// full mailboxes don't lengthen the pause for a checkpoint.
+func (h *Host) appendMessage(b, message []byte) []byte {
+	if cap(b)-len(b) < 2*sharedMessageBytes {
+		h.savedParts, b = append(h.savedParts, b), make([]byte, 0, savedPartBytes)
+	}
+	if len(message) < sharedMessageBytes {
+		return wire.Bytes(b, message)
+	}
+	b = wire.Uint(b, len(message))
+	h.savedParts = append(h.savedParts, b, message)
+	return b[len(b):]
+}
+
+func (h *Host) appendMessages(b []byte, messages [][]byte) []byte {
+	b = wire.Uint(b, len(messages))
+	for _, message := range messages {
+		b = h.appendMessage(b, message)
+	}
+	return b
+}
+
+// IdenticalSpaces returns, in order, the services' spaces that have the same pairs on every replica that saves
+// after the same entry. An arriving service's is not among them: each replica fetches its own copy.
+func (h *Host) IdenticalSpaces() (spaces []store.SpaceID) {
+	for s := range h.services {
+		spaces = append(spaces, s.space)
+	}
+	for _, old := range h.oldCopies {
+		spaces = append(spaces, old.space)
+	}
+	slices.Sort(spaces)
+	return spaces
+}
+
+// Totals returns, just after Save, what the space of each service that runs here adds up to. A catch-up is checked by them.
+func (h *Host) Totals() (totals []store.Total) {
+	for s := range h.services {
+		totals = append(totals, store.Total{Space: s.space, Sum: s.sum})
+	}
+	return totals
+}
+
+// Load returns a host as it was saved, or for nil a new one. The function compiles a module.
+func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
+	h := &Host{
+		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, disk: unlimitedCredit, recheckAt: grid.Never, tasksChanged: true,
+		ids: map[string]grid.ServiceID{}, owned: map[grid.GroupID]int{}, parked: map[grid.ServiceID]parked{}, overflows: map[grid.ServiceID]overflow{},
+		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
+		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
+		arrivals: map[grid.MoveID]*arrival{}, heldCopies: map[grid.MoveID]*heldCopies{}, settling: map[grid.MoveID]uint64{},
+		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, modules: map[moduleHash]*loadedModule{}, evicted: map[moduleHash]bool{}},
+	}
+	h.residences.byHash, h.residences.pinned, h.programs.allowed = map[moduleHash]*residence{}, map[grid.MoveID]moduleHash{}, map[moduleHash]int{}
+	h.programs.returned.L = &h.programs.mu
+	for i := range h.shards {
+		h.shards[i] = &shard{host: h, env: env, limits: h.limits, store: env.Store}
+	}
+	if saved == nil {
+		return h, nil
+	}
+	r := wire.Read(saved)
+	if r.Uint() != savedFormat {
+		return nil, machine.ErrFormat
+	}
+	h.version, h.pumpedAt, h.overdrawn, h.disk = r.Uint(), grid.Time(r.Uint()), int64(r.Uint()), readDiskCredit(&r)
+	h.loadRows()
+	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
+		s := h.newService(id, store.SpaceID(r.Uint()))
+		s.readState(&r)
+		// Save leaves every service with a head, and nothing erases one. If the store has failed, it reads as empty.
+		if s.loadRecords(); s.storedHead.Keys == 0 && r.Err() == nil {
+			return nil, cmp.Or(env.Store.Err(), fmt.Errorf("%w: the state of service %d is missing", store.ErrDamaged, id))
+		}
+		h.adopt(s)
+		h.countLiving(id, +1)
+	}
+	for i := range ringQueues {
+		for s := h.readService(&r); s != nil; s = h.readService(&r) {
+			s.enlistIn(s.ring().queues()[i])
+		}
+	}
+	for range r.Count() {
+		id := grid.ServiceID(r.Uint())
+		for _, message := range readMessages(&r) {
+			h.keepParked(id, message)
+		}
+	}
+	h.readNotices(&r)
+	h.overrun, h.lastSlowShard = int64(r.Uint()), int(r.Uint()%store.Parts)
+	h.stranded, h.strandedAt, h.slowUntil = int(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())
+	h.readResidences(&r)
+	for range r.Count() {
+		h.compiling[readModuleHash(&r)] = struct{}{}
+	}
+	h.doubts = readDoubts(&r)
+	h.roll.read(&r)
+	h.readOverflows(&r)
+	for h.readMoves(&r); r.More(); {
+		h.condemned = append(h.condemned, uint32(r.Uint()))
+	}
+	if r.Err() != nil {
+		return nil, fmt.Errorf("%w: the group's saved state: %w", store.ErrDamaged, r.Err())
+	}
+	h.track()
+	return h, nil
+}
+
+func (h *Host) mustKnow(id grid.ServiceID, r *wire.Reader) bool {
+	if !h.knows(id) {
+		r.Fail()
+	}
+	return h.knows(id)
+}
+
+// readService reads the id of a service that runs here, or the 0 that ends a list.
+func (h *Host) readService(r *wire.Reader) *service {
+	if id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, r) {
+		return h.rows[id].service
+	}
+	return nil
+}
+
+func readMessages(r *wire.Reader) (messages [][]byte) {
+	for range r.Count() {
+		if message := r.Bytes(); len(message) > 0 {
+			messages = append(messages, slices.Clone(message))
+		}
+	}
+	return messages
+}
+
+func (s *service) appendState(b []byte) []byte {
+	b = s.appendBacklog(wire.Int(appendSum(wire.Uint(b, s.space), s.sum), s.debt))
+	b = s.deletion.append(s.conduct.append(wire.Uint(wire.Uint(b, s.strandedCharge), s.wokenTurns)))
+	b = wire.Uint(s.appendAside(s.hitches.append(b)), len(s.early))
+	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
+		b = s.shard.host.appendMessage(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
+	}
+	b = wire.Uint(b, len(s.earlyClients))
+	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), clientCallID.compare) {
+		held := s.earlyClients[id]
+		b = s.shard.host.appendMessages(wire.Uint(wire.Uint(id.session.append(b), id.number), held.until), held.attempts)
+	}
+	return b
+}
+
+func (s *service) readState(r *wire.Reader) {
+	s.sum, s.debt = readSum(r), r.Int()
+	s.readBacklog(r)
+	s.strandedCharge, s.wokenTurns, s.conduct, s.deletion = int(r.Uint()), int(r.Uint()), readConduct(r), readDeletion(r)
+	s.hitches = readHitches(r)
+	s.readAside(r)
+	s.shard.slowUntil = max(s.shard.slowUntil, s.slowUntil)
+	for range r.Count() {
+		s.keepEarly(earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))
+	}
+	for range r.Count() {
+		id, until := clientCallID{readSessionID(r), r.Uint()}, grid.Time(r.Uint())
+		for _, attempt := range readMessages(r) {
+			s.shard.holdEarly(s, id, attempt, until)
+		}
+	}
+}
+
+func appendByMove[V any](b []byte, moves map[grid.MoveID]V, encode func(V, []byte) []byte) []byte {
+	b = wire.Uint(b, len(moves))
+	for _, move := range inOrder(moves) {
+		b = encode(moves[move], wire.Uint(b, move))
+	}
+	return b
+}
+
+func (h *Host) appendMoves(b []byte) []byte {
+	b = appendByMove(b, h.departures, (*departure).append)
+	b = appendByMove(b, h.arrivals, (*arrival).append)
+	b = appendByMove(b, h.heldCopies, h.appendHeldCopies)
+	b = appendByMove(b, h.settling, func(index uint64, b []byte) []byte { return wire.Uint(b, index) })
+	return appendByMove(b, h.oldCopies, func(old *oldCopy, b []byte) []byte {
+		return wire.Uint(old.offer.append(wire.Uint(b, old.space)), old.freeAt)
+	})
+}
+
+func (h *Host) readMoves(r *wire.Reader) {
+	for range r.Count() {
+		h.readDeparture(grid.MoveID(r.Uint()), r)
+	}
+	for range r.Count() {
+		h.readArrival(grid.MoveID(r.Uint()), r)
+	}
+	for range r.Count() {
+		h.readHeldCopies(grid.MoveID(r.Uint()), r)
+	}
+	for range r.Count() {
+		move := grid.MoveID(r.Uint())
+		h.settling[move] = r.Uint()
+	}
+	for range r.Count() {
+		move := grid.MoveID(r.Uint())
+		h.oldCopies[move] = &oldCopy{store.SpaceID(r.Uint()), readOffer(r), grid.Time(r.Uint())}
+	}
+}
+
+func (o Offer) append(b []byte) []byte {
+	b = wire.Uint(wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, o.Space), o.Since), o.Bytes), o.InRounds), o.Mirrored)
+	return wire.Uint(b, o.Reader)
+}
+
+func readOffer(r *wire.Reader) Offer {
+	return Offer{store.SpaceID(r.Uint()), r.Uint(), int64(r.Uint()), r.Bool(), r.Uint(), grid.GroupID(r.Uint())}
+}
+
+func (d *departure) append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.service.id), d.destination), d.stage), d.since)
+	b = d.offer.append(wire.Bool(wire.Bool(b, d.paused), d.sealed))
+	b = wire.Uint(wire.Uint(wire.Bool(wire.Int(b, d.credit), d.slowed), d.sentBytes), d.reportAt)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Bool(b, d.caughtUp), d.unacked), d.mark), d.mirroredAt)
+	b = d.service.shard.host.appendMessages(b, d.copied.messages)
+	m := d.mirror
+	if b = wire.Bool(b, m != nil); m == nil {
+		return b
+	}
+	b = wire.Bytes(wire.Uint(wire.Uint(wire.Uint(b, m.first), m.next), m.storedBytes), m.open)
+	return appendSum(b, m.delta)
+}
+
+func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
+	d := &departure{
+		move: move, service: h.readService(r), destination: grid.GroupID(r.Uint()), stage: departureStage(r.Uint()), since: grid.Time(r.Uint()),
+		paused: r.Bool(), sealed: r.Bool(), offer: readOffer(r), credit: r.Int(), slowed: r.Bool(), sentBytes: int64(r.Uint()), reportAt: grid.Time(r.Uint()),
+		caughtUp: r.Bool(), unacked: int64(r.Uint()), mark: r.Uint(), mirroredAt: grid.Time(r.Uint()),
+	}
+	if d.service == nil {
+		r.Fail()
+		return
+	}
+	for _, message := range readMessages(r) {
+		d.copied.add(message)
+		d.service.countMail(message, +1)
+	}
+	if r.Bool() {
+		d.mirror = &mirror{
+			space: backlogSpace(d), first: r.Uint(), next: r.Uint(), storedBytes: int64(r.Uint()), open: slices.Clone(r.Bytes()), delta: readSum(r),
+		}
+	}
+	h.departures[move], d.service.leaving = d, d
+}
+
+func (a *arrival) append(b []byte) []byte {
+	b = wire.Fixed(wire.Uint(wire.Uint(wire.Uint(b, a.source), a.bytes), a.bytesPerSecond), math.Float64bits(a.load))
+	b = wire.Uint(wire.Bool(wire.Uint(wire.Bool(wire.Bool(b, a.paused), a.inRounds), a.stage), a.inLog), a.through)
+	return a.copy.save(a.service.shard.host, wire.Uint(appendSum(wire.Uint(b, a.service.id), a.service.sum), a.recordBytes))
+}
+
+func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
+	a := &arrival{
+		move: move, source: grid.GroupID(r.Uint()), bytes: int64(r.Uint()), bytesPerSecond: int64(r.Uint()), load: math.Float64frombits(r.Fixed()),
+		paused: r.Bool(), inRounds: r.Bool(), stage: arrivalStage(r.Uint()), inLog: r.Bool(), through: r.Uint(),
+		service: h.newService(grid.ServiceID(r.Uint()), h.loadPin(move)),
+	}
+	a.service.sum, a.recordBytes = readSum(r), int(r.Uint())
+	h.arrivals[move] = a
+	h.loadCopy(a, r)
+}

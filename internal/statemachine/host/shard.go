@@ -1,0 +1,245 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/store"
+)
+
+// A shard runs the services whose spaces are in one part of the store.
+//
+// During a round it changes only those services and itself. It reads the table, the limits and the streams,
+// which nobody changes meanwhile. Whatever it has for the rest of the group waits in the shard until the round
+// is over, and the shards are then merged in a fixed order. So it makes no difference whether they ran side
+// by side or in any order, and each replica chooses for itself: a leader for speed, a follower for economy.
+type shard struct {
+	host   *Host
+	env    *machine.Env
+	limits *limits.Host
+	store  *store.Store
+
+	turns         rings
+	plan          []*share   // those that run in this round, in order
+	resting       []*service // until the next entry: they sit out their turns
+	lines         int        // that they have: see aside.go
+	lackedRoom    int        // see countFailure
+	mailBytes     int        // what the messages are charged: see memory.go
+	recordBytes   int
+	unanswered    int        // calls that its services have made
+	budget, spent int64      // of fuel, in this round
+	limit         int64      // the figure for spent at which the share at hand has had its part
+	charged       int64      // of fuel, in this step, beside its handler: see charges.go
+	slowUntil     grid.Time  // none of its services is slow after this
+	suspects      int        // but for so many
+	cutShort      bool       // in this step, a handler has outlasted its trial
+	noRoom        bool       // or has found no room for a reply
+	passed        []*service // slow ones that this round has passed over
+
+	// For the merge.
+	sent      outbox // by group
+	answers   outbox // by gateway
+	rearm     []*service
+	holding   bool      // some service holds its clients
+	callsRoll bool      // some service with tickets has had its pulse
+	booked    []*notice // once for each call to book
+	freed     []store.SpaceID
+	stripped  []store.SpaceID
+	deletions []*service // that were put off, and may fit now
+	unspilled []unspilled
+	doubts    []doubt
+	written   int64 // bytes to charge to the disk credit
+	trace     uint64
+	wanted    []*residence // modules that services wait for, until the end of the entry
+
+	// The rest is this replica's own.
+	handler            handler
+	heldBytes          int       // of outcomes that wait for a checkpoint
+	ownWatch           Stopwatch // or nil
+	watch              Stopwatch // that times the round which it is in
+	overtime           []*control.Overtime
+	loans              []loan
+	transcript         []byte
+	reading            wire.Reader
+	lateKeys           []store.Key
+	late               []lateWrite
+	key, value         []byte // scratch for records
+	copyKey, copyValue []byte // scratch for given.go
+	posted, steps      int64  // messages that are waiting, about; and that the last round took
+	stepFuel           int64  // lately
+	rejects            uint64
+	refused            map[refusal]int // since the last sample
+	observed           observations
+}
+
+// undone reports whether this step's handler is to run again, as if it never had.
+func (w *shard) undone() bool { return w.cutShort || w.noRoom }
+
+// An outbox is a list of encoded messages, each with the number of its receiver.
+type outbox struct {
+	data  []byte
+	items []outboxItem
+}
+
+type outboxItem struct {
+	to   uint16
+	from grid.ServiceID
+	end  int
+}
+
+// add takes o.data with one more message appended.
+func (o *outbox) add(to uint16, from grid.ServiceID, data []byte) {
+	o.data, o.items = data, append(o.items, outboxItem{to, from, len(data)})
+}
+
+// drain yields the messages, and empties the outbox.
+func (o *outbox) drain(yield func(item outboxItem, message []byte) bool) {
+	start := 0
+	for _, item := range o.items {
+		if !yield(item, o.data[start:item.end]) {
+			break
+		}
+		start = item.end
+	}
+	o.data, o.items = emptied(o.data), o.items[:0]
+}
+
+// keptBufferBytes is the size up to which a buffer is always kept for reuse.
+const keptBufferBytes = 1 << 20
+
+// emptied returns a buffer for reuse, unless it is large and was mostly unused.
+func emptied(b []byte) []byte {
+	if cap(b) > keptBufferBytes && len(b) < cap(b)/4 {
+		return nil
+	}
+	return b[:0]
+}
+
+// desk is the shard that has no services. It refuses the calls that get no further than routing.
+func (h *Host) desk() *shard { return h.shards[0] }
+
+func (w *shard) tell(gateway uint16, a *grid.Answer) {
+	w.answers.add(gateway, a.Service, a.Append(w.answers.data))
+}
+
+// merge gives the group what a shard has done.
+func (h *Host) merge(w *shard) {
+	for _, s := range w.rearm {
+		h.arm(s)
+	}
+	for _, n := range w.booked {
+		n.book(h.env.Now)
+	}
+	if w.holding {
+		h.recheckAt = min(h.recheckAt, h.env.Now.Add(h.limits.RecheckInterval.Use()))
+	}
+	if w.callsRoll {
+		w.callsRoll = false
+		h.callRoll()
+	}
+	for _, space := range w.freed {
+		h.env.Store.Drop(space)
+	}
+	for _, space := range w.stripped {
+		h.env.Store.DropRanges(space, unkept)
+	}
+	for _, u := range w.unspilled {
+		h.env.Store.Remove(u.key.Space, u.key.Name, u.bytes)
+	}
+	w.unspilled = nil
+	h.doubts.all, w.doubts = append(h.doubts.all, w.doubts...), nil
+	h.disk.written += w.written
+	w.booked, w.freed, w.stripped, w.written, w.holding = nil, nil, nil, 0, false
+	for _, s := range w.deletions {
+		if s.deletion == nil { // its turn may have had two sweeps
+			h.beginDeletion(s)
+		}
+	}
+	w.deletions = nil
+	for item, message := range w.sent.drain {
+		if group := grid.GroupID(item.to); group == h.env.Group {
+			h.env.Trace(xxh3.Hash(message))
+			h.Deliver(slices.Clone(message))
+		} else {
+			h.env.SendFor(item.from, group, message)
+		}
+	}
+	for item, answer := range w.answers.drain {
+		h.env.Answer(item.to, answer)
+	}
+	if w.trace != 0 {
+		h.env.Trace(w.trace)
+	}
+	clear(w.rearm)
+	w.rearm, w.trace = w.rearm[:0], 0
+}
+
+// Hands says how a replica runs a round. The zero value runs the shards one after another.
+type Hands struct {
+	// Spread calls job with each number below n, maybe side by side, and returns when all have returned.
+	Spread func(n int, job func(i int))
+	// Above is the work, beside that of the busiest shard, for which it is worth waking other cores.
+	Above time.Duration
+}
+
+// Use sets the hands for the entries to come.
+func (h *Host) Use(hands Hands) { h.hands = hands }
+
+// Time has the shards time their steps with new stopwatches from now on, or with nil stop doing so.
+func (h *Host) Time(newStopwatch func() Stopwatch) {
+	for _, w := range h.shards {
+		if w.ownWatch, w.overtime = nil, nil; newStopwatch != nil {
+			w.ownWatch = newStopwatch()
+		}
+	}
+}
+
+// workInOrder has some shards work one after another. They share a stopwatch, which is dear to start.
+func workInOrder(shards []*shard) {
+	watch := shards[0].ownWatch
+	if shards[0].host.mode == reading {
+		watch = nil // it runs no handler
+	}
+	if watch != nil {
+		watch.Start()
+		defer watch.Stop()
+	}
+	for _, w := range shards {
+		w.watch = watch
+		w.work()
+		w.watch = nil
+	}
+}
+
+func (h *Host) runRound(shards []*shard) {
+	var all, most int64
+	for _, w := range shards {
+		all, most = all+w.expected(), max(most, w.expected())
+	}
+	if h.hands.Spread != nil && len(shards) > 1 && all-most >= h.hands.Above.Microseconds()*sandbox.FuelPerMicrosecond {
+		longest := slices.Clone(shards)
+		slices.SortStableFunc(longest, func(a, b *shard) int { return cmp.Compare(b.expected(), a.expected()) })
+		h.hands.Spread(len(longest), func(i int) { workInOrder(longest[i : i+1]) })
+	} else {
+		workInOrder(shards)
+	}
+	for _, w := range shards {
+		h.meters.fuel += w.spent
+		w.stepFuel += (w.spent/max(1, w.steps) - w.stepFuel) / 4
+		if w.posted = max(w.posted-w.steps, w.steps); w.turns.len() == 0 {
+			w.posted = 0
+		}
+	}
+}
+
+// expected guesses the fuel of a shard's next round.
+func (w *shard) expected() int64 { return min(w.posted*w.stepFuel, w.budget) }

@@ -1,0 +1,143 @@
+package host
+
+import (
+	"crypto/sha256"
+	"math"
+	"slices"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/store"
+)
+
+// Tasks are what the group needs each of its replicas to do outside the log. Replicas tell the leader how
+// far they are, and it sums that up in control.Observations.
+type Tasks struct {
+	Compile [][sha256.Size]byte
+	Copies  []Copy
+	Offers  map[grid.MoveID]Offer
+	// Kept says, from a move's takeover until it is settled, where a replica may keep the service as it arrived, for its peers.
+	Kept map[grid.MoveID]store.SpaceID
+	// Sealed has, from a move's seal until its takeover, the service as it will arrive, if this replica has verified that.
+	Sealed map[grid.MoveID]*store.Duplicate
+	// Lacking lists the moves whose writes are coming, or all have, and of which this replica has no verified copy.
+	Lacking []uint64
+	// Checks lists the moves that may not be sealed unless a majority has verified its copies.
+	Checks []Check
+	// Frozen lists, in order, the moves of which the leader is to say when a majority has frozen the same state.
+	Frozen []*control.Frozen
+	// Reach lists the groups of which the leader is to say whether they answer.
+	Reach []grid.GroupID
+	// Reached lists, in order, indices of which the leader is to say when they are stable, and the replicas have applied them.
+	Reached []uint64
+}
+
+// A Copy is a space to fetch from another group.
+type Copy struct {
+	Move           grid.MoveID
+	Source         grid.GroupID
+	Space          store.SpaceID
+	Bytes          int64
+	BytesPerSecond int64
+	Paused         bool
+	Load           float64 // the share of a core that the move takes off the source
+	// Until is the source's index up to which the copy must be brought. It is 0 until the replicas have said that
+	// they are near the end.
+	Until uint64
+	// Sealed says that the move may be committed at any time, so the copy is needed.
+	Sealed bool
+}
+
+// An Offer is a space that a destination may read, as it is at index Since or any later one.
+type Offer struct {
+	Space    store.SpaceID
+	Since    uint64
+	Bytes    int64        // about
+	InRounds bool         // its changes are kept too
+	Mirrored uint64       // the index at which its mirror started; 0 before that, and if the whole service goes as Changes
+	Reader   grid.GroupID // the destination, and no other group may read it
+}
+
+// A Check says what this replica has of a move's copy.
+type Check struct {
+	Move     grid.MoveID
+	Bytes    int64 // about
+	Verified bool
+	Lacking  bool // it has yet to fetch the copy, or the copy is wrong
+	Invalid  bool // it can't be counted on for this move
+	Passed   bool // a majority has verified its copies, and the source may freeze
+	Paused   bool
+	NoModule bool // the service's module has yet to be loaded
+}
+
+// offers returns the spaces that destinations may read.
+func (h *Host) offers() map[grid.MoveID]Offer {
+	offers := map[grid.MoveID]Offer{}
+	for move, d := range h.departures {
+		offers[move] = d.offer
+	}
+	for move, old := range h.oldCopies {
+		offers[move] = old.offer
+	}
+	return offers
+}
+
+// track tells the store of which spaces it is to keep the changes. Changes that are larger than the service aren't
+// worth keeping: it is cheaper to copy it again.
+//
+// On full disks a paused move keeps only what there is room for. One that runs may never end if it does the same, and
+// it is what brings the space back. So its changes go only once they are pushing the group well past refusing writes.
+func (h *Host) track() {
+	var spaces []store.Tracked
+	offers, disk := h.offers(), h.disk.usage()
+	for _, move := range inOrder(offers) {
+		if o := offers[move]; o.InRounds {
+			keep := max(o.Bytes, h.moves.KeptChangesBytes.Use())
+			if d := h.departures[move]; d != nil && d.paused || !disk.Allows(diskspace.LargeReply) {
+				keep = min(keep, disk.Room()/int64(len(offers)))
+			}
+			spaces = append(spaces, store.Tracked{Space: o.Space, KeepBytes: keep})
+		}
+	}
+	h.env.Store.Track(spaces)
+}
+
+// Tasks returns the tasks if they have changed since it was last called, and otherwise nil.
+func (h *Host) Tasks() *Tasks {
+	if !h.tasksChanged {
+		return nil
+	}
+	h.tasksChanged = false
+	c := &Tasks{Compile: h.compilingInOrder(), Offers: h.offers(), Kept: map[grid.MoveID]store.SpaceID{}, Sealed: map[grid.MoveID]*store.Duplicate{}}
+	for _, move := range inOrder(h.departures) {
+		d := h.departures[move]
+		if c.Reach = append(c.Reach, grid.Registry, d.destination); d.stage == frozen {
+			c.Frozen = append(c.Frozen, &control.Frozen{Move: uint64(move), Digest: d.service.sum.Digest})
+		}
+	}
+	for _, move := range inOrder(h.arrivals) {
+		a := h.arrivals[move]
+		fetching, wrong := a.copy.state == copyFetching, a.copy.state == copyWrong
+		if fetching && a.stage != refused && (a.stage >= finishingCopy || a.inRounds) {
+			c.Copies = append(c.Copies, Copy{move, a.source, a.service.space, a.bytes, a.bytesPerSecond, a.paused, a.load, a.copy.until, a.stage == sealed})
+		}
+		if a.following() && a.copy.state != copyVerified {
+			c.Lacking = append(c.Lacking, uint64(move))
+		} else if a.stage == sealed {
+			c.Sealed[move] = a.final(math.MaxUint64)
+		}
+		if a.stage == verifying || a.stage == awaitingSeal {
+			// Once the source may freeze, there is no time to fetch a copy again: the group would wait for it at the takeover.
+			invalid := wrong || fetching && a.stage == awaitingSeal
+			c.Checks = append(c.Checks, Check{move, a.bytes, a.copy.state == copyVerified, fetching || wrong, invalid, a.stage == awaitingSeal, a.paused, h.residences.awaitedBy(move) != nil})
+		}
+	}
+	for move, index := range h.settling {
+		c.Reached, c.Kept[move] = append(c.Reached, index), keptSpace(move)
+	}
+	slices.Sort(c.Reach)
+	slices.Sort(c.Reached)
+	c.Reach, c.Reached = slices.Compact(c.Reach), slices.Compact(c.Reached)
+	return c
+}

@@ -1,0 +1,152 @@
+package host
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/storage/store"
+)
+
+// Every row says whose its service is, and who else may call it. A client's call is checked when it reaches the owner, before it
+// takes any room there. A service's call is checked when its handler makes it, so one that has been sent is never turned away later.
+
+// A tenant is what a group keeps of one. The services that have none share the one with no name.
+// During a round, a shard changes only its own share of it.
+type tenant struct {
+	name     string
+	identity []byte // what handlers are told of a caller that is one of its services
+	private  access // that of all its services which are open to nobody
+	rows     int
+	quota    quota
+	served   int64                            // see shares.go
+	waiting  struct{ services, messages int } // when the round began
+	stored   tenantState
+	shares   [store.Parts]share
+}
+
+// An access is a row's control.Access, with its tenant looked up.
+type access struct {
+	*control.Access
+	tenant *tenant
+}
+
+// A tenantState is the part of a tenant that a checkpoint holds.
+type tenantState struct {
+	quota
+	lead int64
+}
+
+// tenants are all that a group has heard of.
+type tenants struct {
+	sorted    []*tenant // by name
+	floor     int64     // see shares.go
+	active    []*tenant // scratch for planRound
+	reporting []*tenant // by name: those whose use the registry may have to be told
+}
+
+func compareName(t *tenant, name string) int { return cmp.Compare(t.name, name) }
+
+// named makes the tenant if it is new.
+func (ts *tenants) named(name string) *tenant {
+	i, found := slices.BinarySearchFunc(ts.sorted, name, compareName)
+	if !found {
+		t := &tenant{name: name, identity: []byte(name + ":")}
+		if t.private.tenant = t; name != "" {
+			t.private.Access = &control.Access{Tenant: name}
+		}
+		for part := range t.shares {
+			t.shares[part].tenant = t
+		}
+		ts.sorted = slices.Insert(ts.sorted, i, t)
+	}
+	return ts.sorted[i]
+}
+
+// setAccess takes nil for a service that has no tenant, and is open to none.
+func (ts *tenants) setAccess(r *row, a *control.Access) {
+	if r.access != nil {
+		r.access.tenant.rows--
+	}
+	t := ts.named(a.GetTenant())
+	if t.rows, r.access = t.rows+1, &t.private; a.GetOpenToAll() || len(a.GetOpenTo()) > 0 {
+		r.access = &access{a, t}
+	}
+}
+
+func (a *access) admitsService(of *tenant) bool { return a.tenant == of || a.Admits([]byte(of.name)) }
+
+// join puts a service in its tenant's share of its shard. An arriving one may have no row before it is taken over.
+func (s *service) join(r *row) {
+	s.tenant = r.access.tenant
+	s.share = &s.tenant.shares[s.space.Part()]
+}
+
+// admitsClient refuses a client's call that may not enter a service's mailbox. The fields are those after the message's header.
+func (h *Host) admitsClient(r *row, message, fields []byte) bool {
+	if caller := grid.CallerOf(fields); !caller.Operator() && !r.access.Admits(caller.Tenant()) {
+		h.env.Note("call to a private service")
+		h.desk().refuse(message, grid.Private)
+		return false
+	}
+	return r.access.tenant.quota.paidAt <= h.env.Now || h.withinCPU(r.service, message)
+}
+
+// The table's space has three kinds of key: a service's id for its row, that and one more byte for its access, and the id 0
+// and a colon before a tenant's name.
+const (
+	rowKeyBytes     = 4
+	tenantKeyPrefix = "\x00\x00\x00\x00:"
+)
+
+// changeAccess follows setRow.
+func (h *Host) changeAccess(id grid.ServiceID, a *control.Access) {
+	r := &h.rows[id]
+	if a == nil && r.access.Access == nil || proto.Equal(a, r.access.Access) {
+		return
+	}
+	h.tenants.setAccess(r, a)
+	h.saveInTable(append(binary.BigEndian.AppendUint32(nil, uint32(id)), 'a'), a)
+}
+
+// saveInTable leaves no pair for an empty message, so the store is the same whenever a replica has saved.
+func (h *Host) saveInTable(key []byte, m proto.Message) {
+	if value := control.Append(nil, m); len(value) > 0 {
+		h.env.Store.Set(tableSpace, key, value)
+	} else {
+		h.env.Store.Unset(tableSpace, key)
+	}
+}
+
+func (h *Host) saveTenants() {
+	for _, t := range h.tenants.sorted {
+		if s := (tenantState{t.quota, max(0, t.served-h.tenants.floor)}); s != t.stored {
+			t.stored = s
+			h.saveInTable([]byte(tenantKeyPrefix+t.name), &control.TenantRecord{
+				Quota: s.told, Bytes: s.bytes, ReportedBytes: s.reportedBytes, UnreportedFuel: s.unreportedFuel,
+				ReportAt: int64(s.reportAt), PaidAt: int64(s.paidAt), Lead: s.lead,
+			})
+		}
+	}
+}
+
+// loadTenancy takes a pair of the table's space that is not a row.
+func (h *Host) loadTenancy(key, value []byte) {
+	a, record := new(control.Access), new(control.TenantRecord)
+	switch id := grid.ServiceID(binary.BigEndian.Uint32(key)); {
+	case id == 0 && proto.Unmarshal(value, record) == nil:
+		t := h.tenants.named(string(key[len(tenantKeyPrefix):]))
+		t.quota = quota{record.Quota, record.Bytes, record.ReportedBytes, record.UnreportedFuel, grid.Time(record.ReportAt), grid.Time(record.PaidAt)}
+		t.served, t.stored = record.Lead, tenantState{t.quota, record.Lead}
+		h.tenants.mayReport(t)
+	case h.knows(id) && proto.Unmarshal(value, a) == nil:
+		h.tenants.setAccess(&h.rows[id], a)
+	default:
+		h.env.Fail(fmt.Errorf("%w: the table's record %x", store.ErrDamaged, key))
+	}
+}

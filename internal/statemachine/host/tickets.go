@@ -1,0 +1,369 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/diskspace"
+)
+
+// MaxReplyWait bounds a service's own delay, so the time for a deferred reply runs only while the service could give it.
+//
+//   - A service with tickets has a pulse: a step in each half of ReplyGap. If that is far too late, the service could not run, and the
+//     time since its last step doesn't count for any of its tickets. Nor does a freeze or an election, however short. If it is
+//     late at all, the time since the last pulse counts as a moment.
+//   - Any outcome may be the one that brings the reply. So the time also stands still while the service waits for disk space, or for a callee
+//     that can't run. It asks after its callees at each pulse. A group that is down leaves the question unacknowledged, and one that is up
+//     answers only if the callee stands still, and says for how much longer. That only shrinks as it is passed on, so no circle keeps it up.
+//   - A hitch of a callee is too short for either. So a service that is asked after has a pulse too, and answers with its latest hitches (hitches.go).
+//   - It also stands still while an outcome that has been given is held up on its way, in a group that either end has left, and while
+//     the callee's group would still send one that way. Neither waits for any service, so neither can be part of a circle.
+//   - A reply may also come by a call back, from anywhere. So the time stands still while any group of the grid does (rollcall.go).
+//   - The calls and timers of the handler that put a reply off serve its ticket, and so do those of their handlers. The ticket
+//     doesn't expire while such a call has yet to be heard of, or such a timer is overdue, and it gets that time back. A callee's
+//     ticket is younger than the one that waits for it, so no two wait for each other.
+//
+// Some of each short pause still counts. A ticket with a timeout of its own (timeouts.go) depends on none of this.
+
+// replyClock is what tickets' deadlines are in.
+func (s *service) replyClock() grid.Time { return max(s.clock, s.countedTo).Add(-s.stoodStill) }
+
+// excuse takes a span of the service's clock out of its tickets' time. It may end in the future, and overlap earlier ones.
+func (s *service) excuse(from, to grid.Time) {
+	if s.tickets.len() > 0 && to > s.countedTo && !s.frozen() {
+		s.stoodStill += to.Sub(max(from, s.countedTo))
+		s.countedTo, s.unsaved = to, true
+	}
+}
+
+// A callee's trouble is found late, and its callers' callers hear of it a pulse later each. So it excuses this many
+// ReplyGaps before it is found, and after.
+const (
+	gapsBefore    = 2
+	gapsAfter     = 4
+	momentsPerGap = 16 // a pulse that is no later than a moment is on time
+	hopsPerGap    = 16 // each takes a little off, for word may be passed on in the entry in which it came
+)
+
+// standstill is for how long a service stands still once its trouble has been found.
+func (h *Host) standstill() time.Duration { return gapsAfter * h.limits.ReplyGap.Get() }
+
+// standStill excuses the span around some trouble, of which so much is left.
+func (s *service) standStill(left time.Duration) {
+	to := s.shard.env.Now.Add(s.shift + left)
+	s.excuse(to.Add(-(gapsBefore+gapsAfter)*s.shard.limits.ReplyGap.Get()), to)
+}
+
+func (s *service) nextPulse() grid.Time {
+	if s.tickets.len() == 0 && s.clock >= s.askedUntil || s.deleted {
+		return grid.Never
+	} else if s.afterElection() {
+		return s.countedTo
+	}
+	_, next := s.pulses()
+	return next
+}
+
+// pulses returns the times of the pulses around the service's last step. They are the same steady times for all services, so that
+// those share an entry. Each is at a random point of its period, so that no rhythm of pauses falls between them.
+func (s *service) pulses() (last, next grid.Time) {
+	period := grid.Time(s.shard.limits.ReplyGap.Get() / 2)
+	in := func(n grid.Time) grid.Time {
+		return (n*period + grid.Time(machine.Mix(machine.Mix(0, uint64(n)), 1)%uint64(period))).Add(s.shift)
+	}
+	n := s.clock.Add(-s.shift) / period
+	if in(n) <= s.clock {
+		n++
+	}
+	return in(n - 1), in(n)
+}
+
+// excuseLateness is for a step at which a pulse is due. One that is late shows only that the service can run at this moment. That
+// has to count for something, or a group whose entries are always slow would never end a forgotten reply.
+func (s *service) excuseLateness(clock grid.Time) {
+	last, pulse := s.pulses()
+	late, moment := clock.Sub(pulse), s.shard.limits.ReplyGap.Get()/momentsPerGap
+	if late > moment {
+		s.noteHitch(last, clock)
+	}
+	switch {
+	case s.afterElection() || s.shard.limits.ReplyGap.Exceeded(late):
+		s.excuse(s.clock, clock)
+	case late > moment:
+		s.shard.env.Note("pulse late")
+		s.excuse(min(max(last, s.countedTo).Add(moment), clock), clock)
+	}
+}
+
+// pulse looks for what keeps a service from replying.
+func (w *shard) pulse(s *service) {
+	heldUp := !w.diskAllows(diskspace.Growth) && s.waitsForDisks()
+	heldUp = heldUp || s.callees.len() > 0 && !w.diskAllows(diskspace.Outcome) // they are left in their streams
+	heldUp = heldUp || s.lacksRoom()                                           // the call that waits may be the one that brings the reply
+	w.charge(s.callees.len()*stepWork, 0)
+	var callees []calleeID
+	for id := range s.callees.rows.all {
+		callees = append(callees, id)
+	}
+	slices.Sort(callees)
+	epoch, recall := w.host.rows[s.id].Epoch, map[grid.ServiceID]bool{}
+	for _, id := range callees {
+		c, _ := s.callees.get(id)
+		to, owner := grid.ServiceID(id), w.host.rows[id].Owner
+		if heldUp = heldUp || c.given > 0 || w.host.silent(owner); w.host.flows(s.id, owner) {
+			w.send(&grid.Message{Kind: grid.KindAskAfter, To: to, From: s.id, Number: c.last, CallersEpoch: epoch, Body: wire.Uint(nil, w.env.Group)})
+			if w.recallDue(s, id, c) {
+				recall[to] = true
+			}
+		}
+	}
+	if len(recall) > 0 {
+		w.charge(s.pending.len()*reviewWork, 0)
+		w.inquire(s, false, func(callee grid.ServiceID) bool { return recall[callee] })
+	}
+	if w.callsRoll = true; heldUp {
+		s.standStill(w.host.standstill())
+	} else if left := w.host.roll.stillUntil.Sub(w.env.Now); left > 0 {
+		w.env.Note("grid stands still")
+		s.standStill(left)
+	}
+}
+
+// waitsForDisks reports whether the service has work that full disks may have put off.
+func (s *service) waitsForDisks() bool {
+	return s.kept.len() > 0 || s.timers.len() > 0 && s.timersWait > s.calendar.Add(-s.shard.limits.ReplyGap.Get())
+}
+
+// recallDue reports whether to ask a callee now for the outcomes that the service lacks. A group that either has left may have
+// them, and be down. The callee answers once its group knows both routes, so later outcomes come straight, and it is asked only once after
+// each move. Calls that end within a pulse need no question. Nor is one asked while the time stands still, for it might only be parked.
+func (w *shard) recallDue(s *service, id calleeID, c callee) (due bool) {
+	switch moves := uint64(w.host.rows[s.id].Epoch-1) + uint64(w.host.rows[id].Epoch-1); {
+	case moves == c.recalled || s.countedTo > s.clock:
+		return false
+	case !c.lasted:
+		c.lasted = true
+	default:
+		c.recalled, due = moves, true
+	}
+	s.callees.put(s, id, c)
+	return due
+}
+
+// onGiven takes the answer. Outcomes that came straight were ahead of it, and so were the copies of the others.
+func (w *shard) onGiven(s *service, m *grid.Message) {
+	c, ok := s.callees.get(calleeID(m.From))
+	if !ok {
+		return
+	}
+	deferred := readNumbers(m.Body)
+	var given []callNumber
+	for number, p := range s.pending.rows.all {
+		if p.callee == m.From && !p.given && uint64(number) <= m.Number && !deferred[uint64(number)] {
+			given = append(given, number)
+		}
+	}
+	w.charge((s.pending.len()+len(deferred))*reviewWork+len(given)*recordWork, 0)
+	slices.Sort(given)
+	for _, number := range given {
+		w.env.Note("outcome held up on its way")
+		p, _ := s.pending.get(number)
+		p.given = true
+		s.pending.put(s, number, p)
+	}
+	c.given += len(given)
+	s.callees.put(s, calleeID(m.From), c)
+}
+
+func (h *Host) silent(group grid.GroupID) bool {
+	return h.limits.ReplyGap.Exceeded(h.env.Streams.Waited(group))
+}
+
+// flows reports whether a service's message to a group would get its place on the stream next. Questions and answers must not pile up.
+func (h *Host) flows(from grid.ServiceID, to grid.GroupID) bool {
+	return !h.silent(to) && h.env.Streams.Waiting(from, to) == 0
+}
+
+// onAskAfter answers for a callee. The question never waits, since the next pulse brings another.
+func (h *Host) onAskAfter(message []byte) {
+	var m grid.Message
+	if m.Decode(message) != nil {
+		return
+	} else if m.To == 0 {
+		h.onRollCall(&m)
+		return
+	}
+	left, hitches := h.standstill(), []byte(nil)
+	if !h.knows(m.From) || m.CallersEpoch > h.rows[m.From].Epoch { // this group has yet to hear where outcomes should go
+		r := wire.Read(m.Body)
+		if group := r.Uint(); group < grid.MaxGroups && h.env.Streams.HasTaken(grid.GroupID(group)) && h.flows(m.To, grid.GroupID(group)) {
+			answer := grid.Message{Kind: grid.KindStandsStill, To: m.From, Epoch: m.CallersEpoch, From: m.To, Number: uint64(left)}
+			h.env.SendFor(m.To, grid.GroupID(group), answer.Append(nil))
+			return
+		} else if !h.knows(m.From) {
+			return
+		}
+	}
+	if h.knows(m.To) && m.Epoch <= h.rows[m.To].Epoch {
+		switch r := &h.rows[m.To]; {
+		case r.service == nil && !h.silent(r.Owner):
+			if h.flows(m.To, r.Owner) {
+				h.forward(r, message)
+			}
+			return
+		case r.service != nil && !r.service.frozen() && !r.service.misses(m.From, m.Number):
+			left = r.service.countedTo.Sub(h.env.Now.Add(r.service.shift)) - h.limits.ReplyGap.Get()/hopsPerGap
+			hitches = r.service.askedAfter()
+		}
+	}
+	if (left > 0 || hitches != nil) && h.flows(m.To, h.rows[m.From].Owner) {
+		h.desk().send(&grid.Message{Kind: grid.KindStandsStill, To: m.From, From: m.To, Number: uint64(max(left, 0)), Body: hitches})
+	}
+}
+
+// misses reports whether a caller's latest call is held up on its way, or by one before it. A group that the service has left may have it.
+func (s *service) misses(from grid.ServiceID, latest uint64) bool {
+	c, _ := s.callers.get(callerID(from))
+	return c.lastRun < latest && (s.mail.len() == 0 || len(s.early) > 0 || s.aside.byCaller[from] != nil)
+}
+
+// onStandsStill is dropped if the caller has moved, for it asks again.
+func (h *Host) onStandsStill(message []byte) {
+	var m grid.Message
+	if m.Decode(message) != nil {
+		return
+	} else if m.To == 0 { // the answer to a roll call
+		h.roll.stillUntil = h.env.Now.Add(h.standstill())
+	} else if h.knows(m.To) && h.rows[m.To].service != nil {
+		s := h.rows[m.To].service
+		if s.excuseHitches(m.Body); m.Number > 0 {
+			h.env.Note("callee stands still")
+			s.standStill(time.Duration(min(m.Number, uint64(h.standstill()))))
+		}
+	}
+}
+
+// excuseElection is for an election's entry, which has no time of its own. The outage ends with the next one that has.
+func (h *Host) excuseElection() {
+	for s := range h.services {
+		if s.tickets.len() > 0 && !s.frozen() {
+			s.updateTimes()
+			s.excuse(s.clock, s.clock+1)
+			s.enlist()
+		}
+	}
+}
+
+// afterElection reports whether the service has had no step since such an entry.
+func (s *service) afterElection() bool { return s.countedTo == s.clock+1 }
+
+// addTicket starts the time for a reply.
+func (s *service) addTicket(id ticketID, to asker) {
+	wait := s.shard.env.Limits.Client.MaxReplyWait.Get()
+	s.countTicket(to, +1)
+	s.noteLongCall(id, to)
+	s.tickets.put(s, id, ticket{to, s.replyClock().Add(wait)})
+	s.sweepBy(s.clock.Add(s.shard.limits.ReplyTick.Clamp(wait)))
+}
+
+func (s *service) countTicket(to asker, sign int) {
+	if to.service == 0 {
+		s.clientTickets += sign
+	}
+}
+
+// giveBack extends a ticket, if it is still there, by time in which it could only wait.
+func (s *service) giveBack(id ticketID, waited time.Duration) {
+	if t, ok := s.tickets.get(id); ok && waited > 0 {
+		t.deadline = min(t.deadline.Add(min(waited, grid.MaxSpan)), s.replyClock().Add(s.shard.env.Limits.Client.MaxReplyWait.Get()))
+		s.tickets.put(s, id, t)
+	}
+}
+
+// overdue returns for how long a timer may have been due, by the clock. A calendar that is ahead runs slower than that.
+func (s *service) overdue(t timer) time.Duration {
+	late := min(max(s.calendar.Sub(t.at), 0), grid.MaxSpan)
+	return late + late/(calendarSlack-1)
+}
+
+// waits returns for how long tickets have been waiting for something that serves them.
+func (w *shard) waits(s *service) map[ticketID]time.Duration {
+	w.charge((s.pending.len()+s.kept.len()+s.timers.len())*reviewWork, 0)
+	waits := map[ticketID]time.Duration{}
+	note := func(id ticketID, waited time.Duration) { waits[id] = max(waits[id], waited) }
+	for _, p := range s.pending.rows.all {
+		note(p.serves, grid.MaxSpan)
+	}
+	for _, k := range s.kept.rows.all {
+		note(k.serves, grid.MaxSpan)
+	}
+	for _, t := range s.timers.rows.all {
+		note(t.serves, s.overdue(t))
+	}
+	return waits
+}
+
+// expireTickets is part of a sweep, and returns when it wants the next.
+func (w *shard) expireTickets(s *service) grid.Time {
+	var waits map[ticketID]time.Duration
+	ids, next := due(s, func(yield func(ticketID, grid.Time) bool) {
+		for id, t := range s.tickets.rows.all {
+			at := t.deadline.Add(s.stoodStill)
+			if at <= s.clock && s.hasTimeout(id) {
+				at = grid.Never
+			}
+			if at <= s.clock && waits == nil {
+				waits = w.waits(s)
+			}
+			if s.deleted {
+				at = s.clock
+			} else if at <= s.clock && at.Add(waits[id]) > s.clock {
+				at = grid.Never
+			}
+			if !yield(id, at) {
+				return
+			}
+		}
+	}, func(at grid.Time) grid.Time { return at }, cmp.Compare)
+	for _, id := range ids {
+		w.charge(recordWork, 0)
+		w.env.Note("no reply")
+		w.env.Limits.Client.MaxReplyWait.Use()
+		w.redeem(s, id, grid.NoReply, nil)
+	}
+	if s.tickets.len() > 0 {
+		next = min(next, s.clock.Add(w.limits.ReplyTick.Clamp(w.env.Limits.Client.MaxReplyWait.Get())))
+	}
+	return next
+}
+
+// redeem gives the outcome that was put off.
+func (w *shard) redeem(s *service, id ticketID, status grid.Status, body []byte) {
+	t, _ := s.tickets.get(id)
+	s.tickets.remove(s, id)
+	s.countTicket(t.asker, -1)
+	s.cancelTimer(timerName{ticket: id})
+	if call := (clientCallID{t.session, t.number}); t.service == 0 {
+		// A ticket can outlast its call's record, and then its session. The name may then stand for another call.
+		known, ok := s.sessions.get(t.session)
+		if long := s.longCalls.remove(call, id); !ok || !readOutcome(s.savedOutcome(call)).awaits(id) {
+			if long {
+				w.concludeLongCall(s, t.asker, status, body)
+			}
+			return
+		}
+		s.dropOutcome(call, &known)
+		s.sessions.put(s, t.session, known)
+	}
+	w.conclude(s, &t.asker, status, body)
+}
+
+// awaits reports whether this is the record of the call that has that ticket.
+func (o outcome) awaits(id ticketID) bool {
+	r := wire.Read(o.body)
+	return o.status == deferred && ticketID(r.Uint()) == id
+}

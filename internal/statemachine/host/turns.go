@@ -1,0 +1,327 @@
+package host
+
+import (
+	"math"
+	"slices"
+
+	"meridian/internal/platform/admission"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
+	"meridian/internal/storage/store"
+)
+
+// longestRepayment is the most entries that slow services wait for an overrun to be made up for, however small the budget is.
+const longestRepayment = 1000
+
+// post puts a message in one of a service's mailboxes. A frozen service's mailboxes are where its calls are held.
+func (h *Host) post(s *service, message []byte) {
+	box := s.mailboxFor(message)
+	if s.frozen() {
+		h.env.Note("held")
+	}
+	if box.posted++; box.posted == 1 {
+		h.posted = append(h.posted, box)
+	}
+	box.add(message, h.env.Now)
+	s.countMail(message, +1)
+	s.enlist()
+}
+
+// copyWaiting copies the messages that have not run in their own entry. Each would keep all of that in memory.
+func (h *Host) copyWaiting() {
+	for _, box := range h.posted {
+		for i := max(0, box.len()-box.posted); i < box.len(); i++ {
+			*box.slot(i) = slices.Clone(*box.slot(i))
+		}
+		box.posted = 0
+	}
+	clear(h.posted)
+	h.posted = h.posted[:0]
+}
+
+func (s *service) mailboxFor(message []byte) *mailbox {
+	if isClientCall(message) {
+		return &s.clients
+	}
+	return &s.mail
+}
+
+// queued counts the messages in both of a service's mailboxes.
+func (s *service) queued() int { return s.mail.len() + s.clients.len() }
+
+// enlist puts a service in its ring. A frozen one never is.
+func (s *service) enlist() { s.enlistIn(&s.ring().woken) }
+
+func (s *service) enlistIn(q *queue[*service]) {
+	s.shard.posted++
+	if !s.inTurns && !s.frozen() {
+		s.inTurns = true
+		q.push(s)
+	}
+}
+
+func (s *service) delist() {
+	s.setTrials(0)
+	if s.inTurns {
+		s.inTurns = false
+		s.share.remove(s)
+	}
+}
+
+// A round is what the shards know of the rest of the group while they run: how things stood when they began.
+type round struct {
+	waiting, records, unanswered admission.Pool
+	allRecords                   admission.Pool // with the stranded calls
+	streams                      admission.Pool
+	budget                       int64      // of the whole entry
+	slowShard                    *shard     // the one that may run slow services, or nil
+	wary                         bool       // handlers run on trial
+	full                         []*service // those with work whose outcomes are over their share
+}
+
+// takeTurns serves the services that have work, in rounds, until the entry's fuel is spent. It returns when
+// it wants the next entry.
+func (h *Host) takeTurns(budget int64) grid.Time {
+	h.dropLapsedNotices()
+	h.countStranded()
+	h.noteSlowSteps()
+	whole, mostServed := budget, int64(0)
+	for budget > 0 {
+		h.planRound(budget)
+		waiting := h.waitingPool()
+		h.round = round{
+			waiting: waiting, records: h.unstrandedPool(), allRecords: h.recordPool(), unanswered: h.unansweredPool(), streams: h.streamPool(),
+			budget: whole, full: h.fullMailboxes(waiting), slowShard: h.chooseSlowShard(), wary: h.wary(),
+		}
+		var all [store.Parts]*shard
+		busy := all[:0]
+		for _, w := range h.shards {
+			if len(w.plan) > 0 {
+				busy = append(busy, w)
+			}
+		}
+		if len(busy) == 0 {
+			break
+		}
+		h.runRound(busy)
+		h.noteSlowSteps()
+		for _, w := range busy {
+			budget, mostServed = budget-w.spent, max(mostServed, h.settleRound(w))
+			if h.merge(w); h.overrun == 0 {
+				w.recallPassed()
+			}
+		}
+	}
+	// Each entry makes up for a budget's worth of overrun. So those that are queued behind a long one are short.
+	h.overrun = max(h.overrun-whole, 0)
+	if over := -budget; h.isLong(over) {
+		h.overrun = min(h.overrun+over, 2*sandbox.MaxFuel, longestRepayment*whole)
+	}
+	for _, w := range h.shards {
+		w.recallPassed()
+	}
+	h.raiseFloor(mostServed)
+	wake := grid.Never
+	for _, w := range h.shards {
+		if w.turns.len() > 0 {
+			h.limits.DefaultWork.Use()
+			wake = h.env.Now
+		} else if len(w.resting) > 0 {
+			wake = min(wake, h.env.Now.Add(h.limits.RestTime.Use()))
+		}
+		for _, s := range w.resting {
+			s.ring().busy.push(s)
+		}
+		w.resting = nil
+	}
+	return wake
+}
+
+// recallPassed gives the slow services that have been passed over their places at the front of the ring again.
+func (w *shard) recallPassed() {
+	for _, s := range slices.Backward(w.passed) {
+		s.ring().busy.pushFront(s)
+	}
+	w.passed = nil
+}
+
+// weight returns how many turns some of a tenant's services get, with so many messages waiting for them. Each gets one, or more if its
+// backlog is above the average. So backlogs that have built up together drain together, as if they were one queue in
+// order of arrival, and yet no service has less than half of an equal share. With equal turns the most called services
+// would finish last, and so would every client's call that needs one of them.
+func (h *Host) weight(t *tenant, services, messages int) int {
+	return max(services, min(messages*t.waiting.services/max(1, t.waiting.messages), services*h.limits.MaxTurns.Use()))
+}
+
+// work is a shard's part of a round. Shares that a long handler has left no time go first in a later one.
+func (w *shard) work() {
+	w.spent, w.steps = 0, 0
+	if w.watch != nil {
+		w.watch.Lap(math.MaxInt64) // what came before is no service's
+	}
+	for _, sh := range w.plan {
+		if before := w.spent; before < w.budget {
+			w.serve(sh)
+			sh.spent = w.spent - before
+		}
+	}
+	w.flushWrites()
+	w.returnPrograms()
+}
+
+// serve has a share's services take turns in their ring. A handler can't be stopped halfway,
+// so one that overruns its turn leaves a debt, paid by sitting turns out. Those count against the share's
+// budget, or a service that is alone in its shard would sit them all out at once, while other shards wait.
+func (w *shard) serve(sh *share) {
+	before := w.spent
+	w.limit = before + sh.budget
+	turnWork, satOut := fuel(w.limits.TurnWork.Use()), int64(0)
+	for sh.len() > 0 && !w.done(satOut) {
+		from := sh.next(w.spent-before, sh.budget)
+		s := from.pop()
+		if s.slow() && w != w.host.round.slowShard {
+			w.passed = append(w.passed, s)
+			continue
+		}
+		if s.debt >= 0 { // otherwise it goes on with a turn that the last round cut short
+			turn := turnWork * int64(w.host.weight(sh.tenant, 1, s.queued()))
+			satOut += min(s.debt, turn)
+			s.debt -= turn
+		}
+		idle := w.turn(s, satOut-turnWork)
+		switch {
+		case idle:
+			w.holding = w.holding || s.clients.len() > 0
+			if s.inTurns, s.wokenTurns = false, 0; s.alarm != s.nextAlarm() {
+				w.rearm = append(w.rearm, s)
+			}
+		case s.sitsOut():
+			w.resting = append(w.resting, s)
+		case s.debt < 0:
+			from.pushFront(s)
+			continue
+		default:
+			sh.putBack(s, from)
+		}
+		s.debt = max(s.debt, 0)
+	}
+}
+
+// done reports whether the round is over for the share at hand, with some more fuel counted as spent.
+func (w *shard) done(more int64) bool {
+	return w.spent+more >= w.limit || w.limits.RoundBytes.Reached(len(w.sent.data)) || w.wroteEnough()
+}
+
+// sitsOut reports whether a service must wait for what it has written to be sent or stored, for its module, for its tenant's quota, or for having held up the group.
+func (s *service) sitsOut() bool {
+	return s.slowed() || s.waitsForStream() || s.waitsForStore() || s.waitsForModule() || s.waitsForQuota() || s.shard.env.Now < s.restUntil
+}
+
+// turn runs a service until its turn or the round is over, and reports whether it has nothing left that it may do.
+func (w *shard) turn(s *service, more int64) (idle bool) {
+	held := false
+	for s.debt < 0 && !idle && !s.sitsOut() && !w.done(more) && (!s.suspect() || w == w.host.round.slowShard) {
+		held = held || s.clientsNext() && s.holdsClients()
+		w.charged, w.cutShort, w.noRoom = 0, false, false
+		used := w.step(s, !held && s.clientsNext())
+		w.countTrial(s, used)
+		if w.limits.MaxUnsavedRecords.Exceeded(s.unsavedRecords) {
+			s.save()
+		}
+		used = w.bill(s, used+w.charged)
+		s.debt, w.spent, idle = s.debt+used, w.spent+used, used == 0
+		s.meter.fuel += used
+		w.observeStep(s, used)
+	}
+	w.observeHold(s, held)
+	s.chargeRecords(s.recordBytes())
+	return idle
+}
+
+// clientsNext reports whether the next message is to be a client's call. While both mailboxes have messages, they get
+// equal time. If they took turns, each call that only has to be rejected for its deadline would wait for one that runs.
+func (s *service) clientsNext() bool {
+	return s.clients.len() > 0 && (s.mail.len() == 0 || s.clientsAhead <= 0)
+}
+
+// step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
+func (w *shard) step(s *service, client bool) int64 {
+	clock, calendar := s.times()
+	line := w.findLine(s, clock)
+	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || line || s.mail.len() > 0
+	kept := s.nextKept().at <= calendar
+	pulse := s.nextPulse() <= clock
+	if !pulse && !sweep && !timer && !kept && !mail && s.deletion == nil {
+		return 0
+	}
+	if s.updateTimes(); pulse && s.tickets.len() > 0 {
+		w.pulse(s)
+	}
+	if !sweep && !timer && !kept && !mail && s.deletion == nil {
+		return stepWork
+	}
+	s.handled++
+	w.steps++
+	switch {
+	case s.deletion != nil:
+		w.buryPage(s)
+		return stepWork
+	case sweep:
+		return stepWork + w.sweep(s)
+	case !timer && !kept || mail && s.handled%2 == 1: // none may starve the others
+	case kept && (!timer || s.handled%4 < 2):
+		return stepWork + w.hearAgain(s)
+	default:
+		return stepWork + w.fireTimer(s)
+	}
+	if line && (!client && s.mail.len() == 0 || s.handled%4 < 2) {
+		return w.takeFromLine(s)
+	}
+	return w.takeMessage(s, client)
+}
+
+// takeMessage handles the next message of one of a service's mailboxes, and returns its cost in fuel.
+func (w *shard) takeMessage(s *service, client bool) (used int64) {
+	box, unspilled := &s.mail, len(w.unspilled)
+	if client {
+		box = &s.clients
+	}
+	estimate, movedAt := box.estimate, box.movedAt
+	message := s.take(box)
+	if client {
+		used = stepWork + w.onClientCall(s, message)
+	} else if l := s.lineFor(message); l != nil {
+		s.joinLine(l, message)
+		used = stepWork
+	} else {
+		used = stepWork + w.onMessage(s, message)
+	}
+	if w.noRoom && client {
+		s.drawn[fromClients] = 0
+		w.refuse(message, grid.NoRoomToReply)
+	} else if w.noRoom {
+		w.env.Note("call set aside")
+		w.unspilled = w.unspilled[:unspilled]
+		w.setAside(s, message)
+	}
+	switch {
+	case w.cutShort:
+		w.unspilled, box.estimate, box.movedAt = w.unspilled[:unspilled], estimate, movedAt
+		box.pushFront(message)
+		s.countMail(message, +1)
+	case client:
+		s.clientsAhead += used
+	case s.clientsAhead > 0:
+		s.clientsAhead -= used // clients that are held save up no time
+	}
+	if s.mail.len() == 0 {
+		s.clientsAhead = 0
+	}
+	return used
+}
+
+func (s *service) take(from *mailbox) []byte {
+	message := from.take(s.shard.env.Now)
+	s.countMail(message, -1)
+	return message
+}

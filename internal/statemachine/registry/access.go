@@ -1,0 +1,174 @@
+package registry
+
+import (
+	"fmt"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/request"
+)
+
+const (
+	defaultAuditLimit = 100
+	maxAuditLimit     = 10_000
+)
+
+// audit records a change, who asked for it, and the order that it started, if any.
+func (r *Registry) audit(c *request.Command, order uint64, action, format string, args ...any) {
+	r.state.LastAudit++
+	number := r.state.LastAudit
+	r.shelf.put(key(auditKeys, number), &apiv1.AuditRecord{
+		Number: number, At: r.now(), Subject: c.Subject, Tenant: c.Tenant, Token: c.Token, Order: order,
+		Action: action, Detail: fmt.Sprintf("%.1000s", fmt.Sprintf(format, args...)),
+	})
+	if r.limits.MaxAuditRecords.Exceeded(number) {
+		r.shelf.delete(key(auditKeys, number-r.limits.MaxAuditRecords.Get()))
+	}
+}
+
+func (r *Registry) listAudit(q *apiv1.AuditRequest) *apiv1.AuditResponse {
+	number, limit := r.state.LastAudit, defaultAuditLimit
+	if q.Before != 0 {
+		number = min(number, q.Before-1)
+	}
+	if q.Limit != 0 {
+		limit = min(int(q.Limit), maxAuditLimit)
+	}
+	response := new(apiv1.AuditResponse)
+	for ; len(response.Records) < limit; number-- {
+		record := new(apiv1.AuditRecord)
+		if !r.shelf.get(key(auditKeys, number), record) {
+			break
+		}
+		response.Records = append(response.Records, record)
+	}
+	return response
+}
+
+// Gateways sign and check tokens. The registry never sees one: it lists them, and says which are revoked.
+
+func (r *Registry) issueToken(c *request.Command, t *apiv1.Token) error {
+	if t.Id == "" || len(t.Id) > maxNameBytes || len(t.Subject) > maxNameBytes {
+		return invalid("a token has an id and a subject of at most %d bytes", maxNameBytes)
+	}
+	if r.shelf.get(named(tokenKeys, t.Id), new(apiv1.Token)) {
+		return request.Refuse(request.Response_EXISTS, "there is a token %q already", t.Id)
+	}
+	if err := r.checkTenantsToken(t); err != nil {
+		return err
+	}
+	// The other half of the room is for revocations, which must not be crowded out.
+	if err := r.roomForToken(uint32(r.limits.MaxTokens.Get() / 2)); err != nil {
+		return err
+	}
+	t.IssuedBy, t.Revoked = c.Subject, false
+	r.shelf.put(named(tokenKeys, t.Id), t)
+	of := ""
+	if t.Tenant != "" {
+		of = ", tenant " + t.Tenant
+	}
+	r.audit(c, 0, "issue-token", "%s for %s, role %s%s", t.Id, t.Subject, t.Role, of)
+	return nil
+}
+
+// checkTenantsToken also refuses a token whose parent has been revoked, which a gateway may not know yet.
+func (r *Registry) checkTenantsToken(t *apiv1.Token) error {
+	if t.Tenant == "" {
+		return nil
+	}
+	if _, err := r.liveTenant(t.Tenant); err != nil || t.Parent == "" {
+		return err
+	}
+	if _, revoked := r.shelf.getBytes(named(revokedKeys, t.Parent)); revoked {
+		return forbidden("the token has been revoked")
+	}
+	return r.vetTokenShare(t.Tenant)
+}
+
+// revokeToken can be told to take an id that it doesn't know, since a token can be made with the grid's key alone.
+func (r *Registry) revokeToken(c *request.Command, q *apiv1.RevokeTokenRequest) error {
+	id := q.Id
+	if id == "" || len(id) > maxNameBytes {
+		return invalid("%.64q is not a token's id", id)
+	}
+	t := &apiv1.Token{Id: id}
+	if !r.shelf.get(named(tokenKeys, id), t) || c.Tenant != "" && t.Tenant != c.Tenant {
+		if !q.Unlisted || c.Tenant != "" {
+			return notFound("nothing was revoked: no listed token has this id: see meridian token list, or give the token itself")
+		}
+		if err := r.roomForToken(uint32(r.limits.MaxTokens.Get())); err != nil {
+			return err
+		}
+	}
+	for _, t := range r.withDescendants(t) {
+		t.Revoked = true
+		r.shelf.put(named(tokenKeys, t.Id), t)
+		r.shelf.putBytes(named(revokedKeys, t.Id), []byte(t.Id))
+	}
+	r.audit(c, 0, "revoke-token", "%s", id)
+	return nil
+}
+
+// withDescendants returns a token, those that it has made for its tenant, and so on. A thief could otherwise outlast a revocation.
+func (r *Registry) withDescendants(t *apiv1.Token) []*apiv1.Token {
+	family, children := []*apiv1.Token{t}, map[string][]*apiv1.Token{}
+	if t.Tenant == "" || t.Revoked {
+		return family
+	}
+	for _, other := range r.findTokens(func(other *apiv1.Token) bool { return other.Tenant == t.Tenant }) {
+		children[other.Parent] = append(children[other.Parent], other)
+	}
+	for i := 0; i < len(family); i++ {
+		family = append(family, children[family[i].Id]...)
+		delete(children, family[i].Id)
+	}
+	return family
+}
+
+// roomForToken counts one more token. Expired ones are dropped only when their room is needed, and by
+// the settled wall time, so that a jump of the clock doesn't bring a revoked token back.
+func (r *Registry) roomForToken(limit uint32) error {
+	if r.state.Tokens >= limit {
+		r.limits.MaxTokens.Use()
+		r.forgetTokens(func(t *apiv1.Token) bool { return expiredBy(t, r.env.SettledWall()) })
+	}
+	if r.state.Tokens >= limit {
+		return request.Refuse(request.Response_FULL, "the registry lists %d tokens that have not expired, and has no room for more", r.state.Tokens)
+	}
+	r.state.Tokens++
+	return nil
+}
+
+func (r *Registry) forgetTokens(unwanted func(*apiv1.Token) bool) {
+	for _, t := range r.findTokens(unwanted) {
+		r.shelf.delete(named(tokenKeys, t.Id))
+		r.shelf.delete(named(revokedKeys, t.Id))
+		r.state.Tokens--
+	}
+}
+
+func (r *Registry) findTokens(wanted func(*apiv1.Token) bool) (found []*apiv1.Token) {
+	for t := range each[apiv1.Token](r.shelf, key(tokenKeys), nil) {
+		if wanted(t) {
+			found = append(found, t)
+		}
+	}
+	return found
+}
+
+func expiredBy(t *apiv1.Token, wall grid.Time) bool {
+	return t.Expires != nil && t.Expires.AsTime().Before(time.Unix(0, int64(wall)))
+}
+
+func (r *Registry) listTokens(in scope) *apiv1.ListTokensResponse {
+	return &apiv1.ListTokensResponse{Tokens: r.findTokens(func(t *apiv1.Token) bool { return in.has(t.Tenant) && !expiredBy(t, r.env.Wall()) })}
+}
+
+func (r *Registry) revocations() *request.Revocations {
+	revoked := &request.Revocations{TenantsVersion: r.state.TenantsVersion}
+	for _, id := range r.shelf.scan(key(revokedKeys), nil) {
+		revoked.Ids = append(revoked.Ids, string(id))
+	}
+	return revoked
+}

@@ -1,0 +1,134 @@
+package registry
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// Every gateway runs an autopilot, since only gateways see the groups' loads. The registry holds their
+// settings and their one budget, and has the last word on each of their orders. These times are the
+// group's steady time, and not the registry's own clock, because they have to pass while the registry is idle.
+
+const budgetPeriod = time.Hour
+
+// The autopilot starts off. On, it cools a hot group with nobody watching: in one run of hot-group it moved 34 services, and
+// cleared the backlog 6 s after the overload began, though the p99 missed the target for relief (docs/performance.md). It is
+// off because it moves services that nobody asked to move, at times many for little gain (106 in one run). Turn it on, with
+// a budget and with the services pinned that must stay, if loads shift faster than an operator can follow. See
+// journal/choosing-moves.md.
+func newAutopilot() *record.Autopilot {
+	return &record.Autopilot{View: &apiv1.Autopilot{
+		Hot:          0.75,
+		MovesPerHour: 1000,
+		BytesPerHour: 32 << 30,
+		CoolDown:     durationpb.New(5 * time.Second),
+		Rest:         durationpb.New(30 * time.Minute),
+	}}
+}
+
+func (r *Registry) setAutopilot(c *request.Command, set *apiv1.SetAutopilotRequest) (*apiv1.Autopilot, error) {
+	a := r.state.Autopilot
+	if err := checkAsOf(c, a.SetAsOf, "the autopilot"); err != nil {
+		return nil, err
+	}
+	v := proto.CloneOf(a.View)
+	override(&v.On, set.On)
+	override(&v.Hot, set.Hot)
+	override(&v.MovesPerHour, set.MovesPerHour)
+	override(&v.BytesPerHour, set.BytesPerHour)
+	if set.CoolDown != nil {
+		v.CoolDown = set.CoolDown
+	}
+	if set.Rest != nil {
+		v.Rest = set.Rest
+	}
+	if !(v.Hot > 0 && v.Hot <= 1) || v.BytesPerHour < 0 || v.CoolDown.AsDuration() < 0 || v.Rest.AsDuration() < 0 {
+		return nil, invalid("hot is above 0 and at most 1, and no budget or time is negative")
+	}
+	a.View, a.SetAsOf = v, max(a.SetAsOf, c.AsOf)
+	r.audit(c, 0, "autopilot", "on=%t hot=%g moves/h=%d bytes/h=%d cool-down=%v rest=%v",
+		v.On, v.Hot, v.MovesPerHour, v.BytesPerHour, v.CoolDown.AsDuration(), v.Rest.AsDuration())
+	return r.describeAutopilot(r.env.Now), nil
+}
+
+func override[T any](setting, given *T) {
+	if given != nil {
+		*setting = *given
+	}
+}
+
+func (r *Registry) describeAutopilot(now grid.Time) *apiv1.Autopilot {
+	v := proto.CloneOf(r.state.Autopilot.View)
+	for _, s := range r.state.Autopilot.Spent {
+		if !lapsed(s, now) {
+			v.MovesSpent += s.Moves
+			v.BytesSpent += s.Bytes
+		}
+	}
+	return v
+}
+
+func lapsed(s *record.Spending, now grid.Time) bool { return now.Sub(grid.Time(s.At)) >= budgetPeriod }
+
+func (r *Registry) resting(s *record.Service, now grid.Time) bool {
+	return s.MovedAt != 0 && now.Sub(grid.Time(s.MovedAt)) < r.state.Autopilot.View.Rest.AsDuration()
+}
+
+func (r *Registry) autopilotMayOrder(now grid.Time) error {
+	switch a := r.state.Autopilot; {
+	case !a.View.On:
+		return conflict("the autopilot is off")
+	case a.Running > 0 || a.EndedAt != 0 && now.Sub(grid.Time(a.EndedAt)) < a.View.CoolDown.AsDuration():
+		return conflict("the autopilot is cooling down after order %d", a.View.LastOrder)
+	}
+	return nil
+}
+
+func (r *Registry) vetAutopilot(after uint64, moves []*record.Move) error {
+	if err := r.autopilotMayOrder(r.env.Now); err != nil {
+		return err
+	}
+	v, cost := r.describeAutopilot(r.env.Now), r.spending(moves)
+	if after != v.LastOrder {
+		return conflict("another gateway's autopilot has given order %d since", v.LastOrder)
+	}
+	if uint64(v.MovesSpent)+uint64(cost.Moves) > uint64(v.MovesPerHour) || cost.Bytes > v.BytesPerHour-v.BytesSpent {
+		return conflict("the order is beyond the autopilot's budget")
+	}
+	for _, m := range moves {
+		if s := r.services[m.Service-1]; s.Pinned || r.resting(s, r.env.Now) {
+			return conflict("%q is pinned, or has moved lately", s.Address)
+		}
+	}
+	return nil
+}
+
+func (r *Registry) spending(moves []*record.Move) *record.Spending {
+	s := &record.Spending{At: int64(r.env.Now), Moves: uint32(len(moves))}
+	for _, m := range moves {
+		s.Bytes += m.View.Bytes
+	}
+	return s
+}
+
+func (r *Registry) chargeAutopilot(order uint64, moves []*record.Move) {
+	a := r.state.Autopilot
+	a.Spent = slices.DeleteFunc(a.Spent, func(s *record.Spending) bool { return lapsed(s, r.env.Now) })
+	a.Spent = append(a.Spent, r.spending(moves))
+	a.Running, a.View.LastOrder, a.View.LastOrderAt = uint32(len(moves)), order, r.now()
+}
+
+func (r *Registry) autopilotMoveEnded(order uint64) {
+	if a := r.state.Autopilot; order == a.View.LastOrder {
+		a.Running--
+		a.EndedAt = int64(r.env.Now)
+	}
+}

@@ -1,0 +1,233 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/storage/diskspace"
+)
+
+// deploy creates all of its services in one version, or none.
+func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.DeployResponse, []uint32, error) {
+	module := d.Module.Hash
+	if err := vetOwners(c, d.Services); err != nil {
+		return nil, nil, err
+	}
+	if s := r.begunImport(d); s != nil && (c.Operator && s.Creator == ownerOf(c, d.Services[0]) || !c.Operator && owns(c, s)) { // another's could have any code, and is theirs to export
+		return &apiv1.DeployResponse{Module: s.Module, Version: s.Version, Services: []*apiv1.Service{r.describeNew(s)}}, []uint32{s.Owner}, nil
+	}
+	if err := r.vetNewServices(c, d); err != nil {
+		return nil, nil, err
+	}
+	if len(d.Services) > 0 {
+		if err := cmp.Or(r.vetAddressShare(c, len(d.Services)), r.vetModuleShare(c, module, nil)); err != nil {
+			return nil, nil, err
+		}
+	}
+	places, err := r.place(c, d.Services, module)
+	if err != nil {
+		return nil, nil, err
+	}
+	owners := slices.Compact(slices.Sorted(slices.Values(places)))
+	if err := r.requireModule(module, owners); err != nil {
+		return nil, nil, err
+	}
+	if len(d.Services) == 0 {
+		return &apiv1.DeployResponse{Module: module}, nil, nil
+	}
+	r.state.Version++
+	response := &apiv1.DeployResponse{Module: module, Version: r.state.Version}
+	for i, wanted := range d.Services {
+		s := &record.Service{Id: uint32(len(r.services) + 1), Address: wanted.Address, Owner: places[i], Epoch: 1, Module: module, Creator: ownerOf(c, wanted)}
+		s.Tenant = r.tenantAt(s.Address)
+		r.services = append(r.services, s)
+		if wanted.Importing {
+			s.Export = wanted.Export
+		}
+		r.addresses.Set(s.Address, s)
+		r.group(s.Owner).Services++
+		r.publish(s, s.Owner).Importing = wanted.Importing
+		response.Services = append(response.Services, r.describeNew(s))
+	}
+	r.audit(c, 0, "deploy", "module %.6x: %s", module, some(len(d.Services), func(i int) string { return d.Services[i].Address }))
+	return response, owners, nil
+}
+
+// begunImport returns the service that an earlier try of the same import has made, unless that is not where it is wanted.
+func (r *Registry) begunImport(d *apiv1.DeployRequest) *record.Service {
+	if len(d.Services) != 1 {
+		return nil
+	}
+	wanted := d.Services[0]
+	s, err := r.live(wanted.Address)
+	if err != nil || !wanted.Importing || s.Export == "" || s.Export != wanted.Export || wanted.Group != nil && wanted.GetGroup() != s.Owner {
+		return nil
+	}
+	return s
+}
+
+func (r *Registry) vetNewServices(c *request.Command, d *apiv1.DeployRequest) error {
+	switch {
+	case r.limits.MaxBatch.Exceeded(len(d.Services)):
+		return invalid("deploy at most %d services at a time", r.limits.MaxBatch.Get())
+	case r.limits.MaxServices.Exceeded(len(r.services) + len(d.Services)):
+		return request.Refuse(request.Response_FULL, "a grid has room for %d addresses", r.limits.MaxServices.Get())
+	}
+	if err := r.vetDisks(diskspace.Growth, 0); err != nil && len(d.Services) > 0 {
+		return err
+	}
+	seen, byTenant := make(map[string]bool, len(d.Services)), map[string]int{}
+	for _, s := range d.Services {
+		if err := r.checkPrefix(c, s.Address); err != nil {
+			return err
+		}
+		old, taken := r.addresses.Get(s.Address)
+		switch {
+		case !validAddress(s.Address):
+			return invalid("%.*q is not an address: use up to %d letters, digits and . _ - :", grid.MaxAddressBytes, s.Address, grid.MaxAddressBytes)
+		case s.Address == r.tenantAt(s.Address)+":" && s.Address != ":":
+			return invalid("%q is only a tenant's prefix: add a name", s.Address)
+		case s.Tenant != "" && s.Tenant != r.tenantAt(s.Address):
+			return conflict("%q would not belong to the tenant %.64q: create that first, or choose another address", s.Address, s.Tenant)
+		case len(s.Export) > maxNameBytes:
+			return invalid("an export's name has at most %d bytes", maxNameBytes)
+		case seen[s.Address]:
+			return invalid("%q is named twice", s.Address)
+		case taken && old.Deleted:
+			return request.Refuse(request.Response_EXISTS, "%q was deleted, and an address is never used again: choose another", s.Address)
+		case taken:
+			return request.Refuse(request.Response_EXISTS, "%q exists, on group %d: upgrade it, or choose another address", s.Address, old.Owner)
+		}
+		seen[s.Address] = true
+		byTenant[r.tenantAt(s.Address)]++
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(byTenant)) {
+		if err := r.checkQuotasFor(tenant, byTenant[tenant], d.Module.Hash, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// validAddress allows what needs no escaping as part of a URL's path.
+func validAddress(address string) bool {
+	return len(address) <= grid.MaxAddressBytes && strings.Trim(address, ".") != "" && !strings.ContainsFunc(address, func(c rune) bool {
+		return !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || strings.ContainsRune("._-:", c))
+	})
+}
+
+// place returns a group for each service: the one that it names, or else the emptiest that isn't down and has room for the module.
+func (r *Registry) place(c *request.Command, services []*apiv1.NewService, module []byte) ([]uint32, error) {
+	places := make([]uint32, len(services))
+	var added [grid.MaxGroups]uint32
+	open, arriving := r.openGroups(), r.arriving()
+	if up := slices.DeleteFunc(slices.Clone(open), func(g *record.Group) bool { return slices.Contains(c.Down, g.Id) }); len(up) > 0 {
+		open = up
+	}
+	room := r.moduleRoom(c, nil)
+	open, noRoom := room.among(open, module)
+	for i, s := range services {
+		switch {
+		case s.Group != nil:
+			if err := r.takesServices(s.GetGroup()); err != nil {
+				return nil, err
+			}
+			if places[i] = s.GetGroup(); added[places[i]] == 0 {
+				if err := room.vet(places[i], module); err != nil {
+					return nil, err
+				}
+			}
+		case noRoom != nil:
+			return nil, noRoom
+		case len(open) == 0:
+			return nil, conflict("no group takes services: add one")
+		default:
+			places[i] = slices.MinFunc(open, func(a, b *record.Group) int {
+				return int(a.Services+added[a.Id]) - int(b.Services+added[b.Id])
+			}).Id
+		}
+		added[places[i]]++
+		if err := r.roomInGroup(places[i], int(added[places[i]])+arriving[places[i]]); err != nil {
+			return nil, err
+		}
+	}
+	return places, nil
+}
+
+func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.UpgradeResponse, []uint32, error) {
+	if err := r.mayChange(c, u.Address); err != nil {
+		return nil, nil, err
+	}
+	s, err := r.still(u.Address)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := cmp.Or(checkAsOf(c, s.ModuleAsOf, "%q", s.Address), r.vetDisks(diskspace.ClientCall, 0), r.vetModuleShare(c, u.Module.Hash, s)); err != nil {
+		return nil, nil, err
+	}
+	if err := r.checkQuotasFor(s.Tenant, 0, u.Module.Hash, s); err != nil {
+		return nil, nil, err
+	}
+	if err := r.moduleRoom(c, s).vet(s.Owner, u.Module.Hash); err != nil {
+		return nil, nil, err
+	}
+	owners := []uint32{s.Owner}
+	if err := r.requireModule(u.Module.Hash, owners); err != nil {
+		return nil, nil, err
+	}
+	r.audit(c, 0, "upgrade", "%s from module %.6x to %.6x", s.Address, s.Module, u.Module.Hash)
+	r.state.Version++
+	s.Upgraded, s.ModuleAsOf = r.state.Version, max(s.ModuleAsOf, c.AsOf)
+	s.Module, r.untidied = u.Module.Hash, append(r.untidied, s.Owner)
+	r.publish(s, s.Owner)
+	return &apiv1.UpgradeResponse{Service: r.describe(s), Version: r.state.Version}, owners, nil
+}
+
+// delete leaves the service its owner, which goes on rejecting the calls that reach it.
+//
+// A move that is committed doesn't stand in the way. Its destination is the owner, and if that is gone for good, the
+// move ends only when the group is retired, for which it must have no services.
+func (r *Registry) delete(c *request.Command, address string) (*apiv1.DeleteResponse, []uint32, error) {
+	if err := r.mayChange(c, address); err != nil {
+		return nil, nil, err
+	}
+	s, err := r.live(address)
+	if err == nil && r.moving[s.Id] != nil && undecided(r.moving[s.Id]) {
+		_, err = r.still(address)
+	}
+	if err == nil {
+		err = checkAsOf(c, max(s.PinnedAsOf, s.ModuleAsOf, s.OrderedAsOf), "%q", address)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	r.audit(c, 0, "delete", "%s", address)
+	r.state.Version++
+	s.Deleted, s.Pinned, r.untidied = true, false, append(r.untidied, s.Owner)
+	r.group(s.Owner).Services--
+	r.publish(s, s.Owner)
+	return &apiv1.DeleteResponse{Version: r.state.Version}, []uint32{s.Owner}, nil
+}
+
+// some names the first few of n things.
+func some(n int, name func(i int) string) string {
+	const few = 5
+	if n == 0 {
+		return "nothing"
+	}
+	names := make([]string, min(n, few))
+	for i := range names {
+		names[i] = name(i)
+	}
+	if n > few {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), n-few)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,352 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/storage/diskspace"
+)
+
+// A draft is an order that has been checked, move by move, and has changed nothing yet.
+type draft struct {
+	r        *Registry
+	command  *request.Command // nil in a dry run
+	rate     int64
+	sizes    map[uint32]*request.Size
+	named    map[string]bool
+	arriving map[uint32]int // by group, with this order's
+	modules  moduleRoom     // likewise
+	moves    []*record.Move
+	refusals []*apiv1.Refusal
+
+	addresses []string // all that it speaks of: moved, refused or in place
+}
+
+// order queues the moves that are possible, and refuses each of the others with its reason.
+func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResponse, error) {
+	wanted := o.GetRequest()
+	order := &record.Order{Key: wanted.GetKey(), Fingerprint: fingerprint(askedOf(o))}
+	if earlier := new(record.Order); order.Key != "" && r.shelf.get(named(orderKeyKeys, order.Key), earlier) {
+		if earlier.Fingerprint != order.Fingerprint {
+			return nil, keyTaken(order.Key)
+		}
+		return r.orderAgain(earlier.Id)
+	}
+	d, err := r.draft(c, o)
+	if err == nil && o.AutopilotAfter != nil {
+		err = r.vetAutopilot(o.GetAutopilotAfter(), d.moves)
+	}
+	if err != nil {
+		return nil, err
+	}
+	d.shutOutOlderOrders(wanted.GetKeepOthers())
+	response := &apiv1.OrderResponse{Refusals: d.refusals, Sequence: r.env.Index}
+	if len(d.moves) == 0 {
+		return response, nil
+	}
+	order.Refusals = d.refusals
+	r.launch(c, order, d.moves)
+	if o.AutopilotAfter != nil {
+		r.chargeAutopilot(order.Id, d.moves)
+	}
+	response.Order, response.Moves = order.Id, r.views(d.moves)
+	return response, nil
+}
+
+// launch numbers an order and its moves, and queues them.
+func (r *Registry) launch(c *request.Command, order *record.Order, moves []*record.Move) {
+	r.state.LastOrder++
+	order.Id, order.FirstMove, order.Moves = r.state.LastOrder, r.state.LastMove+1, uint32(len(moves))
+	r.shelf.put(key(orderKeys, order.Id), order)
+	if order.Key != "" {
+		r.shelf.put(named(orderKeyKeys, order.Key), &record.Order{Id: order.Id, Fingerprint: order.Fingerprint})
+	}
+	for _, m := range moves {
+		r.state.LastMove++
+		m.View.Id, m.View.Order = r.state.LastMove, order.Id
+		r.queue(m)
+	}
+	r.audit(c, order.Id, "order", "%s", some(len(moves), func(i int) string {
+		v := moves[i].View
+		return fmt.Sprintf("%s from %d to %d", v.Address, v.Source, v.Destination)
+	}))
+}
+
+func (r *Registry) orderAgain(id uint64) (*apiv1.OrderResponse, error) {
+	order, moves, err := r.movesOf(id)
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.OrderResponse{Order: id, Moves: r.views(moves), Refusals: order.Refusals, Repeated: true, Sequence: r.env.Index}, nil
+}
+
+func (r *Registry) dryRun(o *request.Order) (*apiv1.OrderResponse, error) {
+	d, err := r.draft(nil, o)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.OrderResponse{Refusals: d.refusals, Sequence: r.env.Index}
+	for _, m := range d.moves {
+		response.Moves = append(response.Moves, m.View)
+	}
+	return response, nil
+}
+
+func (r *Registry) draft(c *request.Command, o *request.Order) (*draft, error) {
+	wanted := o.GetRequest()
+	switch n := len(wanted.GetMoves()) + 2*len(wanted.GetSwaps()); {
+	case n == 0 && o.BackOf == 0 && wanted.GetGoal() == "" && !wanted.GetKeepOthers():
+		return nil, invalid("the order has no moves")
+	case r.limits.MaxBatch.Exceeded(n):
+		return nil, invalid("an order has at most %d moves", r.limits.MaxBatch.Get())
+	case len(wanted.GetKey()) > maxNameBytes:
+		return nil, invalid("a key has at most %d bytes", maxNameBytes)
+	case wanted.GetBytesPerSecond() < 0:
+		return nil, invalid("a rate can't be negative")
+	}
+	if err := r.vetDisks(diskspace.ClientCall, 0); err != nil {
+		return nil, err
+	}
+	d := &draft{r: r, command: c, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[string]bool), arriving: r.arriving(), modules: r.moduleRoom(nil, nil)}
+	for _, size := range o.Sizes {
+		d.sizes[size.Service] = size
+	}
+	for _, p := range wanted.GetMoves() {
+		if wanted.AcceptInPlace && d.inPlace(p) {
+			d.claim(p.Address)
+		} else {
+			d.add(p.Address, p.Group)
+		}
+	}
+	for _, swap := range wanted.GetSwaps() {
+		d.addSwap(swap)
+	}
+	if o.BackOf != 0 {
+		if err := d.addWayBack(o.BackOf); err != nil {
+			return nil, err
+		}
+	}
+	if r.limits.MaxActiveMoves.Exceeded(r.moves.Len() + len(d.moves)) {
+		return nil, request.Refuse(request.Response_FULL, "%d moves are under way, and there is room for %d: wait for some to end", r.moves.Len(), r.limits.MaxActiveMoves.Get())
+	}
+	return d, nil
+}
+
+// vet returns the move of a service to a group, or why there can't be one.
+func (d *draft) vet(address string, to uint32) (*record.Move, error) {
+	s, err := d.r.still(address)
+	switch {
+	case err != nil:
+		return nil, err
+	case d.named[address]:
+		return nil, conflict("%q is named twice in this order", address)
+	case s.Owner == to:
+		return nil, conflict("%q is already on group %d", address, to)
+	case d.r.backedUp(s.Owner):
+		return nil, errBackedUp(s.Owner)
+	}
+	if err := cmp.Or(d.r.takesServices(to), checkAsOf(d.command, d.r.placedAsOf(s), "%q", address)); err != nil {
+		return nil, err
+	}
+	size := d.sizes[s.Id]
+	view := &apiv1.Move{Address: address, Source: s.Owner, Destination: to, Bytes: max(0, size.GetBytes()), RateLimit: d.rate}
+	return &record.Move{Service: s.Id, View: view, Load: size.GetLoad()}, cmp.Or(d.r.roomInGroup(to, d.arriving[to]+1), d.modules.vet(to, s.Module))
+}
+
+// inPlace reports whether a service that the order has yet to name is on the group that is asked for, or on its way there.
+func (d *draft) inPlace(p *apiv1.Placement) bool {
+	s, err := d.r.live(p.Address)
+	if err != nil || d.named[p.Address] {
+		return false
+	}
+	if m := d.r.moving[s.Id]; m != nil {
+		return m.View.Destination == p.Group
+	}
+	return s.Owner == p.Group
+}
+
+// claim notes that the order has placed a service.
+func (d *draft) claim(address string) {
+	d.named[address] = true
+	d.addresses = append(d.addresses, address)
+}
+
+func (d *draft) accept(m *record.Move) {
+	d.claim(m.View.Address)
+	d.arriving[m.View.Destination]++
+	d.modules.of(m.View.Destination).add(string(d.r.services[m.Service-1].Module))
+	d.moves = append(d.moves, m)
+}
+
+func (d *draft) refuse(address string, err error) {
+	d.addresses = append(d.addresses, address)
+	d.refusals = append(d.refusals, &apiv1.Refusal{Address: fmt.Sprintf("%.*s", grid.MaxAddressBytes, address), Reason: err.Error()})
+}
+
+func (d *draft) add(address string, to uint32) {
+	if m, err := d.vet(address, to); err != nil {
+		d.refuse(address, err)
+	} else {
+		d.accept(m)
+	}
+}
+
+func (d *draft) addSwap(swap *apiv1.Swap) {
+	there, back, err := d.vetSwap(swap)
+	if err != nil {
+		d.refuse(swap.A, err)
+		d.refuse(swap.B, err)
+		return
+	}
+	d.accept(there)
+	d.accept(back)
+}
+
+func (d *draft) vetSwap(swap *apiv1.Swap) (there, back *record.Move, err error) {
+	b, err := d.r.live(swap.B)
+	if err != nil {
+		return nil, nil, err
+	}
+	if there, err = d.vet(swap.A, b.Owner); err != nil {
+		return nil, nil, err
+	}
+	back, err = d.vet(swap.B, there.View.Source)
+	return there, back, err
+}
+
+// addWayBack undoes the moves of an order, for the services that are still where it put them.
+func (d *draft) addWayBack(order uint64) error {
+	_, moves, err := d.r.movesOf(order)
+	for _, m := range moves {
+		v, s := m.View, d.r.services[m.Service-1]
+		switch {
+		case v.Phase == apiv1.Phase_PHASE_ABORTED:
+			d.refuse(v.Address, conflict("move %d was aborted, so there is nothing to undo", v.Id))
+		case v.Phase == apiv1.Phase_PHASE_DONE && s.Epoch != v.Receipt.Epoch && !s.Deleted:
+			d.refuse(v.Address, conflict("%q has moved again since, to group %d", v.Address, s.Owner))
+		default:
+			d.sizes[s.Id] = &request.Size{Bytes: v.Bytes}
+			d.add(v.Address, v.Source)
+		}
+	}
+	return err
+}
+
+// movesOf returns an order, and those of its moves that have not been forgotten.
+func (r *Registry) movesOf(id uint64) (*record.Order, []*record.Move, error) {
+	order := new(record.Order)
+	if !r.shelf.get(key(orderKeys, id), order) {
+		return nil, nil, notFound("there is no order %d", id)
+	}
+	moves := make([]*record.Move, 0, order.Moves)
+	for i := range uint64(order.Moves) {
+		if m := r.move(order.FirstMove + i); m != nil {
+			moves = append(moves, m)
+		}
+	}
+	return order, moves, nil
+}
+
+// choose returns the moves that a request names, and a refusal for each that is unknown.
+func (r *Registry) choose(ids []uint64, order uint64) (moves []*record.Move, refusals []*apiv1.Refusal, err error) {
+	switch {
+	case r.limits.MaxBatch.Exceeded(len(ids)):
+		return nil, nil, invalid("name at most %d moves", r.limits.MaxBatch.Get())
+	case (len(ids) > 0) == (order != 0):
+		return nil, nil, invalid("name either moves or an order")
+	case order != 0:
+		_, moves, err = r.movesOf(order)
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		if m := r.move(id); m != nil {
+			moves = append(moves, m)
+		} else {
+			refusals = append(refusals, &apiv1.Refusal{Move: id, Reason: fmt.Sprintf("there is no move %d", id)})
+		}
+	}
+	return moves, refusals, err
+}
+
+func (r *Registry) cancel(c *request.Command, q *apiv1.CancelRequest) (*apiv1.CancelResponse, error) {
+	moves, refusals, err := r.choose(q.Ids, q.Order)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.CancelResponse{Refusals: refusals}
+	for _, m := range moves {
+		v := m.View
+		if v.Receipt != nil {
+			response.Refusals = append(response.Refusals, &apiv1.Refusal{Address: v.Address, Move: v.Id, Reason: fmt.Sprintf(
+				"too late: move %d was committed in version %d, and group %d took %q over; move it back instead", v.Id, v.Receipt.Version, v.Destination, v.Address)})
+			continue
+		}
+		if undecided(m) {
+			if err := checkAsOf(c, m.SteeredAsOf, "move %d", v.Id); err != nil {
+				response.Refusals = append(response.Refusals, &apiv1.Refusal{Address: v.Address, Move: v.Id, Reason: err.Error()})
+				continue
+			}
+			r.abort(m, "cancelled by %.64s", c.Subject)
+		}
+		response.Moves = append(response.Moves, v)
+	}
+	r.audit(c, 0, "cancel", "%s", someMoves(response.Moves))
+	return response, nil
+}
+
+func (r *Registry) steer(c *request.Command, q *apiv1.SteerRequest) (*apiv1.SteerResponse, error) {
+	if q.Paused == nil && q.BytesPerSecond == nil || q.GetBytesPerSecond() < 0 {
+		return nil, invalid("say whether to pause, or give a rate that is not negative")
+	}
+	moves, refusals, err := r.choose(q.Ids, q.Order)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.SteerResponse{Refusals: refusals}
+	for _, m := range moves {
+		v := m.View
+		if v.Phase >= apiv1.Phase_PHASE_FROZEN {
+			if q.Order == 0 {
+				response.Refusals = append(response.Refusals, &apiv1.Refusal{Address: v.Address, Move: v.Id, Reason: fmt.Sprintf("too late: move %d is %s", v.Id, v.Phase.Word())})
+			}
+			continue
+		}
+		if err := checkAsOf(c, m.SteeredAsOf, "move %d", v.Id); err != nil {
+			response.Refusals = append(response.Refusals, &apiv1.Refusal{Address: v.Address, Move: v.Id, Reason: err.Error()})
+			continue
+		}
+		m.SteeredAsOf = max(m.SteeredAsOf, c.AsOf)
+		if q.Paused != nil {
+			v.Paused, m.Admitted = q.GetPaused(), m.Admitted && !q.GetPaused()
+		}
+		if q.BytesPerSecond != nil {
+			v.RateLimit = q.GetBytesPerSecond()
+		}
+		if v.Paused || m.Admitted || !m.Expected {
+			r.pace(m)
+		} else {
+			r.gotOn(m) // the ends are told when it has room again
+		}
+		response.Moves = append(response.Moves, r.view(m))
+	}
+	r.audit(c, 0, "steer", "%s:%s", someMoves(response.Moves), steering(q))
+	return response, nil
+}
+
+func steering(q *apiv1.SteerRequest) (words string) {
+	if q.Paused != nil {
+		words += fmt.Sprintf(" paused=%t", q.GetPaused())
+	}
+	if q.BytesPerSecond != nil {
+		words += fmt.Sprintf(" rate=%d", q.GetBytesPerSecond())
+	}
+	return words
+}
+
+func someMoves(moves []*apiv1.Move) string {
+	return some(len(moves), func(i int) string { return fmt.Sprint("move ", moves[i].Id) })
+}

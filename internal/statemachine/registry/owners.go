@@ -1,0 +1,49 @@
+package registry
+
+import (
+	"cmp"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// A service belongs to a subject, which may upgrade, export and delete it. Its record names that subject as the creator.
+// One at a tenant's address belongs to all of that tenant: see owns.
+
+// ownerOf returns the subject that a new service will belong to.
+func ownerOf(c *request.Command, s *apiv1.NewService) string { return cmp.Or(s.Owner, c.Subject) }
+
+// vetOwners lets only an operator give a new service to someone else.
+func vetOwners(c *request.Command, services []*apiv1.NewService) error {
+	for _, s := range services {
+		switch {
+		case len(s.Owner) > maxNameBytes:
+			return invalid("a subject has at most %d bytes", maxNameBytes)
+		case ownerOf(c, s) != c.Subject && !c.Operator:
+			return request.Refuse(request.Response_FORBIDDEN, "only an operator may give a service to %q", s.Owner)
+		}
+	}
+	return nil
+}
+
+// describeNew is describe for the answer to a deploy. An import is told the owner, which its file may have chosen.
+func (r *Registry) describeNew(s *record.Service) *apiv1.Service {
+	described := r.describe(s)
+	if s.Export != "" {
+		described.Owner = s.Creator
+	}
+	return described
+}
+
+// whereToChange is where for a caller that must be allowed to change the service.
+func (r *Registry) whereToChange(c *request.Command, q *apiv1.WhereRequest) (*apiv1.WhereResponse, error) {
+	if err := r.mayChange(c, q.Address); err != nil {
+		return nil, err
+	}
+	where, err := r.whereFor(c, q)
+	if s, ok := r.addresses.Get(q.Address); ok && err == nil && s.Tenant == "" { // elsewhere, a tenant's subject would be someone else
+		where.Service.Owner = s.Creator
+	}
+	return where, err
+}

@@ -1,0 +1,186 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
+)
+
+const defaultServiceLimit = 1000
+
+// Answer implements machine.Logic.
+func (r *Registry) Answer(q *control.Question) *control.Report {
+	switch kind := q.Kind.(type) {
+	case *control.Question_Resolve:
+		return &control.Report{Rows: r.resolve(kind.Resolve.Addresses)}
+	case *control.Question_Load:
+		return &control.Report{Load: &control.Load{Version: r.state.Version}}
+	case *control.Question_Registry:
+		query := new(request.Query)
+		if err := proto.Unmarshal(kind.Registry, query); err != nil {
+			return &control.Report{Registry: r.encode(request.NewResponse(nil, err))}
+		}
+		if query.MinIndex > r.env.Index {
+			return &control.Report{Error: "this replica of the registry is behind"}
+		}
+		return &control.Report{Registry: r.encode(request.NewResponse(r.query(query)))}
+	}
+	return &control.Report{Error: "the registry has no answer to this question"}
+}
+
+func (r *Registry) query(q *request.Query) (proto.Message, error) {
+	in := scope{q.Tenant == nil, q.GetTenant()}
+	switch kind := q.Kind.(type) {
+	case *request.Query_Services:
+		return r.listServices(kind.Services, in), nil
+	case *request.Query_Moves:
+		return r.listMoves(kind.Moves, in)
+	case *request.Query_DryRun:
+		return r.dryRun(kind.DryRun)
+	case *request.Query_Rollout:
+		return r.rolloutState(), nil
+	case *request.Query_Directory:
+		return r.directory(), nil
+	case *request.Query_Tokens:
+		return r.listTokens(in), nil
+	case *request.Query_Tenants:
+		return r.listTenants(kind.Tenants, in)
+	case *request.Query_Revocations:
+		return r.revocations(), nil
+	case *request.Query_Audit:
+		return r.listAudit(kind.Audit), nil
+	case *request.Query_Module:
+		return r.module(kind.Module)
+	case *request.Query_Survey:
+		return r.survey(kind.Survey), nil
+	}
+	return nil, invalid("the registry doesn't know this query")
+}
+
+func (r *Registry) resolve(addresses []string) *control.Rows {
+	rows := &control.Rows{Version: r.state.Version}
+	for _, address := range addresses {
+		if s, ok := r.addresses.Get(address); ok {
+			rows.Rows = append(rows.Rows, rowOf(s))
+		}
+	}
+	return rows
+}
+
+func (r *Registry) listServices(q *apiv1.ListServicesRequest, in scope) *apiv1.ListServicesResponse {
+	limit := max(defaultServiceLimit, len(q.Addresses))
+	if q.Limit > 0 {
+		limit = int(q.Limit)
+	}
+	limit = r.limits.MaxBatch.Clamp(limit)
+	response := &apiv1.ListServicesResponse{Version: r.state.Version}
+	consider := func(address string, s *record.Service) bool {
+		if s.Deleted || !in.has(s.Tenant) || q.Pinned && !s.Pinned || q.Group != nil && q.GetGroup() != s.Owner || !strings.Contains(address, q.Search) {
+			return true
+		}
+		response.Total++
+		switch {
+		case address <= q.After:
+		case len(response.Services) < limit:
+			response.Services = append(response.Services, r.describe(s))
+		default:
+			response.Next = response.Services[limit-1].Address
+		}
+		return true
+	}
+	if len(q.Addresses) == 0 && in.tenant != "" {
+		for s := range r.liveUnder(in.tenant) {
+			consider(s.Address, s)
+		}
+	} else if len(q.Addresses) == 0 {
+		r.addresses.Scan(consider)
+	}
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(q.Addresses))) {
+		if s, ok := r.addresses.Get(address); ok {
+			consider(address, s)
+		}
+	}
+	return response
+}
+
+func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
+	now := max(r.env.Now, r.env.SteadyAt(grid.Time(q.Now)))
+	s := &request.Survey{
+		Version: r.state.Version, Groups: r.directory().Groups,
+		Autopilot: r.describeAutopilot(now), AutopilotMayOrder: r.autopilotMayOrder(now) == nil,
+	}
+	for _, g := range r.state.Groups {
+		if !g.Retired && (g.MissedFrom != 0 || r.env.Streams.Backlog(grid.GroupID(g.Id)) > 0) {
+			s.Behind = append(s.Behind, g.Id)
+		}
+	}
+	r.surveyMoves(s, q.Services)
+	if !q.Services {
+		return s
+	}
+	for _, g := range r.state.Groups {
+		if !g.Retired && r.drained(g) {
+			s.Drained = append(s.Drained, g.Id)
+		}
+	}
+	for _, service := range r.services {
+		if service.Pinned {
+			s.Pinned = append(s.Pinned, service.Id)
+		}
+		if r.resting(service, now) {
+			s.Resting = append(s.Resting, service.Id)
+		}
+	}
+	return s
+}
+
+func (r *Registry) surveyMoves(s *request.Survey, list bool) {
+	stuck := make(map[[2]uint32]*request.StuckMoves) // by source and destination
+	for _, m := range r.moves.Values() {
+		v := m.View
+		if v.Phase == apiv1.Phase_PHASE_QUEUED {
+			s.MovesQueued++
+		} else {
+			s.MovesRunning++
+		}
+		if list {
+			s.Moving = append(s.Moving, &request.Moving{Service: m.Service, Source: v.Source, Destination: v.Destination, Committed: !undecided(m)})
+		}
+		if !r.stuck(m) {
+			continue
+		}
+		pair := stuck[[2]uint32{v.Source, v.Destination}]
+		if pair == nil {
+			pair = &request.StuckMoves{Source: v.Source, Destination: v.Destination}
+			stuck[[2]uint32{v.Source, v.Destination}], s.Stuck = pair, append(s.Stuck, pair)
+		}
+		if pair.Moves++; pair.Moves == 1 || !pair.Stalled && r.stalled(m) {
+			pair.Stalled = r.stalled(m)
+			pair.Example = fmt.Sprintf("move %d of %s is %s, and waits for %s", v.Id, v.Address, v.Phase.Word(), r.waitingFor(m))
+		}
+	}
+}
+
+// stalled reports whether a stuck move is a fault of the grid. One that is paused or held is not, and neither is one
+// whose module is still being compiled, which has a timeout of its own.
+func (r *Registry) stalled(m *record.Move) bool {
+	waited, _ := r.waitLimit(m) // which leaves out the time for which it has queued
+	obstacle := r.obstacle(m)
+	return r.limits.StalledAfter.Reached(waited) && obstacle != pausedByOperator && obstacle != heldForRollout && obstacle != moduleNotCompiled
+}
+
+// stuck reports whether an operator should hear of a move. Waiting for its turn is not being stuck.
+func (r *Registry) stuck(m *record.Move) bool {
+	if m.View.Phase == apiv1.Phase_PHASE_FROZEN {
+		return r.since(m.Heard) >= r.limits.MaxFrozen.Get()/3
+	}
+	return r.limits.StuckAfter.Reached(r.since(m.Heard)) && (m.Admitted || r.obstacle(m) != noObstacle)
+}

@@ -1,0 +1,163 @@
+// Package registry is the state machine that decides where each service runs. It keeps the versioned
+// table and its history, streams every change of it to all groups, and drives each move from its order to
+// its end. Nobody asks it on the path of a call.
+//
+// Its invariants:
+//
+//   - Each version of the table names exactly one owner for each service. Only commit, in move.go, gives a
+//     service another; but a deleted one also gets another if its owner is retired while dead (retire.go).
+//   - A service is in at most one move, and is neither upgraded nor deleted meanwhile.
+//   - A move is committed or aborted, never both, and each end that has heard of it hears which.
+//   - A group has compiled a service's module before it owns the service or is sent its state, and keeps it for as long as
+//     it does. A deleted service needs none.
+//   - A command takes effect once, however often it is in the log, and through however many gateways (keys.go).
+//   - A command doesn't undo one that was asked for after it (overtaking.go).
+//
+// Timeouts only ever abort a move or give up on an answer, so none of these depends on a clock.
+//
+// Whatever grows is written to the store as it changes; the table, the moves under way and the pending
+// commands are mirrored in memory. A checkpoint adds only a record.State, so its cost doesn't grow.
+//
+// To follow a move, read order.go, admit.go and move.go.
+package registry
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/storage/store"
+)
+
+const stateFormat = 6
+
+// Formats has the version of what this package writes, for package formats.
+var Formats = []int{stateFormat}
+
+// A Registry is a machine.Logic.
+type Registry struct {
+	env    *machine.Env
+	limits *limits.Registry
+	shelf  shelf
+	state  *record.State
+
+	services  []*record.Service // by id, less one
+	addresses btree.Map[string, *record.Service]
+	moves     btree.Map[uint64, *record.Move] // those that have not ended
+	moving    map[uint32]*record.Move         // the same, by service
+	pending   []*record.Pending
+	use       moduleUse
+
+	tenants    btree.Map[string, *record.Tenant]
+	announcing btree.Map[string, *record.Tenant] // those that have an AnnounceAt
+
+	// These are empty between entries.
+	unsent   []change // rows that this entry has changed
+	untidied []uint32 // groups that may have modules which they no longer need
+}
+
+// Load is a machine.Loader.
+func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
+	r := &Registry{env: env, limits: &env.Limits.Registry, moving: make(map[uint32]*record.Move)}
+	r.state = &record.State{Format: stateFormat, Autopilot: newAutopilot(), RequestMemos: new(record.MemoQueue), KeyMemos: new(record.MemoQueue)}
+	r.shelf = shelf{env, &r.state.Written}
+	if len(saved) > 0 {
+		if err := proto.Unmarshal(saved, r.state); err != nil {
+			return nil, fmt.Errorf("%w: the registry's checkpoint: %w", store.ErrDamaged, err)
+		}
+	}
+	if r.state.Format != stateFormat {
+		return nil, machine.ErrFormat
+	}
+	for s := range each[record.Service](r.shelf, key(serviceKeys), nil) {
+		r.services = append(r.services, s)
+		r.addresses.Set(s.Address, s)
+	}
+	r.loadModuleUse()
+	for m := range each[record.Move](r.shelf, key(activeMoveKeys), nil) {
+		r.moves.Set(m.View.Id, m)
+		r.moving[m.Service] = m
+	}
+	for p := range each[record.Pending](r.shelf, key(pendingKeys), nil) {
+		r.pending = append(r.pending, p)
+	}
+	for t := range each[record.Tenant](r.shelf, key(tenantKeys), nil) {
+		if r.tenants.Set(t.View.Name, t); t.AnnounceAt != 0 {
+			r.announcing.Set(t.View.Name, t)
+		}
+	}
+	return r, nil
+}
+
+// Save implements machine.Logic.
+func (r *Registry) Save() [][]byte { return [][]byte{control.Append(nil, r.state)} }
+
+// Deliver implements machine.Logic. The registry runs no services.
+func (r *Registry) Deliver([]byte) {}
+
+// Control implements machine.Logic.
+func (r *Registry) Control(from grid.GroupID, m *control.Message) {
+	r.tick()
+	group := uint32(from)
+	switch kind := m.Kind.(type) {
+	case *control.Message_ModuleReady:
+		r.moduleReady(group, kind.ModuleReady.Hash)
+	case *control.Message_ModuleGone:
+		r.moduleGone(group, kind.ModuleGone)
+	case *control.Message_Begun:
+		r.begun(group, kind.Begun)
+	case *control.Message_Progress:
+		r.progress(group, kind.Progress)
+	case *control.Message_Prepared:
+		r.commit(group, kind.Prepared)
+	case *control.Message_Left:
+		r.left(group, kind.Left)
+	case *control.Message_Settled:
+		r.settled(group, kind.Settled)
+	case *control.Message_Failed:
+		r.failed(group, kind.Failed)
+	case *control.Message_Flush:
+		r.flush(group)
+	case *control.Message_QuotaUse:
+		r.noteQuotaUse(group, kind.QuotaUse)
+	}
+}
+
+// Advance implements machine.Logic. Rows go out before any move is admitted, so that no group hears of a
+// move of a service that it doesn't know.
+func (r *Registry) Advance(observations *control.Observations) grid.Time {
+	r.tick()
+	r.noteCredit(observations.GetDisk())
+	r.noteAcks()
+	r.sendRows()
+	r.advancePending()
+	r.superviseMoves()
+	r.admit()
+	r.forgetOldMoves()
+	r.dropUnusedModules()
+	wake := r.announceQuotas()
+	if r.noteOwing() || len(r.pending) > 0 || slices.ContainsFunc(r.moves.Values(), r.timed) {
+		return min(wake, r.env.Now.Add(r.limits.TickEvery.Use()))
+	}
+	return wake
+}
+
+// tick moves the registry's own clock on. It believes little of any one step between stamps, so that an
+// outage of the registry itself doesn't make all moves look stuck at once.
+func (r *Registry) tick() {
+	r.state.Clock += int64(r.limits.MaxTick.Clamp(r.env.Now.Sub(grid.Time(r.state.Stamp))))
+	r.state.Stamp = int64(r.env.Now)
+}
+
+// since returns how much time has surely passed since a reading of the registry's clock.
+func (r *Registry) since(clock int64) time.Duration { return time.Duration(r.state.Clock - clock) }
+
+func (r *Registry) tell(group uint32, m *control.Message) { r.env.Tell(grid.GroupID(group), m) }

@@ -1,0 +1,297 @@
+package registry
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// A replica of another build must give the same response, or it takes itself to have diverged.
+func TestAMalformedCommandIsRefusedInTheSameWordsByEveryBuild(t *testing.T) {
+	h := newHarness(t, true)
+	h.apply(machine.Inputs(nil).Request(machine.Request{ID: 1, Body: []byte{0xff}}))
+	if r, _ := request.Decode(h.responses[1][0], nil); r.Code != request.Response_INVALID || r.Reason != "the command is malformed" {
+		t.Fatalf("the response is %v", r)
+	}
+}
+
+// runWaves orders moves, and then again and again finishes all that have begun. It returns how often.
+func (h *harness) runWaves(o *request.Order) (waves int) {
+	h.told = nil
+	must(0, h.do(orderOf(o), nil))(h.t)
+	for ; ; waves++ {
+		var begin, finish machine.Inputs
+		var begins []told
+		for _, m := range h.told {
+			if b := m.GetBegin(); b != nil {
+				begins, begin = append(begins, m), h.slice(begin, m.to, begun(b.Move, 2<<20))
+			}
+		}
+		if h.told = nil; begins == nil {
+			return waves
+		}
+		for _, m := range begins {
+			b := m.GetBegin()
+			finish = h.slice(h.slice(finish, b.Destination, prepared(b.Move), settled(b.Move)), m.to, left(b.Move))
+		}
+		h.apply(begin)
+		h.apply(finish)
+		h.acknowledge()
+	}
+}
+
+// shape returns an order of n moves of 2 MiB, in a grid that found has filled.
+func shape(n uint32, move func(i uint32) (service, to uint32)) *request.Order {
+	o := &request.Order{Request: new(apiv1.OrderRequest)}
+	for i := range n {
+		service, to := move(i)
+		o.Request.Moves = append(o.Request.Moves, &apiv1.Placement{Address: address(service), Group: to})
+		o.Sizes = append(o.Sizes, &request.Size{Service: service, Bytes: 2 << 20})
+	}
+	return o
+}
+
+func TestWaves(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, c := range []struct {
+		name  string
+		order *request.Order
+		waves int
+	}{
+		{"40 off one group", shape(40, func(i uint32) (uint32, uint32) { return 8*i + 1, 1 + i%7 }), 2},
+		{"500 in a cycle", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1) % 8 }), 4},
+		{"500 at random", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1 + random.Uint32N(7)) % 8 }), 5},
+		// The first group needs 16 waves by itself, and its queue must not keep the others from moving meanwhile.
+		{"500 off one group, then 1,000 among the rest", shape(1500, func(i uint32) (uint32, uint32) {
+			if i < 500 {
+				return 8*i + 1, 1 + i%7
+			}
+			return 8*((i-500)/7) + 2 + i%7, 1 + (i+1)%7
+		}), 16},
+	} {
+		h := newHarness(t, false)
+		h.found(8, 4000)
+		if waves := h.runWaves(c.order); waves != c.waves {
+			t.Errorf("%s: %d waves, want %d", c.name, waves, c.waves)
+		}
+		done := h.listMoves(&apiv1.ListMovesRequest{Order: 1}).Moves
+		if len(done) != len(c.order.Sizes) || len(h.listMoves(&apiv1.ListMovesRequest{Active: true}).Moves) > 0 {
+			t.Errorf("%s: not all moves are done", c.name)
+		}
+	}
+}
+
+func TestFollowingChangesByPagesMissesNone(t *testing.T) {
+	h := newHarness(t, false)
+	h.found(2, 600)
+	h.runWaves(shape(300, func(i uint32) (uint32, uint32) { return 2*i + 1, 1 }))
+	must(0, h.do(orderOf(shape(100, func(i uint32) (uint32, uint32) { return 2*i + 2, 0 })), nil))(t)
+	seen, pages := make(map[uint64]int), 0
+	for list := (&apiv1.ListMovesResponse{More: true}); list.More; pages++ {
+		list = h.listMoves(&apiv1.ListMovesRequest{ChangedSince: &list.Sequence, Limit: 70})
+		for _, m := range list.Moves {
+			seen[m.Id]++
+		}
+	}
+	for id := uint64(1); id <= 400; id++ {
+		if seen[id] != 1 || pages < 3 {
+			t.Fatalf("move %d was listed %d times, in %d pages", id, seen[id], pages)
+		}
+	}
+	if newest := h.listMoves(new(apiv1.ListMovesRequest)); len(newest.Moves) != defaultMoveLimit || newest.Moves[0].Id != 201 || !newest.More {
+		t.Errorf("the newest are %d moves from %d on", len(newest.Moves), newest.Moves[0].Id)
+	}
+}
+
+func TestOldMovesAreForgottenWithTheirOrders(t *testing.T) {
+	each := uint32(defaults.Registry.MaxEndedMoves.Get()) / 4
+	h := newHarness(t, false)
+	h.found(2, each)
+	o := shape(each, func(i uint32) (uint32, uint32) { return i + 1, (i + 1) % 2 })
+	order := func(key string) *apiv1.OrderResponse {
+		o.Request.Key = key
+		response := new(apiv1.OrderResponse)
+		must(0, h.do(orderOf(o), response))(t)
+		must(0, h.do(&request.Command{Kind: &request.Command_Cancel{Cancel: &apiv1.CancelRequest{Order: response.Order}}}, nil))(t)
+		return response
+	}
+	for _, key := range []string{"a", "b", "c", "d", "e"} {
+		order(key)
+	}
+	if again := order("b"); !again.Repeated || len(again.Moves) != int(each) {
+		t.Errorf("the second order has %d moves left", len(again.Moves))
+	}
+	o.Request.Key = "a"
+	again := new(apiv1.OrderResponse)
+	if must(0, h.do(orderOf(o), again))(t); len(again.Moves) > 0 || !again.Repeated {
+		t.Errorf("the first order is still there, or has been given again: it has %d moves", len(again.Moves))
+	}
+	h.expectRefusal(h.do(&request.Command{Kind: &request.Command_Cancel{Cancel: &apiv1.CancelRequest{Order: 1}}}, nil), "no order 1")
+	if _, kept := h.leader.store.Get(orderKeyKeys, named(orderKeyKeys, "a")); kept {
+		t.Error("the first order's name is still kept with the orders")
+	}
+}
+
+func TestAGroupThatIsLongAwayIsSentOnlyItsOwnRows(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(3, 3)
+	must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 3, 0 })), nil))(t)
+	h.apply(h.slice(nil, 2, begun(1, 0)))
+	h.down[2] = true
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), defaults.Registry.MaxBacklogBytes.Get()+1)))))
+	h.pass(defaults.Registry.SilentAfter.Get())
+	if refusal, ok := errors.AsType[*request.Refusal](h.do(deployOne("more", 2, []byte("code")), nil)); !ok || refusal.Code != request.Response_FULL {
+		t.Errorf("a deploy to the group gave %v", refusal)
+	}
+	h.heard(2)
+	other := h.request(deployOne("other", 0, []byte("code")))
+	h.apply(machine.Inputs(nil).Request(other))
+	h.acknowledge()
+	h.apply(h.slice(nil, 0, prepared(1)))
+	if got := h.heard(2); got != "s3 " {
+		t.Errorf("while away, it was told of %s", got)
+	}
+	h.twin.restart(t)
+	h.down[2], h.acked[2] = false, h.taken[2]
+	h.apply(machine.Inputs(nil).Ack(2, h.taken[2]))
+	if got := h.heard(2); got != "s3 other " {
+		t.Errorf("when back, it was told of %s", got)
+	}
+	if len(h.responses[other.ID]) > 0 {
+		t.Error("the deploy was answered before the group had its row")
+	}
+	if h.acknowledge(); len(h.responses[other.ID]) != 1 {
+		t.Fatal("the deploy has no answer")
+	}
+	must(request.Decode(h.responses[other.ID][0], nil))(t)
+}
+
+func TestAGroupLearnsTheRowsThatItMissedBeforeItIsGivenAService(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(3, 3)
+	must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 1, 2 })), nil))(t)
+	h.apply(h.slice(nil, 0, begun(1, 0)))
+	h.down[2] = true
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), defaults.Registry.MaxBacklogBytes.Get()+1)))))
+	h.pass(defaults.Registry.SilentAfter.Get())
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("callee", 0, []byte("code")))))
+	h.acknowledge()
+	h.heard(2)
+	h.apply(h.slice(nil, 2, prepared(1)))
+	if got := h.heard(2); got != "callee s1 " {
+		t.Errorf("it was told of %s", got)
+	}
+}
+
+func deployOne(name string, group uint32, code []byte) *request.Command {
+	return &request.Command{Kind: &request.Command_Deploy{Deploy: &apiv1.DeployRequest{
+		Module: &apiv1.Module{Code: code}, Services: []*apiv1.NewService{{Address: name, Group: &group}},
+	}}}
+}
+
+// heard returns the addresses in the rows that a group has been sent since it was last called.
+func (h *harness) heard(group uint32) (addresses string) {
+	for _, m := range h.told {
+		for _, row := range m.GetRows().GetRows() {
+			if m.to == group {
+				addresses += row.Address + " "
+			}
+		}
+	}
+	h.told = nil
+	return addresses
+}
+
+func TestOldResponsesAreForgotten(t *testing.T) {
+	h := newHarness(t, false)
+	var in machine.Inputs
+	for range defaults.Registry.MaxMemos.Get() + 10 {
+		in = in.Request(h.request(addGroup(0)))
+	}
+	h.apply(in)
+	kept := 0
+	h.leader.store.Scan(memoKeys, nil, nil, func(_, _ []byte) bool { kept++; return true })
+	if _, oldest := h.leader.store.Get(memoKeys, key(memoKeys, 10)); uint64(kept) != defaults.Registry.MaxMemos.Get() || oldest {
+		t.Errorf("%d responses are kept; one of the oldest: %t", kept, oldest)
+	}
+}
+
+// FuzzInput checks that no command, query or message stops the registry, or makes a restarted replica differ.
+func FuzzInput(f *testing.F) {
+	seed := func(command, message, query string) {
+		f.Add(parse(f, command, new(request.Command)).Encode(), parse(f, message, new(control.Message)).Encode()[1:],
+			control.Append(nil, parse(f, query, new(request.Query))), uint8(1))
+	}
+	seed(`deploy{key:"k" module{code:"code"} services{address:"a" group:1}}`, `prepared{move:1 seal{bytes:-1}}`, `moves{changed_since:1 limit:1}`)
+	seed(`order{request{swaps{a:"s2" b:"s3"}} sizes{service:2 bytes:-5} autopilot_after:0}`, `progress{move:1 bytes:-9}`, `dry_run{back_of:1}`)
+	seed(`upgrade{}`, `begun{move:1}`, `services{limit:1 addresses:"s1" addresses:"s2"}`)
+	seed(`steer{order:1 paused:true}`, `failed{move:1}`, `audit{before:2}`)
+	seed(`set_replica{}`, `module_ready{hash:"x"}`, `survey{services:true}`)
+	seed(`drain{group:1}`, `settled{move:1}`, `module:"x"`)
+	seed(`where{address:"s1" at_version:1}`, `left{move:1}`, `moves{ids:1 order:1}`)
+	f.Fuzz(func(t *testing.T, command, message, query []byte, from uint8) {
+		h := newHarness(t, true)
+		h.found(3, 3)
+		must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 1, 1 })), nil))(t)
+		h.apply(h.slice(nil, 0, begun(1, 100)))
+		h.pass(defaults.Registry.TickEvery.Get())
+		h.apply(machine.Inputs(nil).Request(machine.Request{ID: 1 << 40, Body: command}))
+		if m := new(control.Message); proto.Unmarshal(message, m) == nil {
+			h.apply(h.slice(nil, uint32(from%4), m))
+		}
+		h.twin.restart(t)
+		h.leader.Answer(&control.Question{Kind: &control.Question_Registry{Registry: query}})
+		h.pass(2 * defaults.Registry.MaxFrozen.Get())
+	})
+}
+
+func BenchmarkDeploy30000(b *testing.B) {
+	for b.Loop() {
+		newHarness(b, false).found(48, 30_000)
+	}
+}
+
+func BenchmarkWith30000Services(b *testing.B) {
+	h := newHarness(b, false)
+	h.found(48, 30_000)
+	round := uint32(0)
+	b.Run("500 moves", func(b *testing.B) {
+		for b.Loop() {
+			round++
+			h.runWaves(shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + round) % 48 }))
+		}
+	})
+	must(0, h.do(orderOf(shape(500, func(i uint32) (uint32, uint32) { return i + 1001, i % 48 })), nil))(b)
+	b.Run("an entry while 500 moves run", func(b *testing.B) {
+		for b.Loop() {
+			h.apply(nil)
+		}
+	})
+	b.Run("a poll for changes", func(b *testing.B) {
+		for b.Loop() {
+			h.listMoves(&apiv1.ListMovesRequest{ChangedSince: new(h.leader.Index())})
+		}
+	})
+	b.Run("the pause for a checkpoint", func(b *testing.B) {
+		for b.Loop() {
+			checkpoint := h.leader.Cut()
+			b.StopTimer()
+			must(0, checkpoint.Write())(b)
+			h.leader.store.Finish(checkpoint)
+			b.StartTimer()
+		}
+	})
+	b.Run("a restart", func(b *testing.B) {
+		for b.Loop() {
+			h.leader.restart(b)
+		}
+	})
+}

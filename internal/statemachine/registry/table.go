@@ -1,0 +1,181 @@
+package registry
+
+import (
+	"slices"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// A change is a row on its way to the groups.
+type change struct {
+	row     *control.Row
+	version uint64
+	former  uint32 // the owner before the change, who has to act on it as the new one has
+}
+
+func rowOf(s *record.Service) *control.Row {
+	return &control.Row{Service: s.Id, Address: s.Address, Owner: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted, Access: accessOf(s)}
+}
+
+// publish makes a changed service part of the current version, and returns the row that will be sent.
+func (r *Registry) publish(s *record.Service, former uint32) *control.Row {
+	s.Version, r.group(former).OwnedUntil = r.state.Version, r.state.Version
+	r.shelf.put(key(serviceKeys, uint64(s.Id)), s)
+	r.shelf.put(historyKey(s.Id, s.Version), s)
+	r.use.update(s)
+	row := rowOf(s)
+	r.unsent = append(r.unsent, change{row: row, version: s.Version, former: former})
+	return row
+}
+
+// historyKey sorts a service's versions newest first, so that a seek finds the one in force.
+func historyKey(service uint32, version uint64) []byte {
+	return key(historyKeys, uint64(service), ^version)
+}
+
+// sendRows tells every group what has changed. A group that has long been away is sent only the rows that
+// it has to act on, and the rest when it is back, so that its stream stays bounded.
+func (r *Registry) sendRows() {
+	if len(r.unsent) == 0 {
+		return
+	}
+	for _, g := range r.state.Groups {
+		if g.Retired {
+			continue
+		}
+		if g.MissedFrom == 0 && r.backedUp(g.Id) {
+			g.MissedFrom = r.unsent[0].version
+		}
+		rows := make([]*control.Row, 0, len(r.unsent))
+		for _, c := range r.unsent {
+			if g.MissedFrom == 0 || g.Id == c.row.Owner || g.Id == c.former {
+				rows = append(rows, c.row)
+			}
+		}
+		r.tellRows(g.Id, rows)
+	}
+	r.unsent = nil
+}
+
+// sendMissedRows brings a group's table up to date.
+func (r *Registry) sendMissedRows(g *record.Group) {
+	if r.sendRows(); g.MissedFrom != 0 {
+		r.sendTable(g.Id, g.MissedFrom)
+		g.MissedFrom = 0
+	}
+}
+
+// sendTable tells a group the rows of others' services that have changed since a version, and the quotas.
+func (r *Registry) sendTable(group uint32, from uint64) {
+	var rows []*control.Row
+	for _, s := range r.services {
+		if s.Version >= from && s.Owner != group {
+			rows = append(rows, rowOf(s))
+		}
+	}
+	r.tellRows(group, rows)
+	r.sendQuotas(group)
+}
+
+func (r *Registry) tellRows(group uint32, rows []*control.Row) {
+	for chunk := range slices.Chunk(rows, max(1, r.limits.RowsPerMessage.Clamp(len(rows)))) {
+		for i, row := range chunk {
+			if row.Owner != group { // the hash would be most of the row
+				chunk[i] = &control.Row{Service: row.Service, Address: row.Address, Owner: row.Owner, Epoch: row.Epoch, Deleted: row.Deleted, Move: row.Move, Access: row.Access}
+			}
+		}
+		r.tell(group, &control.Message{Kind: &control.Message_Rows{Rows: &control.Rows{Version: r.state.Version, Rows: chunk}}})
+	}
+}
+
+// live returns the service at an address, unless it has been deleted.
+func (r *Registry) live(address string) (*record.Service, error) {
+	s, _ := r.addresses.Get(address)
+	return ifLive(s, address)
+}
+
+// ifLive takes nil for an address that has no service.
+func ifLive(s *record.Service, address string) (*record.Service, error) {
+	switch {
+	case s == nil:
+		return nil, notFound("there is no service at %.*q", grid.MaxAddressBytes, address)
+	case s.Deleted:
+		return nil, notFound("%q has been deleted", address)
+	}
+	return s, nil
+}
+
+// still returns the service at an address, unless it has been deleted or is moving.
+func (r *Registry) still(address string) (*record.Service, error) {
+	s, err := r.live(address)
+	if err != nil {
+		return nil, err
+	}
+	if m := r.moving[s.Id]; m != nil {
+		return nil, conflict("%q is in move %d, to group %d: wait for that to end, or cancel it", address, m.View.Id, m.View.Destination)
+	}
+	return s, nil
+}
+
+func (r *Registry) describe(s *record.Service) *apiv1.Service {
+	return &apiv1.Service{
+		Address: s.Address, Id: s.Id, Group: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted,
+		Pinned: r.services[s.Id-1].Pinned, Move: r.moving[s.Id].GetView().GetId(), Tenant: s.Tenant, Audience: s.Audience,
+	}
+}
+
+// where is given the service that has the address now, or nil.
+func (r *Registry) where(q *apiv1.WhereRequest, now *record.Service) (*apiv1.WhereResponse, error) {
+	s, err := ifLive(now, q.Address)
+	version := r.state.Version
+	if q.AtVersion != nil {
+		version = q.GetAtVersion()
+		s, err = r.asOf(now, q.Address, version)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.WhereResponse{Group: s.Owner, Epoch: s.Epoch, Version: version, Service: r.describe(s)}, nil
+}
+
+func (r *Registry) asOf(now *record.Service, address string, version uint64) (*record.Service, error) {
+	if version > r.state.Version {
+		return nil, invalid("there is no version %d yet: the table is at %d", version, r.state.Version)
+	}
+	if now != nil {
+		for then := range each[record.Service](r.shelf, key(historyKeys, uint64(now.Id)), historyKey(now.Id, version)) {
+			if !then.Deleted {
+				return then, nil
+			}
+			break
+		}
+	}
+	return nil, notFound("there was no service at %.*q in version %d", grid.MaxAddressBytes, address, version)
+}
+
+func (r *Registry) pin(c *request.Command, p *apiv1.PinRequest) error {
+	services := make([]*record.Service, len(p.Addresses))
+	for i, address := range p.Addresses {
+		var err error
+		if services[i], err = r.live(address); err != nil {
+			return err
+		}
+		if err := checkAsOf(c, services[i].PinnedAsOf, "%q", address); err != nil && services[i].Pinned != p.Pinned {
+			return err
+		}
+	}
+	for _, s := range services {
+		s.Pinned, s.PinnedAsOf = p.Pinned, max(s.PinnedAsOf, c.AsOf)
+		r.shelf.put(key(serviceKeys, uint64(s.Id)), s)
+	}
+	action := "unpin"
+	if p.Pinned {
+		action = "pin"
+	}
+	r.audit(c, 0, action, "%s", some(len(services), func(i int) string { return p.Addresses[i] }))
+	return nil
+}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package disk
+
+import (
+	"errors"
+	"os"
+)
+
+func fallocate(*os.File, int64, int64) error { return errors.ErrUnsupported }
+
+func grainOf(string) int64 { return 0 }

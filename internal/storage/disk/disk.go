@@ -1,0 +1,205 @@
+// Package disk is the real file system under a replica: it paces background writes, and holds the reserve of free space.
+package disk
+
+import (
+	"bufio"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/platform/process"
+	"meridian/internal/storage/store"
+)
+
+const (
+	// tableBufferBytes is how much of a table goes to the disk at a time. Pebble would make a system call for each
+	// block of 4 KiB, and the kernel would queue megabytes ahead of the log's flushes.
+	tableBufferBytes = 128 << 10
+	// A table's writer rests after it has worked for this long. Go lets a goroutine keep its processor for
+	// 10 ms, and looks at the network only when one is free: on one or two cores, each hop of each call would
+	// wait that long while a checkpoint or a compaction runs.
+	tableStint = 500 * time.Microsecond
+	tableRest  = 100 * time.Microsecond
+
+	// Tables share the disk with the log, whose every flush waits for whatever has been written before it.
+	// So they go slowly, but in proportion to what has lately been checkpointed: they must keep up.
+	checkpointFloor  = 96 << 20 // bytes a second
+	checkpointFactor = 4
+	compactionFloor  = 12 << 20
+	compactionFactor = 4
+	inflowMemory     = 10 * time.Second
+	hurryMemory      = time.Second            // a disk that is low on space says so more often than this
+	idleMemory       = 100 * time.Millisecond // and so does an idle replica
+
+	uncongestedWait = time.Millisecond      // for a buffer to reach the disk
+	longestWait     = 20 * time.Millisecond // that a writer yields for
+)
+
+// yield returns how many times as long as a writer has had to wait for the disk it then leaves the disk alone.
+// Calls wait for checkpoints once the cache is full, an operator waits for a copy, and a compaction can be put off.
+func (d *disk) yield(category vfs.DiskWriteCategory) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case category == store.CategoryCheckpoint:
+		return 0
+	case category == store.CategoryIngest || time.Now().Before(d.unpacedTo):
+		return 2
+	}
+	return 16
+}
+
+// FS returns the real file system, on which the store's tables are written in the background's manner.
+func FS() vfs.FS { return &disk{FS: vfs.Default} }
+
+type disk struct {
+	vfs.FS
+	reaper reaper
+
+	mu        sync.Mutex
+	inflow    float64 // bytes a second that checkpoints have written
+	inflowAt  time.Time
+	unpacedTo time.Time
+}
+
+// Hurry implements diskspace.Hurrier: it frees what has been removed, and lifts the tables' pace for a moment.
+func (d *disk) Hurry() {
+	d.reaper.finish()
+	d.liftPace(hurryMemory)
+}
+
+// Idle implements diskspace.Hurrier. Tables still yield to other processes on a congested disk.
+func (d *disk) Idle() { d.liftPace(idleMemory) }
+
+func (d *disk) liftPace(span time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if until := time.Now().Add(span); until.After(d.unpacedTo) {
+		d.unpacedTo = until
+	}
+}
+
+// pace counts bytes that were written, and returns how long that should have taken.
+func (d *disk) pace(category vfs.DiskWriteCategory, bytes int, now time.Time) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.inflow, d.inflowAt = d.inflow*math.Exp(-now.Sub(d.inflowAt).Seconds()/inflowMemory.Seconds()), now
+	rate := max(compactionFloor, compactionFactor*d.inflow)
+	if category == store.CategoryCheckpoint {
+		d.inflow += float64(bytes) / inflowMemory.Seconds()
+		rate = checkpointFloor + checkpointFactor*d.inflow
+	}
+	if now.Before(d.unpacedTo) {
+		return 0
+	}
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
+
+func (d *disk) Unwrap() vfs.FS { return d.FS }
+
+// isTable also covers the files that a store clears away as it opens. Freeing those at once can take many seconds.
+func isTable(name string) bool {
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".staged")
+}
+
+func (d *disk) Remove(name string) error {
+	if (isTable(name) || strings.HasSuffix(name, store.IncrementSuffix)) && d.reaper.take(name) {
+		return nil
+	}
+	return d.FS.Remove(name)
+}
+
+func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.FS.Create(name, category)
+	if err != nil || !isTable(name) {
+		return f, err
+	}
+	if category == store.CategoryCompaction {
+		process.RunInBackground() // Pebble starts a goroutine for each compaction
+	}
+	out := &trickle{file: f, yield: func() time.Duration { return d.yield(category) }}
+	return &table{File: f, disk: d, category: category, buffer: bufio.NewWriterSize(out, tableBufferBytes), restedAt: time.Now()}, nil
+}
+
+// A table is a file that is written once, from start to end.
+type table struct {
+	vfs.File
+	disk                *disk
+	category            vfs.DiskWriteCategory
+	unpaced             int // bytes since the last rest
+	buffer              *bufio.Writer
+	restedAt, writtenAt time.Time
+}
+
+func (t *table) Write(p []byte) (n int, _ error) {
+	now := time.Now()
+	if now.Sub(t.writtenAt) > 4*tableStint { // it has been waiting for something else
+		t.restedAt = now
+	}
+	// A copy is paced by its sender, and rests between pages.
+	if worked := now.Sub(t.restedAt); t.category != store.CategoryIngest && (worked > tableStint || t.unpaced >= tableBufferBytes) {
+		if rest := t.disk.pace(t.category, t.unpaced, now) - worked; rest > 0 || worked > tableStint {
+			time.Sleep(max(rest, tableRest))
+		}
+		t.restedAt, t.unpaced = time.Now(), 0
+	}
+	t.unpaced += len(p)
+	// Only whole buffers go to the file. A half-filled page might be written back twice, and on btrfs the second time needs
+	// space that was never allocated.
+	for chunk := range slices.Chunk(p, tableBufferBytes) {
+		written, err := t.buffer.Write(chunk)
+		if n += written; err != nil {
+			return n, err
+		}
+	}
+	t.writtenAt = time.Now()
+	return n, nil
+}
+
+func (t *table) flushed(then func() error) error {
+	if err := t.buffer.Flush(); err != nil {
+		return err
+	}
+	return then()
+}
+
+func (t *table) Sync() error     { return t.flushed(t.File.Sync) }
+func (t *table) SyncData() error { return t.flushed(t.File.SyncData) }
+func (t *table) Close() error    { return errors.Join(t.buffer.Flush(), t.File.Close()) }
+
+// SyncTo has nothing to add to what the trickle does.
+func (t *table) SyncTo(int64) (fullSync bool, err error) { return false, nil }
+
+// A trickle keeps at most one buffer of a file on its way to the disk, so a log's flush never queues behind more
+// than that from each writer. If the last buffer hasn't arrived when the next is ready, the disk is congested, and
+// the writer yields to the others.
+type trickle struct {
+	file    vfs.File
+	yield   func() time.Duration
+	written int64
+}
+
+func (t *trickle) Write(p []byte) (n int, err error) {
+	for chunk := range slices.Chunk(p, tableBufferBytes) {
+		began := time.Now()
+		if err := writeBack(t.file, t.written); err != nil {
+			return n, err
+		}
+		if waited := time.Since(began); waited > uncongestedWait {
+			time.Sleep(t.yield() * min(waited-uncongestedWait, longestWait))
+		}
+		written, err := t.file.Write(chunk)
+		if n, t.written = n+written, t.written+int64(written); err != nil {
+			return n, err
+		}
+		if err := writeBack(t.file, t.written); err != nil {
+			return n, err
+		}
+	}
+	return n, nil
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package disk
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// writeBack leaves that to the system, which has no call for it that is less than a full flush.
+func writeBack(vfs.File, int64) error { return nil }

@@ -1,0 +1,69 @@
+//go:build slow
+
+package disk
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/store"
+	"meridian/internal/storage/wal"
+)
+
+func mountImage(t *testing.T, kind string) string {
+	image, dir := filepath.Join(t.TempDir(), "image"), t.TempDir()
+	script := `truncate -s 320M "$1" && "mkfs.$0" -q "$1" && mount -o loop "$1" "$2"`
+	if output, err := exec.Command("sh", "-c", script, kind, image, dir).CombinedOutput(); err != nil {
+		t.Skipf("this needs root, loop devices and mkfs.%s: %s", kind, output)
+	}
+	t.Cleanup(func() { must(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	return dir
+}
+
+func TestMostOfTheReserveCanBeWrittenWhileAnotherProgramTakesAllThatIsFree(t *testing.T) {
+	for _, kind := range []string{"ext4", "xfs", "btrfs"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			const reserve = 16 << 20
+			dir := mountImage(t, kind)
+			ballast, err := OpenBallast(filepath.Join(dir, "reserve"))
+			must(t, err)
+			space := diskspace.New(FS(), dir, reserve, ballast)
+			log, err := wal.Open(FS(), filepath.Join(dir, "log"), wal.Options{Direct: true})
+			must(t, err)
+			defer log.Close()
+			must(t, log.Prepare())
+			filler, err := os.Create(filepath.Join(dir, "filler"))
+			must(t, err)
+			defer filler.Close()
+			taken := int64(0)
+			fill := func(step int64) {
+				for fallocate(filler, taken, step) == nil {
+					taken += step
+				}
+			}
+			fill(4 << 20)
+			fill(64 << 10)
+
+			log.Append([]wal.Entry{{Index: 1, Term: 1, Data: make([]byte, 1<<20)}}) // into a spare segment, so without the reserve
+			must(t, log.Pending().Flush())
+			space.Measure()
+			table, err := space.FS(func(vfs.DiskWriteCategory) diskspace.Rank { return diskspace.Checkpoint }).Create(filepath.Join(dir, "1.staged"), store.CategoryCheckpoint)
+			must(t, err)
+			defer table.Close()
+			for written, value := 0, make([]byte, 300_001); written < reserve*5/8; written += len(value) {
+				if _, err := table.Write(value); err != nil {
+					t.Fatalf("after %d bytes: %v", written, err)
+				}
+				fill(64 << 10)
+			}
+			must(t, table.Sync())
+		})
+	}
+}

@@ -1,0 +1,90 @@
+package diskspace_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/storage/diskspace"
+	"meridian/internal/testing/sim/simdisk"
+)
+
+// A replica has restarted in the middle of a catch-up. Its ballast holds the space of its old state, and another
+// program has all the rest.
+func TestHeldSpaceOutlastsARestartAndCanBeWritten(t *testing.T) {
+	const reserve, held = 1 << 20, 16 << 20
+	disk := simdisk.New()
+	if err := disk.Ballast().Resize(held); err != nil {
+		t.Fatal(err)
+	}
+	disk.SetFree(0)
+	space := diskspace.New(disk.Mount(), ".", reserve, disk.Ballast())
+	if usage := space.Measure(); disk.Ballast().Size() != held || usage.Reserve != reserve || usage.Low() {
+		t.Fatalf("the ballast has %d bytes: %+v", disk.Ballast().Size(), usage)
+	}
+
+	table, err := space.FS(func(vfs.DiskWriteCategory) diskspace.Rank { return diskspace.CatchUp }).Create("1.staged", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer table.Close()
+	if _, err := table.Write(make([]byte, held/2)); err != nil {
+		t.Fatal(err)
+	}
+	space.Release()
+	if space.Measure(); disk.Ballast().Size() != reserve || space.FreeBytes() != held/2-reserve {
+		t.Fatalf("the ballast has %d bytes, and %d are free", disk.Ballast().Size(), space.FreeBytes())
+	}
+}
+
+// An emptyDisk has nothing on it.
+type emptyDisk struct {
+	vfs.FS
+	bytes uint64
+}
+
+func (d emptyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.bytes, TotalBytes: d.bytes}, nil
+}
+
+// S101: a replica may take an entry before it has seen that only its reserve is left. A checkpoint must still be able to free that.
+func TestTheReserveOfAnyDiskHoldsTheLargestEntryTwice(t *testing.T) {
+	const largest = grid.MaxFrameBytes / 2
+	for bytes := uint64(8 << 20); bytes <= 1<<40; bytes *= 2 {
+		usage := diskspace.New(emptyDisk{vfs.NewMem(), bytes}, ".", 512<<20, nil).Usage()
+		if usage.Available = usage.Reserve; usage.Entries() < 2*largest {
+			t.Errorf("a disk of %d MiB has a reserve of %d", bytes>>20, usage.Reserve>>20)
+		}
+	}
+}
+
+// The claim has taken every free byte, and is so large that the disk isn't low.
+func TestClaimedSpaceCanBeWrittenAndIsGivenBack(t *testing.T) {
+	const reserve, claim = 1 << 20, 16 << 20
+	disk := simdisk.New()
+	disk.SetFree(reserve + claim)
+	space := diskspace.New(disk.Mount(), ".", reserve, disk.Ballast())
+	space.Claim(claim)
+	if usage := space.Measure(); space.FreeBytes() != 0 || usage.Low() || space.Unclaimed().Available != reserve {
+		t.Fatalf("%d bytes are free: %+v", space.FreeBytes(), usage)
+	}
+	table, err := space.FS(func(vfs.DiskWriteCategory) diskspace.Rank { return diskspace.Checkpoint }).Create("1.staged", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer table.Close()
+	if _, err := table.Write(make([]byte, claim/2)); err != nil {
+		t.Fatal(err)
+	}
+	space.Claim(0)
+	if usage := space.Measure(); disk.Ballast().Size() != reserve || space.Unclaimed() != usage {
+		t.Fatalf("the ballast has %d bytes: %+v", disk.Ballast().Size(), space.Unclaimed())
+	}
+}
+
+func TestADiskThatReportsLessThanNothingIsFull(t *testing.T) {
+	if space := diskspace.New(emptyDisk{vfs.NewMem(), 1<<64 - 16<<10}, ".", 1<<20, nil); space.FreeBytes() != 0 {
+		t.Errorf("it has %d bytes free", space.FreeBytes())
+	}
+}

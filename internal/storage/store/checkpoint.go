@@ -1,0 +1,350 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	statePieceBytes = 256 << 10
+
+	// A dropped space of this size is cut out of the tables at once. Doing so cancels the
+	// compactions that overlap it, so smaller ones are left for compactions to find.
+	exciseBytes = 4 << 20
+)
+
+// A Checkpoint is the store as it was at one log index, on its way to the disk.
+type Checkpoint struct {
+	store   *Store
+	era     uint64
+	index   uint64
+	state   [][]byte
+	drops   []SpaceID
+	owns    []SpaceID
+	started map[SpaceID]uint64
+	tracked []Tracked
+	parts   []frozenPart
+	piles   []Pile
+	totals  []Total
+	written bool
+
+	rangeDrops map[SpaceID][]Range
+
+	items []sortItem // scratch
+	key   []byte
+}
+
+// A frozenPart is what one part of the cache has for a checkpoint.
+type frozenPart struct {
+	changes *generation
+	memory  chunkTable
+}
+
+// Cut starts a checkpoint of everything written so far, together with the caller's own state,
+// whose parts must not change until Write returns. The last checkpoint must have been finished.
+func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
+	if s.running != nil {
+		panic("store: a checkpoint is already running")
+	}
+	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, owns: s.owns, started: s.started, tracked: s.tracked}
+	for _, in := range s.parts {
+		s.running.parts = append(s.running.parts, frozenPart{in.cache.freeze(), chunkTable{slices.Clone(in.cache.chunks), in.cache.offsetBits}})
+		clear(in.misses)
+	}
+	s.running.rangeDrops = s.rangeDrops
+	s.drops, s.rangeDrops, s.owns, s.started = nil, nil, nil, nil
+	return s.running
+}
+
+// Index returns that of the log entry after which it was cut.
+func (c *Checkpoint) Index() uint64 { return c.index }
+
+// Finish ends a checkpoint whose Write has returned, and lets its records be evicted.
+func (s *Store) Finish(c *Checkpoint) {
+	if c != s.running {
+		return // a restore has superseded it
+	}
+	s.running = nil
+	if !c.written {
+		s.fail(errors.New("a checkpoint was finished without being written"))
+	}
+	for _, in := range s.parts {
+		in.closeIterators()
+		in.cache.thaw()
+	}
+	s.releaseAdopted(c.drops)
+}
+
+// Write makes the checkpoint durable, all or nothing, while the machine lane goes on.
+// After [ErrNoSpace] it may be called again. If it fails otherwise, so has the store.
+func (c *Checkpoint) Write() error {
+	s := c.store
+	if err := s.enterEra(c.era); err != nil {
+		return err
+	}
+	defer s.leave()
+	if err := c.write(); errors.Is(err, ErrNoSpace) && s.Err() == nil {
+		return err
+	} else if err != nil {
+		return s.fail(fmt.Errorf("checkpoint %d: %w", c.index, err))
+	}
+	s.compactions.postpone(s.mayPostponeCompactions(c.tracked))
+	s.compactions.retry(c.frees())
+	c.written = true
+	return nil
+}
+
+func (c *Checkpoint) frees() bool { return len(c.drops)+len(c.rangeDrops) > 0 }
+
+func (c *Checkpoint) write() error {
+	s := c.store
+	if _, restoring := s.Restoring(); restoring {
+		return ErrRestoring
+	}
+	if err := s.reviewPile(c.frees()); err != nil {
+		return err
+	}
+	// The state gets a table of its own, which replaces the last one without ever being compacted.
+	tables := []*table{s.newTable(CategoryCheckpoint), s.newTable(CategoryCheckpoint)}
+	defer func() {
+		for _, t := range tables {
+			t.discard()
+		}
+	}()
+	c.writeState(tables[0])
+	c.writeTotals(tables[0])
+	slices.Sort(c.drops)
+	slices.Sort(c.owns)
+	dropped, err := c.findDropped()
+	if err != nil {
+		return err
+	}
+	for _, sp := range slices.Sorted(maps.Keys(c.started)) {
+		if err := s.listCopy(sp, CategoryCheckpoint); err != nil {
+			return err
+		}
+	}
+	// tableFor is told each data key, and the first key of each space. It gives a long stretch a table of its own.
+	var current stretch
+	spare := s.compactions.spareTables()
+	tableFor := func(key []byte, mayCut bool) *table {
+		if current.endsTable(tables[len(tables)-1], key) && mayCut && spare > 0 {
+			tables, spare = append(tables, s.newTable(CategoryCheckpoint)), spare-1
+		}
+		return tables[len(tables)-1]
+	}
+	own := map[SpaceID]*table{}
+	for _, sp := range c.spaces(dropped) {
+		shared := tableFor(arrivalKey(sp), true)
+		switch _, gone := slices.BinarySearch(dropped, sp); {
+		case gone:
+			shared.deleteRange(spaceRange(sp))
+		case tracks(c.tracked, sp) || s.copies.has(sp):
+			// A tracked space's table is also its increment, and a copy shares no table. The spaces after it need
+			// a new one, since the tables of one ingest must not overlap.
+			own[sp] = s.newTable(CategoryCheckpoint)
+			tables = append(tables, own[sp], s.newTable(CategoryCheckpoint))
+			c.writeChanges(own[sp], sp, func([]byte) *table { return own[sp] })
+		default:
+			// The deletion of a range may reach past a cut, and so overlap the next table.
+			mayCut := len(c.rangeDrops[sp]) == 0
+			c.writeChanges(shared, sp, func(key []byte) *table { return tableFor(key, mayCut) })
+		}
+	}
+	for _, p := range c.piles { // each has its own table, which goes when its pieces have
+		tables = append(tables, s.newTable(CategoryCheckpoint))
+		p.write(tables[len(tables)-1])
+	}
+	for _, t := range tables { // before any has a second name, which would outlast a lack of space
+		if err := t.finish(); err != nil {
+			return err
+		}
+	}
+	added, err := s.linkIncrements(c.tracked, own, c.index)
+	if err != nil {
+		return s.fail(err)
+	}
+	if err := s.ingest(savedRange, func() error { return s.unlistCopies(c.owns) }, tables...); err != nil {
+		return err
+	}
+	// A compaction must not come upon damage in a dropped copy, so that is erased whatever its size.
+	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(c.freed(dropped)), s.reclaimPieces(c.piles))
+}
+
+// spaces returns, in order, the dropped spaces that are given and the others that have changed, or whose records have.
+func (c *Checkpoint) spaces(dropped []SpaceID) []SpaceID {
+	spaces := slices.AppendSeq(slices.Clone(c.owns), maps.Keys(c.started))
+	spaces = slices.AppendSeq(spaces, maps.Keys(c.rangeDrops))
+	for _, in := range c.parts {
+		spaces = slices.AppendSeq(spaces, maps.Keys(in.changes.latest))
+	}
+	spaces = slices.DeleteFunc(spaces, func(sp SpaceID) bool {
+		_, gone := slices.BinarySearch(c.drops, sp)
+		return gone
+	})
+	spaces = append(spaces, dropped...)
+	slices.Sort(spaces)
+	return slices.Compact(spaces)
+}
+
+func (c *Checkpoint) writeState(t *table) {
+	var length uint64
+	for _, part := range c.state {
+		length += uint64(len(part))
+	}
+	t.set(savedKey, be.AppendUint64(be.AppendUint64(nil, c.index), length))
+
+	var number uint32
+	piece := make([]byte, 0, min(length, statePieceBytes))
+	for _, part := range c.state {
+		for len(part) > 0 {
+			n := min(len(part), statePieceBytes-len(piece))
+			piece, part, length = append(piece, part[:n]...), part[n:], length-uint64(n)
+			if len(piece) == statePieceBytes || length == 0 {
+				t.set(be.AppendUint32([]byte{tagSaved}, number), piece)
+				piece, number = piece[:0], number+1
+			}
+		}
+	}
+}
+
+// findDropped returns, in order, the dropped spaces that have anything on the disk.
+func (c *Checkpoint) findDropped() (dropped []SpaceID, err error) {
+	if len(c.drops) == 0 {
+		return nil, nil
+	}
+	// Any ingest that got past the drop has landed before this view is taken.
+	it, err := c.store.view()
+	if err != nil {
+		return nil, err
+	}
+	for _, sp := range c.drops {
+		r := spaceRange(sp)
+		if it.SetBounds(r.Start, r.End); it.First() {
+			dropped = append(dropped, sp)
+		} else if it.Error() != nil {
+			break
+		}
+	}
+	return slices.Compact(dropped), it.Close()
+}
+
+// freed returns the keys of some dropped spaces, and of the dropped ranges.
+func (c *Checkpoint) freed(dropped []SpaceID) (freed []pebble.KeyRange) {
+	for _, sp := range dropped {
+		freed = append(freed, spaceRange(sp))
+	}
+	for _, sp := range slices.Sorted(maps.Keys(c.rangeDrops)) {
+		for _, r := range c.rangeDrops[sp] {
+			freed = append(freed, r.in(sp))
+		}
+	}
+	return freed
+}
+
+// reclaim gives back the room of what is dropped and large. If a crash prevents it, compactions do.
+func (s *Store) reclaim(dropped []pebble.KeyRange) error {
+	for _, r := range dropped {
+		size, err := s.db.EstimateDiskUsage(r.Start, r.End)
+		if err == nil && size >= exciseBytes {
+			err = s.db.Excise(context.Background(), r)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A sortItem lets most comparisons be made without visiting the records.
+type sortItem struct {
+	abbreviation uint64
+	address      address
+}
+
+// writeChanges puts a space's records in t, and each pair in the table that is given for its key.
+func (c *Checkpoint) writeChanges(t *table, sp SpaceID, tableFor func(key []byte) *table) {
+	if _, owned := slices.BinarySearch(c.owns, sp); owned {
+		t.delete(arrivalKey(sp))
+	} else if index, started := c.started[sp]; started {
+		t.set(arrivalKey(sp), encodeProgress(ImageID{}, Progress{Since: index, Newest: index, Done: true}))
+	}
+	c.writeRangeDrops(t, sp)
+	i := slices.IndexFunc(c.parts, func(in frozenPart) bool { return in.changes.latest[sp].head != 0 })
+	if i < 0 {
+		return
+	}
+	in := &c.parts[i]
+	c.items = in.sortSpace(sp, c.items[:0])
+	dropped := c.rangeDrops[sp]
+	for _, item := range c.items {
+		r := in.memory.at(item.address)
+		if anyHas(dropped, r.key()) { // the deletion of a range spares the keys of its own table
+			continue
+		}
+		if c.key = appendDataKey(c.key[:0], sp, r.key()); r.absent {
+			tableFor(c.key).delete(c.key)
+		} else {
+			tableFor(c.key).set(c.key, r.value())
+		}
+	}
+}
+
+// sortSpace abbreviates each key to the eight bytes after the prefix that they all share.
+func (c *frozenPart) sortSpace(sp SpaceID, items []sortItem) []sortItem {
+	var shared []byte
+	g := c.changes
+	for i := g.latest[sp].head; i != 0; i = g.changes[i].previous {
+		if a := g.changes[i].address; a != 0 {
+			key := c.memory.at(a).key()
+			if len(items) == 0 {
+				shared = key
+			}
+			shared = commonPrefix(shared, key)
+			items = append(items, sortItem{address: a})
+		}
+	}
+	for i := range items {
+		var word [8]byte
+		copy(word[:], c.memory.at(items[i].address).key()[len(shared):])
+		items[i].abbreviation = be.Uint64(word[:])
+	}
+	slices.SortFunc(items, func(a, b sortItem) int {
+		if a.abbreviation != b.abbreviation {
+			return cmp.Compare(a.abbreviation, b.abbreviation)
+		}
+		return bytes.Compare(c.memory.at(a.address).key(), c.memory.at(b.address).key())
+	})
+	return items
+}
+
+func commonPrefix(a, b []byte) []byte {
+	n := 0
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return a[:n]
+}
+
+// Saved returns the last checkpoint's index and state. They are zero for a new store,
+// and from the start of a restore until its last page.
+func (s *Store) Saved() (index uint64, state []byte, err error) {
+	snap, err := s.Pin()
+	if errors.Is(err, ErrRestoring) {
+		return 0, nil, nil
+	} else if err != nil {
+		return 0, nil, err
+	}
+	defer snap.Close()
+	if state, err = snap.State(); err != nil {
+		return 0, nil, err
+	}
+	return snap.Index(), state, nil
+}

@@ -1,0 +1,130 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A replicaOfSource applies the same writes as its peers, and checkpoints at moments of its own.
+type replicaOfSource struct {
+	*Store
+	fs    *vfs.MemFS
+	saved uint64
+}
+
+const trackedSpace = 5
+
+func (r *replicaOfSource) save(t *testing.T, index uint64) {
+	checkpoint(t, r.Store, index)
+	r.saved = index
+}
+
+// The copy takes each page from any of three replicas, and any of the four stores may lose power in between.
+func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
+	for seed := range uint64(20) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		restart := func(r *replicaOfSource) {
+			r.fs = r.fs.CrashClone(vfs.CrashCloneCfg{})
+			r.Store = openSmall(t, r.fs)
+			r.Track([]Tracked{{trackedSpace, math.MaxInt64}})
+		}
+		var all [4]*replicaOfSource
+		for i := range all {
+			all[i] = &replicaOfSource{fs: vfs.NewCrashableMem()}
+			restart(all[i])
+		}
+		sources, destination := all[:3], all[3]
+		want, index := map[string]string{}, uint64(0)
+		write := func() {
+			index++
+			for range 20 {
+				key, value := fmt.Sprint(rng.IntN(500)), strings.Repeat(fmt.Sprint(index), rng.IntN(60))
+				deletes := rng.IntN(4) == 0
+				if want[key] = value; deletes {
+					delete(want, key)
+				}
+				for _, r := range sources {
+					r.Set(trackedSpace-1, []byte(key), nil) // its neighbours' tables must stay apart
+					r.Set(trackedSpace+1, []byte(key), nil)
+					if r.Set(trackedSpace, []byte(key), []byte(value)); deletes {
+						r.Unset(trackedSpace, []byte(key))
+					}
+				}
+			}
+		}
+		for range 40 {
+			write()
+		}
+		const last = 100
+		in, err := destination.Ingest(9)
+		must(t, err)
+		for in.Warm(true); !in.Progress().Done; in.Warm(true) {
+			if index < last {
+				write()
+			}
+			r, at := sources[rng.IntN(len(sources))], in.Progress()
+			if r.saved < index && (r.saved == 0 || r.saved < at.Since || rng.IntN(3) == 0) {
+				if r.save(t, index); rng.IntN(8) == 0 {
+					restart(r)
+				}
+			}
+			page, err := r.ReadPage(trackedSpace, at.Next, 3000)
+			if at.Since != 0 {
+				page, err = r.ReadChanges(trackedSpace, at.Since, at.Next, nil, 3000)
+			}
+			must(t, err)
+			must(t, in.Add(page, last))
+			if rng.IntN(20) == 0 {
+				restart(destination)
+				in, err = destination.Ingest(9)
+				must(t, err)
+			}
+		}
+		if got := readAll(t, space(destination.Store, 9)); !maps.Equal(got, want) {
+			t.Fatalf("seed %d: the copy has %d pairs, the source %d, or they differ", seed, len(got), len(want))
+		}
+		// The cache that the ingest filled must agree, and go when its space does.
+		destination.Adopt(9)
+		adopted := len(destination.parts) > Parts
+		for n := range 500 {
+			value, ok := destination.Get(9, fmt.Append(nil, n))
+			if wanted, present := want[fmt.Sprint(n)]; ok != present || string(value) != wanted {
+				t.Fatalf("seed %d: the cache has %q for key %d, not %q", seed, value, n, wanted)
+			}
+		}
+		destination.Drop(9)
+		if checkpoint(t, destination.Store, 1); adopted && destination.room.bytes.Load() != 0 {
+			t.Fatalf("seed %d: the cache still counts %d bytes", seed, destination.room.bytes.Load())
+		}
+	}
+}
+
+func TestChangesThatAreNotKeptAreNotPassedOffAsComplete(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openSmall(t, fs)
+	for index := uint64(1); index <= 6; index++ {
+		if index == 3 {
+			s.Track([]Tracked{{1, 2 * leastIncrementBytes}})
+		}
+		writePairs(s, index)
+		checkpoint(t, s, index)
+	}
+	for since, kept := range map[uint64]bool{1: false, 3: false, 4: true, 6: true, 7: false} {
+		if _, err := s.ReadChanges(1, since, nil, nil, 1<<20); errors.Is(err, ErrForgotten) == kept {
+			t.Errorf("the changes since %d: %v", since, err)
+		}
+	}
+	s.Track(nil)
+	checkpoint(t, s, 7)
+	names, err := fs.List("store")
+	if must(t, err); strings.Contains(strings.Join(names, " "), IncrementSuffix) {
+		t.Errorf("files are left: %v", names)
+	}
+}

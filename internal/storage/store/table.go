@@ -1,0 +1,132 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const stagedSuffix = ".staged"
+
+// What a table is for, which the file system is told so that it can pace the writing.
+const (
+	CategoryCheckpoint vfs.DiskWriteCategory = "checkpoint"
+	CategoryIngest     vfs.DiskWriteCategory = "intake"
+	CategoryCompaction vfs.DiskWriteCategory = "pebble-compaction" // Pebble's own name for that
+)
+
+// A table is an SST being built for ingestion. Its file is created by the first write, and its
+// first error is kept for finish. It is written outside the fuse: if the disk is too full
+// for an ingest, the store itself has come to no harm.
+type table struct {
+	store    *Store
+	category vfs.DiskWriteCategory
+	path     string
+	writer   *sstable.Writer
+	bytes    int
+	err      error
+}
+
+func (s *Store) newTable(category vfs.DiskWriteCategory) *table {
+	return &table{store: s, category: category}
+}
+
+func (t *table) ready() bool {
+	if t.path == "" {
+		s := t.store
+		t.path = s.fs.PathJoin(s.dir, fmt.Sprintf("%d%s", s.staged.Add(1), stagedSuffix))
+		var f vfs.File
+		if f, t.err = s.fs.Create(t.path, t.category); t.err == nil {
+			f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+			t.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(f), s.tableOptions)
+		}
+	}
+	return t.err == nil
+}
+
+func (t *table) set(key, value []byte) {
+	if t.ready() {
+		t.err = t.writer.Set(key, value)
+		t.bytes += len(key) + len(value)
+	}
+}
+
+func (t *table) delete(key []byte) {
+	if t.ready() {
+		t.err = t.writer.Delete(key)
+	}
+}
+
+func (t *table) deleteRange(r pebble.KeyRange) {
+	if t.ready() {
+		t.err = t.writer.DeleteRange(r.Start, r.End)
+	}
+}
+
+// finish makes the table's contents durable.
+func (t *table) finish() error {
+	if t.writer != nil {
+		if err := t.writer.Close(); t.err == nil {
+			t.err = err
+		}
+		t.writer = nil
+	}
+	return t.err
+}
+
+// discard deletes the table unless it has been ingested. What it fails to delete, Open will.
+func (t *table) discard() {
+	if t.path != "" {
+		_ = t.finish()
+		_ = t.store.fs.Remove(t.path)
+	}
+	*t = *t.store.newTable(t.category)
+}
+
+// ingest is the only way that the store changes. In one durable step it erases a range, if one is
+// given, and adds tables that don't overlap each other. If prepare isn't nil it is called first, and may veto
+// the step. No other ingest comes between the two.
+func (s *Store) ingest(erase pebble.KeyRange, prepare func() error, tables ...*table) error {
+	var paths []string
+	for _, t := range tables {
+		if err := t.finish(); err != nil {
+			return err
+		}
+		if t.path != "" {
+			paths = append(paths, t.path)
+		}
+	}
+	s.ingesting.Lock()
+	defer s.ingesting.Unlock()
+	if prepare != nil {
+		if err := prepare(); err != nil {
+			return err
+		}
+	}
+	if erase.Valid() {
+		_, err := s.db.IngestAndExcise(context.Background(), paths, nil, nil, erase)
+		s.fail(err)
+	} else {
+		s.fail(s.db.Ingest(context.Background(), paths))
+	}
+	s.ingests.Add(1)
+	if err := s.Err(); err != nil {
+		return err
+	}
+	for _, t := range tables {
+		*t = *s.newTable(t.category)
+	}
+	return nil
+}
+
+// view returns an iterator over the disk as it is between two ingests.
+func (s *Store) view() (*pebble.Iterator, error) {
+	s.ingesting.Lock()
+	defer s.ingesting.Unlock()
+	it, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	return it, s.fail(err)
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"slices"
+	"sync"
+)
+
+// A miss costs more than the rest of a call, so a busy service that arrived with a cold cache would fall behind at
+// once. Filling the cache on the machine lane would hold up calls for a time that grows with the state. So the
+// ingest of a copy fills a cache of its own, on its own lane, from the pages that it writes to the disk. When
+// the copy is done the machine lane adopts that cache, in one step, as an additional part that serves only this space.
+//
+// Such a cache is always a subset of the disk: the machine lane touches neither before it adopts it. It takes its
+// memory from the common budget, and competes for it as any part does.
+
+// Warm has the ingest fill a cache for its space from now on, with values as far as there is room or only with
+// summaries. [Store.Adopt] puts that to use.
+func (in *Ingest) Warm(values bool) {
+	if in.cache == nil && !in.whole {
+		in.cache, in.cachesValues = newCache(in.room), values
+		in.cache.warming = true
+	}
+}
+
+// cachePage keeps the ingest's cache in step with a page that it is writing to the disk.
+func (in *Ingest) cachePage(pairs []byte) {
+	if in.progress.Since == 0 && !in.mayCacheValues() && !in.mayCacheSummaries() {
+		return // in the first round no key comes twice, so there is nothing to correct either
+	}
+	in.cache.findEach(in.space, pairs, func(p place, key, value []byte) { in.cacheChange(p, key, value, value != nil) })
+}
+
+// mayCacheValues goes beyond the little room that Trim keeps free, at the cost of records that are not in use. All
+// ingests together may win up to half of the cache so.
+func (in *Ingest) mayCacheValues() bool {
+	room := in.room
+	return in.cachesValues && !in.cache.crowded() && (room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2)
+}
+
+func (in *Ingest) mayCacheSummaries() bool { return !in.cache.crowded() && !in.room.tooManySummaries() }
+
+func (in *Ingest) cacheChange(p place, key, value []byte, present bool) {
+	c := in.cache
+	switch {
+	case p.hasValue() && recordSize(len(key), len(value)) <= int(p.size):
+		p.valueLen, p.absent = uint32(len(value)), !present
+		copy(p.value(), value)
+	case present && in.mayCacheValues():
+		c.replace(p, in.space, key, value)
+	case worthSummary(key, value) && in.mayCacheSummaries():
+		c.summarize(p, in.space, key, value)
+	case p.record != nil:
+		c.evict(p)
+	}
+}
+
+// dropCache gives back the memory of a cache that will not be adopted.
+func (in *Ingest) dropCache() {
+	if in.cache != nil {
+		in.cache.close()
+		in.cache = nil
+	}
+}
+
+// warmCaches holds the caches of copies that are done, until they are adopted or their spaces are dropped.
+type warmCaches struct {
+	mu     sync.Mutex
+	caches map[SpaceID]*cache
+}
+
+// offerCache hands over the cache of an ingest that is done.
+func (in *Ingest) offerCache() {
+	s := in.store
+	s.warm.mu.Lock()
+	defer s.warm.mu.Unlock()
+	if in.cache == nil || s.dropped.has(in.space) || s.owned.has(in.space) {
+		return
+	}
+	if s.warm.caches == nil {
+		s.warm.caches = map[SpaceID]*cache{}
+	}
+	s.warm.caches[in.space], in.cache = in.cache, nil
+}
+
+func (w *warmCaches) take(sp SpaceID) *cache {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	c := w.caches[sp]
+	delete(w.caches, sp)
+	return c
+}
+
+func (w *warmCaches) drop(sp SpaceID) {
+	if c := w.take(sp); c != nil {
+		c.close()
+	}
+}
+
+func (w *warmCaches) close() {
+	for _, c := range w.caches {
+		c.close()
+	}
+	w.caches = nil
+}
+
+// Adopt shows the machine lane all that an ingest has written to a space, and puts to use the cache that it has
+// filled, if there is one. That lane must call it after [Store.Arrived] has said that the copy is done, and before it
+// first touches the space.
+func (s *Store) Adopt(sp SpaceID) {
+	// Arrived sees an ingest a moment before it is counted, so an iterator that is kept may still lack the last pages.
+	s.partOf(sp).closeIterators()
+	c := s.warm.take(sp)
+	if c == nil {
+		return
+	}
+	if c.index.len() <= mergedKeys && c.values.bytes <= s.room.budget/mergedShare {
+		s.partOf(sp).cache.merge(c)
+		return
+	}
+	c.tracked, c.warming = s.tracked, false
+	s.room.warming.Add(-int64(c.values.bytes))
+	s.adopted[sp] = &part{store: s, cache: c, only: sp}
+	s.parts = append(s.parts, s.adopted[sp])
+}
+
+// A part has a fixed cost in memory, and in each entry. So a cache with at most so many keys, and at most this share of
+// the budget, is copied into the common part instead. That takes about a millisecond.
+const (
+	mergedKeys  = 8 << 10
+	mergedShare = 128
+)
+
+// merge takes the records of a cache that has none of this one's spaces, and closes it.
+func (c *cache) merge(other *cache) {
+	for number := range other.chunks {
+		for p := range other.recordsOf(number) {
+			if vacant := (place{hash: c.index.hash(p.space, p.key())}); p.kind == summary {
+				c.addSummary(vacant, p.space, p.key(), p.value())
+			} else {
+				c.replace(vacant, p.space, p.key(), p.value()).absent = p.absent
+			}
+		}
+	}
+	other.close()
+}
+
+// releaseAdopted ends a checkpoint. It frees the adopted parts whose spaces that has dropped, and those that
+// have little left and nothing unwritten. Their spaces go back to the common parts.
+func (s *Store) releaseAdopted(dropped []SpaceID) {
+	kept := slices.DeleteFunc(s.parts[Parts:], func(in *part) bool {
+		c := in.cache
+		if q, _ := c.nextToSweep(); !slices.Contains(dropped, in.only) && (len(c.dirty.latest) > 0 || q != nil) {
+			return false
+		}
+		delete(s.adopted, in.only)
+		common := s.partOf(in.only).cache
+		common.sweeps = max(common.sweeps, c.sweeps) + 1 // to a Prefetch, this is an eviction
+		s.sparedBefore += c.spared
+		c.close()
+		return true
+	})
+	s.parts = s.parts[:Parts+len(kept)]
+}

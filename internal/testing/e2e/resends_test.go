@@ -1,0 +1,89 @@
+//go:build slow
+
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/node/localgrid/gridtest"
+)
+
+// withKey makes one copy of a request. Which of two copies was sent first is nothing that the grid can see.
+func withKey[Q any](key string, q *Q) *connect.Request[Q] {
+	request := connect.NewRequest(q)
+	request.Header().Set(apiv1.KeyHeader, key)
+	return request
+}
+
+// A gateway checks these commands itself, and another gateway may be paused with a copy that has passed the check.
+func TestWhatAGatewayHasRefusedIsNotDoneByAnotherCopy(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 2 --replicas 3 --port 0")
+	api := u.dialGrid().Grid()
+	retire := func(key string) error {
+		_, err := api.RetireGroup(u.Context(), withKey(key, &apiv1.RetireGroupRequest{Group: 1, Dead: true}))
+		return err
+	}
+	replace := func() error {
+		replica := &apiv1.Replica{Group: "0", Index: 2, Address: "127.0.0.1:1", Generation: 2}
+		_, err := api.SetReplica(u.Context(), withKey("replace", &apiv1.SetReplicaRequest{Replica: replica}))
+		return err
+	}
+	refused := func(err error, why string) {
+		t.Helper()
+		if connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), why) {
+			t.Errorf("got %v, and not the refusal %q", err, why)
+		}
+	}
+	u.waitUntil("the grid is healthy", u.healthy)
+	refused(retire("first"), "is not down")
+	u.fault("kill", "1", "0/1")
+	refused(retire("first"), "is not down")
+
+	refused(replace(), "bring them back")
+	back := u.openGrid().Group(0)[1]
+	u.must(back.Restart())
+	u.must(back.WaitReady(u.Context()))
+	refused(replace(), "bring them back")
+	u.must(retire("second"))
+}
+
+// The runbook has an operator import while a group is down, and says that the copies take calls at once. So a copy
+// may have changed by the time that the digest is sent again.
+func TestAnImportWhoseServiceTakesCallsWhileItWaitsSucceeds(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("deploy examples/counter --address visits --group 0")
+	u.run("call visits add 5")
+	u.run("export visits visits.export")
+	u.fault("kill", "1")
+
+	log, err := os.Create(filepath.Join(u.home, "import.log"))
+	u.must(err)
+	defer log.Close()
+	said := func() string { text, _ := os.ReadFile(log.Name()); return string(text) }
+	cmd := exec.CommandContext(u.Context(), gridtest.Binary(u), strings.Fields("import visits.export --address restored --group 0 --timeout 3m")...)
+	cmd.Dir, cmd.Stderr = u.home, log
+	u.must(cmd.Start())
+	u.waitUntil("the copy takes calls", func() bool {
+		total, _, _ := u.try(nil, "call restored get")
+		return total == "5"
+	})
+	u.prints("call restored add 1", "6")
+	u.waitUntil("the import says that it is waiting", func() bool { return strings.Contains(said(), "has not heard") })
+	u.run("retire 1 --dead")
+	if err := cmd.Wait(); err != nil {
+		t.Fatalf("the import has ended with %v:\n%s", err, said())
+	}
+	u.fails("import visits.export --address restored", "has changed since")
+	u.prints("call restored get", "6")
+}

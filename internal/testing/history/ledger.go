@@ -1,0 +1,140 @@
+package history
+
+import (
+	"fmt"
+	"sync"
+
+	"meridian/internal/testing/testservice"
+	"meridian/internal/testing/workload"
+)
+
+// A call is what has to be remembered until its answer comes.
+type call struct {
+	sum   uint64 // of its body
+	floor uint64 // the highest position that its callee had answered from when it was sent
+	rank  uint64 // rises with the order in which its line's calls were made
+	line  *line
+	era   uint32
+	fate  fate
+}
+
+type fate uint8
+
+const (
+	unknown fate = iota
+	answered
+	rejected
+)
+
+// A ledger is what one generator has seen of one callee.
+type ledger struct {
+	service *workload.Service
+	shares  uint32
+
+	mu       sync.Mutex
+	sent     uint64
+	answered uint64
+	rejected uint64
+	links    uint64
+	highest  uint64 // position
+	recent   uint64 // bit i is set if position highest-i has been seen
+	lines    map[lineID]*line
+	versions []uint64 // of this generator's own keys, as of the writes that were answered
+}
+
+// node is the hash of one point of a service's history.
+func node(position, chain uint64) uint64 { return testservice.Mix(chain + testservice.Mix(position)) }
+
+func (l *ledger) values() testservice.Values { return valuesOf(l.service) }
+
+func valuesOf(s *workload.Service) testservice.Values {
+	return testservice.Values{Seed: s.Seed, Bytes: s.ValueBytes}
+}
+
+func (l *ledger) send(c *call, id lineID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sent++
+	c.floor, c.rank = l.highest, l.sent
+	if c.line = l.lines[id]; c.line == nil {
+		if l.lines == nil {
+			l.lines = map[lineID]*line{}
+			l.versions = make([]uint64, l.service.Keys/int(l.shares)+1)
+		}
+		c.line = newLine(id)
+		l.lines[id] = c.line
+	}
+	c.era = c.line.enter()
+}
+
+// answer takes the receipt of a call, and says what is wrong with it, if anything is.
+func (l *ledger) answer(c *call, r testservice.Receipt, wrote bool, keys []uint32) (kind Kind, text string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.answered++
+	l.links += node(r.Position, testservice.Link(r.Prior, c.sum)) - node(r.Position-1, r.Prior)
+	taken := l.take(r.Position)
+	other, inOrder := c.line.place(c.rank, r.Position)
+	l.leave(c, answered)
+	if wrote {
+		for _, key := range keys {
+			l.versions[key/l.shares] = max(l.versions[key/l.shares], r.Position)
+		}
+	}
+	switch {
+	case taken:
+		return Forked, fmt.Sprintf("ran two calls at position %d", r.Position)
+	case r.Position <= c.floor:
+		return Forked, fmt.Sprintf("ran the call at position %d, though it had answered from %d before the call was sent", r.Position, c.floor)
+	case !inOrder:
+		return Reordered, fmt.Sprintf("ran two of that caller's calls the wrong way round, at positions %d and %d", r.Position, other)
+	case !wrote:
+		return l.checkRead(keys[0], r)
+	}
+	return "", ""
+}
+
+// take reports whether a position has been seen before. It remembers only the latest few, to name a fork
+// when it happens: the sum of the links finds any other at the end.
+func (l *ledger) take(position uint64) (taken bool) {
+	if position > l.highest {
+		l.recent <<= position - l.highest
+		l.highest = position
+	}
+	bit := uint64(1) << (l.highest - position)
+	taken = l.recent&bit != 0
+	l.recent |= bit
+	return taken
+}
+
+// checkRead holds a read against the last write that is known to have run before it.
+func (l *ledger) checkRead(key uint32, r testservice.Receipt) (Kind, string) {
+	version, told := l.values().Version(key, r.Stamp)
+	written := l.versions[key/l.shares]
+	switch {
+	case !told || int(key) >= l.service.Keys:
+	case version >= r.Position:
+		return NotWhole, fmt.Sprintf("found key %d missing or damaged at position %d", key, r.Position)
+	case version < written && written < r.Position:
+		return NotWhole, fmt.Sprintf("read key %d at position %d, and missed the write at position %d", key, r.Position, written)
+	}
+	return "", ""
+}
+
+// drop ends a call that has no receipt.
+func (l *ledger) drop(c *call, fate fate) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if fate == rejected {
+		l.rejected++
+	}
+	l.leave(c, fate)
+}
+
+func (l *ledger) leave(c *call, fate fate) {
+	if c.line.leave(c.era) {
+		delete(l.lines, c.line.id)
+		spareLines.Put(c.line)
+	}
+	c.line, c.fate = nil, fate
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/sim/testservice"
+)
+
+// leaveHoldersBehind is the worst that cut links can do to a move, and too long a chain for chance to find. A minority
+// of the destination can't fetch the copy. Near the end of the move the other followers fall behind, so those that
+// lack the copy make the leader's majority. The commit is slow to arrive, and the log grows and is truncated.
+//
+// It takes a grid whose first services have just been deployed. It returns shortly before the links are mended, so the
+// other faults meet a group that has yet to recover.
+func (s *simulation) leaveHoldersBehind() {
+	s.await(waitLimit, s.unreadyReplicas)
+	g := s.groups[1]
+	leader := g.leader()
+	if len(s.services) < 2 || leader == nil {
+		return
+	}
+	mover, resident, followers := s.services[0], s.services[1], except(g.members, leader)
+	s.Rand.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	lacking, laggards := followers[:len(followers)/2], followers[len(followers)/2:]
+	s.fill(mover, 50<<10)
+	s.pass(100 * time.Millisecond)
+
+	s.say("FAULT %v and %d more can't fetch copies", lacking[0].id, len(lacking)-1)
+	withheld := s.sever(func(from, to grid.NodeID) bool {
+		return to.Group == 0 && slices.ContainsFunc(lacking, func(m *member) bool { return m.id == from })
+	})
+	defer func() { s.repairAfter(s.Between(500*time.Millisecond, 8*time.Second), withheld) }()
+	for _, m := range lacking {
+		// The group would wait for the copy of a replica that it hears from.
+		cut := &repair{s.cutOff(m)}
+		s.when(phaseCopied, func(*sighting) { cut.make() })
+		s.repairAfter(5*time.Second, cut.make)
+	}
+
+	// A replica waits some seconds at the takeover before it would give up its state.
+	delay, lag := s.Between(250*time.Millisecond, 2*time.Second), s.Between(time.Second, 16*time.Second)
+	sprung, over := false, false
+	phase := pick(s.Rand, phaseChecked, phaseFrozen, phasePrepared, phasePrepared, phaseCommitted)
+	s.when(phaseAborted, func(*sighting) { over = true })
+	s.when(phase, func(*sighting) {
+		if sprung = !over; sprung {
+			s.fallBehind(laggards, delay+lag)
+			until := s.Now() + delay + time.Second
+			s.stream(resident, 5*time.Millisecond, func() bool { return s.Now() < until }, func() testservice.Task { return testservice.Task{} })
+			s.repairAfter(delay, s.sever(func(from, to grid.NodeID) bool { return from.Group == grid.Registry && to.Group == g.id }))
+		}
+	})
+	s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(mover, g.id)}}, func(r *apiv1.OrderResponse) { over = over || len(r.Moves) == 0 })
+	for deadline := s.Now() + 15*time.Second; !sprung && !over && s.Now() < deadline; {
+		s.pass(10 * time.Millisecond)
+	}
+	if over = true; sprung {
+		s.pass(delay + lag - s.Between(time.Millisecond, lag/2))
+	}
+}
+
+// fallBehind holds some replicas back for a while.
+func (s *simulation) fallBehind(laggards []*member, d time.Duration) {
+	s.say("FAULT %v and %d more fall behind, for %v", laggards[0].id, len(laggards)-1, d)
+	s.count("fault: holders left behind")
+	for _, m := range laggards {
+		s.repairAfter(d, pick(s.Rand, s.cutOff, s.cutOff, s.pause, s.slowApplying)(m))
+	}
+}
+
+// slowApplying has a replica take entries as usual, and apply them late.
+func (s *simulation) slowApplying(m *member) func() {
+	m.hardware.Drag[world.Compute] = 2 * time.Second
+	return func() { m.hardware.Drag[world.Compute] = 0 }
+}

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/sim/testservice"
+)
+
+// hang stops the lanes with these names on all of a group's replicas, and lets all others go on.
+func (g *group) hang(lanes ...string) {
+	for _, m := range g.members {
+		m.hardware.Hung = lanes
+	}
+}
+
+func TestNoEntryWaitsForTheCompilerInAGroupThatHasLostItsCompiledCode(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		s.pass(time.Minute) // until the module is in a checkpoint
+		g.hang("compile")
+		for _, m := range g.members {
+			m.kill()
+			clear(m.compiled)
+		}
+		stop := s.keepCalling(c, 20*time.Millisecond, testservice.Task{})
+		for _, m := range g.members {
+			m.start()
+		}
+		s.await(waitLimit, func() string {
+			return unless(s.loadOf(g).GetModules().GetWaiting() == 1, "the service doesn't wait for its module")
+		})
+		g.hang()
+		s.await(waitLimit, func() string { return unless(s.loadOf(g).GetCalls() > 0, "the service doesn't run") })
+		stop()
+		if waits := s.loadOf(g).Modules.CompilerWaits; waits > 0 {
+			s.fail("the leader's entries waited for the compiler %d times", waits)
+		}
+	})
+}
+
+func TestAServiceDoesNotFreezeBeforeItsModuleIsLoadedAtTheDestination(t *testing.T) {
+	scenario(t, calm(2, 3), func(s *simulation) {
+		services, destination := s.deployOn(1, 1), s.groups[1]
+		s.upgrade(services[1])
+		s.await(waitLimit, s.operator.pending)
+		s.move(services[0], 0) // which leaves its module behind
+		for _, bytes := range []int{grid.ModuleMemory(0), 0} {
+			s.setModuleBudget(destination, int64(bytes), s.must("setting a budget"))
+			s.await(waitLimit, s.operator.pending)
+		}
+		destination.hang("load")
+		hung := true
+		s.After(2*time.Second, func() {
+			destination.hang()
+			hung = false
+		})
+		s.when(phaseFrozen, func(*sighting) {
+			if hung {
+				s.fail("the service froze while the destination could load no module")
+			}
+		})
+		s.move(services[0], 1)
+	})
+}

@@ -1,0 +1,135 @@
+// Mutants shows that the simulation can fail. It breaks one rule of the system at a time, in a build of its
+// own, and counts the seeds that it takes to notice. Run it from the root of the repository:
+//
+//	go run ./internal/testing/sim/mutants [-seeds N] [-workers N] [NAME...]
+//
+// The edits are laid over the source by the compiler, so the real code has no hooks for them.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A mutant is the system with one rule broken.
+type mutant struct {
+	name  string
+	edits []edit
+}
+
+func (m mutant) wide() bool {
+	return slices.ContainsFunc(wideMutants, func(w mutant) bool { return w.name == m.name })
+}
+
+// An edit replaces text that occurs exactly once in a file.
+type edit struct{ file, old, new string }
+
+func main() {
+	seeds := flag.Int("seeds", 2000, "give up on a mutant after this many seeds")
+	workers := flag.Int("workers", runtime.GOMAXPROCS(0), "seeds to run at once")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	if err := huntAll(ctx, flag.Args(), *seeds, *workers); err != nil {
+		fmt.Fprintln(os.Stderr, "mutants:", err)
+		os.Exit(1)
+	}
+}
+
+func huntAll(ctx context.Context, names []string, seeds, workers int) error {
+	var errs []error
+	fmt.Println("| mutant | seeds to catch it | how |\n|---|---|---|")
+	for _, m := range slices.Concat(mutants, wideMutants) {
+		if len(names) > 0 && !slices.Contains(names, m.name) {
+			continue
+		}
+		caught, err := m.hunt(ctx, seeds, workers)
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", m.name, err))
+			continue
+		}
+		how, _, _ := strings.Cut(caught.Violation, "\n")
+		fmt.Printf("| %s | %d | %.150s |\n", m.name, caught.Seed, how)
+	}
+	return errors.Join(errs...)
+}
+
+type failure struct {
+	Seed      uint64
+	Violation string
+}
+
+// hunt returns the first seed that fails. Seeds count from 1, so that is also how many it took.
+func (m mutant) hunt(ctx context.Context, seeds, workers int) (failure, error) {
+	dir, err := os.MkdirTemp("", "meridian-mutant-")
+	if err != nil {
+		return failure{}, err
+	}
+	defer os.RemoveAll(dir)
+	binary := filepath.Join(dir, "meridian")
+	if err := m.build(ctx, dir, "-o", binary, "./cmd/meridian"); err != nil {
+		return failure{}, err
+	}
+	out, runErr := exec.CommandContext(ctx, binary, "sim", "--json", "--max-failures=1", "--wide="+strconv.FormatBool(m.wide()),
+		"--seeds="+strconv.Itoa(seeds), "--workers="+strconv.Itoa(workers)).Output()
+	var summary struct{ Failures []failure }
+	if err := json.Unmarshal(out, &summary); err != nil {
+		return failure{}, errors.Join(runErr, err)
+	}
+	if len(summary.Failures) == 0 {
+		return failure{}, errors.Join(runErr, fmt.Errorf("it survived %d seeds", seeds))
+	}
+	return summary.Failures[0], nil
+}
+
+// build runs go build with these arguments on the edited source, which it keeps in dir.
+func (m mutant) build(ctx context.Context, dir string, args ...string) error {
+	sources, err := m.apply(".")
+	if err != nil {
+		return err
+	}
+	overlay := struct{ Replace map[string]string }{map[string]string{}}
+	for file, source := range sources {
+		overlay.Replace[file] = filepath.Join(dir, strings.ReplaceAll(file, "/", "_"))
+		err = errors.Join(err, os.WriteFile(overlay.Replace[file], []byte(source), 0o600))
+	}
+	encoded, encodeErr := json.Marshal(overlay)
+	overlayFile := filepath.Join(dir, "overlay.json")
+	if err = errors.Join(err, encodeErr, os.WriteFile(overlayFile, encoded, 0o600)); err != nil {
+		return err
+	}
+	if out, err := exec.CommandContext(ctx, "go", append([]string{"build", "-overlay", overlayFile}, args...)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w\n%s", err, out)
+	}
+	return nil
+}
+
+// apply returns the edited source of each file that the mutant changes.
+func (m mutant) apply(root string) (map[string]string, error) {
+	sources := map[string]string{}
+	for _, e := range m.edits {
+		if _, ok := sources[e.file]; !ok {
+			source, err := os.ReadFile(filepath.Join(root, e.file))
+			if err != nil {
+				return nil, err
+			}
+			sources[e.file] = string(source)
+		}
+		if n := strings.Count(sources[e.file], e.old); n != 1 {
+			return nil, fmt.Errorf("%s has %q %d times, not once: bring the mutant up to date", e.file, e.old, n)
+		}
+		sources[e.file] = strings.Replace(sources[e.file], e.old, e.new, 1)
+	}
+	return sources, nil
+}

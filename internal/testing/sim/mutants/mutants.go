@@ -1,0 +1,314 @@
+package main
+
+var mutants = []mutant{
+	{"skip-fsync", []edit{{
+		"internal/storage/wal/disk.go",
+		"	if err := d.writeDurably(d.tail, buf[:b.size], b.offset); err != nil {",
+		"	if f, ok := d.tail.(bufferedFile); ok && b.header.Number > 1 {\n		f.WriteAt(buf[:b.size], b.offset)\n" +
+			"	} else if err := d.writeDurably(d.tail, buf[:b.size], b.offset); err != nil {",
+	}}},
+	{"acknowledge-before-the-write", []edit{{
+		"internal/replica/consensus/consensus.go",
+		"	n.Disk.Do(func() {\n",
+		"	early := responses\n	responses = nil\n	n.Lane.Do(func() { n.deliver(early); n.Changed() })\n	n.Disk.Do(func() {\n",
+	}}},
+	{"wiped-replica-votes", []edit{{
+		"internal/replica/consensus/trust.go",
+		"	return q.counted >= majority ||",
+		"	return disks+q.blank >= majority ||",
+	}}},
+	{"trust-a-restarted-disk", []edit{{
+		"internal/replica/consensus/trust.go",
+		"	return q.counted >= majority ||",
+		"	return disks >= majority ||",
+	}}},
+	{"rely-on-old-disks-without-a-power-cut", []edit{{
+		"internal/replica/consensus/trust.go",
+		" && q.restarted+q.blank >= majority",
+		"",
+	}}},
+	{"take-opening-again-for-a-restart", []edit{{
+		"internal/replica/consensus/trust.go",
+		"	if !n.trust.counts() {\n		return Memory{}",
+		"	if true {\n		return Memory{}",
+	}}},
+	{"leader-ignores-its-followers-commit", []edit{{
+		"internal/replica/consensus/commit.go",
+		"	if index > n.commit && index <= n.Log.Last() {",
+		"	if false {",
+	}}},
+	{"thaw-on-a-timeout", []edit{{
+		"internal/statemachine/host/departure.go",
+		"func (s *service) frozen() bool { return s.leaving != nil && s.leaving.stage == frozen }",
+		"func (s *service) frozen() bool {\n	return s.leaving != nil && s.leaving.stage == frozen && (s.shard.env.Now.Sub(s.leaving.since).Seconds() < 1 || s.shard.host.rows[s.id].Owner != s.shard.env.Group)\n}",
+	}}},
+	{"leave-client-records-behind", []edit{{
+		"internal/statemachine/host/arrival.go",
+		"	h.adopt(a.service)\n",
+		"	var ids []sessionID\n	for id := range a.service.sessions.rows.all {\n		ids = append(ids, id)\n	}\n	for _, id := range ids {\n		a.service.sessions.remove(a.service, id)\n	}\n	h.adopt(a.service)\n",
+	}}},
+	{"leave-timers-behind", []edit{{
+		"internal/statemachine/host/arrival.go",
+		"	h.adopt(a.service)\n",
+		"	for _, t := range a.service.sortedTimers().Items() {\n		a.service.cancelTimer(t.name)\n	}\n	h.adopt(a.service)\n",
+	}}},
+	{"run-an-early-call", []edit{{
+		"internal/statemachine/host/calls.go",
+		"c.lastRun < m.After:",
+		"false && c.lastRun < m.After:",
+	}}},
+	{"forget-a-caller-unasked", []edit{{
+		"internal/statemachine/host/calls.go",
+		"; !unanswered {",
+		"; true || !unanswered {",
+	}}},
+	{"drop-held-calls", []edit{{
+		"internal/statemachine/host/departure.go",
+		"	for message := range s.mail.all {\n		forward(message)\n	}\n",
+		"",
+	}}},
+	{"forward-what-was-copied", []edit{{
+		"internal/statemachine/host/held.go",
+		"		d.service.countMail(message, -1)\n",
+		"		d.service.countMail(message, -1)\n		h.forward(&h.rows[d.service.id], message)\n",
+	}}},
+	{"drop-late-copies", []edit{{
+		"internal/statemachine/host/held.go",
+		"	if c.ended {\n",
+		"	if true {\n",
+	}}},
+	{"deliver-copies-after-an-abort", []edit{{
+		"internal/statemachine/host/arrival.go",
+		"		h.dropCopies(move)\n",
+		"		delete(h.arrivals, move)\n		h.deliverCopies(move)\n		h.dropCopies(move)\n",
+	}}},
+	{"tag-copies-by-epoch", []edit{{
+		"internal/statemachine/host/held.go",
+		"		h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: fresh}}})\n",
+		"		for _, m := range fresh {\n			if isClientCall(m) {\n				h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: [][]byte{m}}}})\n" +
+			"			} else {\n				h.env.Streams.Send(d.destination, grid.Restamp(nil, m, h.rows[s.id].Epoch+1))\n			}\n		}\n",
+	}}},
+	{"lose-the-originals-in-an-abort", []edit{{
+		"internal/statemachine/host/departure.go",
+		"		d.restoreOriginals()\n",
+		"",
+	}}},
+	{"leave-copies-out-of-a-checkpoint", []edit{{
+		"internal/statemachine/host/held.go",
+		"c.ended), c.waiting.messages)",
+		"c.ended), nil)",
+	}}},
+	{"leave-originals-out-of-a-checkpoint", []edit{{
+		"internal/statemachine/host/save.go",
+		"appendMessages(b, d.copied.messages)",
+		"appendMessages(b, nil)",
+	}}},
+	{"never-end-the-copies", []edit{{
+		"internal/statemachine/host/held.go",
+		"	c.ended = m.Last\n",
+		"",
+	}}},
+	{"take-a-slice-twice", []edit{{
+		"internal/statemachine/stream/stream.go",
+		"	if e.closed || number != e.received+1 {\n		return false\n",
+		"	if e.closed || number != e.received+1 {\n		return number == e.received\n",
+	}}},
+	{"a-full-window-is-never-polled", []edit{{
+		"internal/replica/streamsender.go",
+		"		if overdue {\n",
+		"		if overdue && k.flying < c.r.limits.FlightBytes.Get() {\n",
+	}}},
+	{"mirror-misses-deletes", []edit{{
+		"internal/statemachine/host/mirror.go",
+		"	m.open = store.AppendChange(m.open, key, value, present)\n",
+		"	if present {\n		m.open = store.AppendChange(m.open, key, value, present)\n	}\n",
+	}}},
+	{"rounds-miss-short-lived-keys", []edit{{
+		"internal/storage/store/cache.go",
+		"	isNew = isNew && !(absent && tracks(c.tracked, sp))\n",
+		"",
+	}}},
+	{"rounds-miss-short-lived-records", []edit{{
+		"internal/statemachine/host/records.go",
+		"r.size != 0 || s.tracked() {",
+		"r.size != 0 {",
+	}}},
+	{"cut-the-log-ahead-of-the-checkpoint", []edit{{
+		"internal/replica/space.go",
+		"min(r.state.checkpoint, r.node.Stable())",
+		"min(r.state.applied, r.node.Stable())",
+	}}},
+	{"leader-needs-no-witnesses", []edit{{
+		"internal/replica/agreement.go",
+		"agreed[len(agreed)-majority]",
+		"agreed[len(agreed)-1]",
+	}}},
+	{"crews-share-an-outbox", []edit{{
+		"internal/statemachine/host/routes.go",
+		"	w.sent.add(uint16(r.Owner), m.From, m.Append(w.sent.data))",
+		"	if r.service == nil {\n		w.env.Streams.Send(r.Owner, m.Append(nil))\n		return\n	}\n	w.sent.add(uint16(r.Owner), m.From, m.Append(w.sent.data))",
+	}}},
+	{"begin-a-call-after-its-deadline", []edit{{
+		"internal/statemachine/host/handler.go",
+		"deadline < w.env.Wall()",
+		"deadline < w.env.Wall()-1e6",
+	}}},
+	{"judge-a-deadline-by-the-calendar", []edit{{
+		"internal/statemachine/host/clock.go",
+		"	ahead := s.calendar - s.shard.env.Wall()\n",
+		"	ahead := grid.Time(0)\n",
+	}}},
+	{"reject-a-call-before-its-deadline", []edit{{
+		"internal/statemachine/host/handler.go",
+		"deadline < w.env.Wall()",
+		"deadline < w.env.Wall()+1e7",
+	}}},
+	{"wall-time-never-goes-back", []edit{{
+		"internal/statemachine/machine/clock.go",
+		"w.offset = grid.Time(*observations.Wall).Sub(now);",
+		"w.offset = max(w.offset, grid.Time(*observations.Wall).Sub(now));",
+	}}},
+	{"jump-on-the-replicas-word-alone", []edit{{
+		"internal/replica/wall.go",
+		"	case !l.needsGatewayClock():",
+		"	case true:",
+	}}},
+	{"expire-calls-by-an-unsettled-clock", []edit{{
+		"internal/statemachine/host/clients.go",
+		"w.env.SettledWall()",
+		"w.env.Wall()",
+	}}},
+	{"take-over-without-a-copy", []edit{{
+		"internal/statemachine/host/copy.go",
+		"	if !lacksAny {",
+		"	if true {",
+	}, {
+		"internal/statemachine/host/arrival.go",
+		"	if a.copy.state != copyVerified {",
+		"	if false {",
+	}}},
+	{"take-over-with-a-wrong-copy", []edit{{
+		"internal/statemachine/host/copy.go",
+		"	if a.copy.state, h.tasksChanged = copyVerified, true; !matches {",
+		"	if a.copy.state, h.tasksChanged = copyVerified, true; false {",
+	}}},
+	{"truncate-beyond-the-stable-index", []edit{{
+		"internal/replica/space.go",
+		"min(r.state.checkpoint, r.node.Stable())",
+		"r.state.checkpoint",
+	}}},
+	{"rebase-at-the-commit", []edit{{
+		"internal/replica/consensus/storage.go",
+		"min(s.Stable(), s.commit)",
+		"s.commit",
+	}}},
+	{"release-before-the-takeover-is-stable", []edit{{
+		"internal/statemachine/host/arrival.go",
+		"	if observations.Applied == 0 {\n		return\n	}\n",
+		"",
+	}, {
+		"internal/statemachine/host/arrival.go",
+		"h.settling[move] <= observations.Applied",
+		"h.settling[move] < h.env.Index",
+	}}},
+}
+
+// wideMutants each break a rule, or take out the fix of a bug, that ordinary seeds miss. Wide seeds hunt them.
+var wideMutants = []mutant{
+	{"scribe-speaks-alone", []edit{{
+		"internal/replica/scribe.go",
+		" && own.digest == voucher.digest",
+		"",
+	}}},
+	{"give-up-a-state-at-the-takeover", []edit{{
+		"internal/replica/copies.go",
+		"return r.outdated()",
+		"return true",
+	}}},
+	{"erase-on-the-stable-index-alone", []edit{{ // L2
+		"internal/replica/erase.go",
+		" && f.heldSince(stable, f.requestedAt[i])",
+		"",
+	}}},
+	{"tolerate-only-one-old-disk", []edit{{ // L6
+		"internal/replica/consensus/trust.go",
+		"disks >= majority+oldDisks",
+		"disks >= majority+min(oldDisks, 1)",
+	}}},
+	{"vouch-for-any-life", []edit{{ // L7
+		"internal/replica/consensus/trust.go",
+		"	if !slices.Contains(lives, n.trust.life) {",
+		"	if slices.Contains(lives, 0) {",
+	}}},
+	{"believe-lost-at-once", []edit{{ // L15
+		"internal/statemachine/host/doubts.go",
+		"	if ok && p.handler > 0 &&",
+		"	if false && ok && p.handler > 0 &&",
+	}, { // the copies of outcomes came later, and hide it unless their service is destroyed
+		"internal/statemachine/host/given.go",
+		"	if !ok || c.askAt == grid.Never {",
+		"	if !ok || true {",
+	}}},
+	{"an-era-stays-recent", []edit{{ // L31
+		"internal/statemachine/host/eras.go",
+		"*eraLength) < s.shard",
+		"*eraLength)/1e6 < s.shard",
+	}}},
+	{"count-an-outage-against-a-reply", []edit{{ // L18
+		"internal/statemachine/host/tickets.go",
+		"	if s.tickets.len() > 0 && to > s.countedTo &&",
+		"	if false && to > s.countedTo &&",
+	}, {
+		"internal/statemachine/host/tickets.go",
+		"at <= s.clock && at.Add(waits[id]) > s.clock",
+		"false",
+	}}},
+	{"charge-arriving-writes-to-nothing", []edit{{ // S3
+		"internal/statemachine/host/arrival.go",
+		"	if !h.mayGrowBy(len(m.Pairs)) {",
+		"	if false {",
+	}, {
+		"internal/statemachine/host/space.go",
+		"a.stage < sealed {",
+		"a.stage < verifying {",
+	}}},
+	{"lead-on-without-commits", []edit{{ // S6
+		"internal/replica/consensus/election.go",
+		"max(p.answeredAt, n.vote.tookOfficeAt) < 2*",
+		"max(p.heardAt, n.vote.tookOfficeAt) < 2*",
+	}, {
+		"internal/replica/consensus/election.go",
+		"	if allAnswer || v.committedAt == now {",
+		"	if true {",
+	}}},
+	{"lead-on-with-too-few-copiers", []edit{{ // S140
+		"internal/replica/observations.go",
+		"	if hearsAll || len(able) == 0 {",
+		"	if true {",
+	}}},
+	{"call-without-a-lease", []edit{{ // L31, and the next three
+		"internal/gateway/router/lease.go",
+		"(!r.lease.held || r.denounced(g))",
+		"r.denounced(g)",
+	}}},
+	{"lease-from-any-group", []edit{{
+		"internal/gateway/router/lease.go",
+		"2*silent < all &&",
+		"silent < all &&",
+	}}},
+	{"call-a-denounced-group", []edit{{
+		"internal/gateway/router/lease.go",
+		"(!r.lease.held || r.denounced(g))",
+		"!r.lease.held",
+	}}},
+	{"call-a-condemned-group", []edit{{
+		"internal/gateway/router/lease.go",
+		"append(report.Retired, report.Condemned...)",
+		"report.Retired",
+	}}},
+	{"delete-nothing-that-is-in-a-move", []edit{{ // S9
+		"internal/statemachine/registry/deploy.go",
+		"r.moving[s.Id] != nil && undecided(r.moving[s.Id]) {\n		_, err = r.still(address)",
+		"r.moving[s.Id] != nil {\n		_, err = r.still(address)",
+	}}},
+}

@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/sim/simworld"
+	"meridian/internal/testing/sim/testservice"
+)
+
+var throttled = simworld.Hardware{Throttle: 100 * time.Millisecond}
+
+func dragged(work world.Work, by time.Duration) (h simworld.Hardware) {
+	h.Drag[work] = by
+	return h
+}
+
+func (s *simulation) handOvers() int { return int(s.reached["event: leadership handed over"]) }
+
+// busyGroup is a scenario about group 0, whose one service is called all the time.
+func busyGroup(t *testing.T, replicas int, plot func(*simulation, *group, *service)) {
+	scenario(t, calm(1, replicas), func(s *simulation) {
+		service := s.deployOn(0)[0]
+		defer s.keepCalling(service, 20*time.Millisecond, testservice.Task{Keys: 10, Writes: 1})()
+		s.pass(2 * time.Second)
+		plot(s, s.groups[0], service)
+	})
+}
+
+func TestASlowLeaderGivesWayOnceWhateverTheCause(t *testing.T) {
+	for name, c := range map[string]struct {
+		sick   simworld.Hardware
+		within time.Duration
+	}{
+		"throttled":       {throttled, time.Second},
+		"slow log":        {dragged(world.Sync, 400*time.Millisecond), 1500 * time.Millisecond},
+		"slow network":    {simworld.Hardware{Latency: 100 * time.Millisecond}, 1500 * time.Millisecond},
+		"slow handlers":   {dragged(world.Compute, 100*time.Millisecond), 1500 * time.Millisecond},
+		"applies nothing": {simworld.Hardware{Hung: []string{"machine"}}, time.Second},
+		"hung log":        {simworld.Hardware{Hung: logDiskLanes}, time.Second},
+		"hung store":      {simworld.Hardware{Hung: storeDiskLanes}, 5 * time.Second},
+	} {
+		for _, replicas := range []int{3, 7} {
+			t.Run(fmt.Sprint(name, " of ", replicas), func(t *testing.T) {
+				busyGroup(t, replicas, func(s *simulation, g *group, service *service) {
+					first, calls := g.leader(), len(s.clients.outcomes)
+					first.hardware = c.sick
+					s.await(c.within, func() string { return unless(g.leader() != nil && g.leader() != first, "the sick replica leads on") })
+					s.pass(10 * time.Second)
+					s.expect(s.handOvers() == 1, "the lead was handed over %d times", s.handOvers())
+					s.expect(s.longestWait(service, calls) < 1500*time.Millisecond, "a call waited %v", s.longestWait(service, calls))
+					health := first.ask(&control.Question{Kind: &control.Question_Health{Health: true}}).GetHealth()
+					s.expect(health.GetGaveWay() != nil, "it doesn't say why it gave way: %v", health)
+				})
+			})
+		}
+	}
+}
+
+func TestALeaderThatIsNoSlowerThanItsFollowersLeadsOn(t *testing.T) {
+	for name, sick := range map[string]simworld.Hardware{
+		"throttled": throttled, "slow logs": dragged(world.Sync, 200*time.Millisecond),
+		"slow network": {Latency: 50 * time.Millisecond}, "slow handlers": dragged(world.Compute, 100*time.Millisecond),
+	} {
+		t.Run(name, func(t *testing.T) {
+			busyGroup(t, 7, func(s *simulation, g *group, _ *service) {
+				for _, m := range g.members {
+					m.hardware = sick
+				}
+				s.pass(30 * time.Second)
+				s.expect(s.handOvers() == 0, "the lead was handed over %d times", s.handOvers())
+			})
+		})
+	}
+}
+
+func TestALeaderThatIsDeniedCPUTimeHandsOverOnlyToOneThatIsNot(t *testing.T) {
+	busyGroup(t, 5, func(s *simulation, g *group, _ *service) {
+		first := g.leader()
+		for _, m := range g.members {
+			m.hardware = throttled
+		}
+		s.pass(20 * time.Second)
+		s.expect(g.leader() == first, "it handed over, though all its followers are denied as much")
+		spared := g.members[(first.id.Index+2)%5]
+		spared.hardware.Throttle = 0
+		s.await(waitLimit, func() string { return unless(g.leader() == spared, "the replica with a whole machine doesn't lead") })
+	})
+}
+
+func TestTheLeadDoesNotGoRoundIfWhoeverLeadsIsThrottled(t *testing.T) {
+	busyGroup(t, 5, func(s *simulation, g *group, _ *service) {
+		for range 500 {
+			for _, m := range g.members {
+				if m.hardware.Throttle = 0; m == g.leader() {
+					m.hardware = throttled
+				}
+			}
+			s.pass(100 * time.Millisecond)
+		}
+		s.expect(s.handOvers() == 2, "in 50 s the lead was handed over %d times", s.handOvers())
+	})
+}
+
+// A leader that lacks a copy hands over to one that has it. The two rules passed the lead back and forth, and each new
+// leader reported progress, so a move that could not be verified was never aborted.
+func TestALeaderThatIsDeniedCPUTimeDoesNotHandOverToOneThatLacksACopy(t *testing.T) {
+	scenario(t, calm(2, 5), func(s *simulation) {
+		mover, g := s.deployOn(0)[0], s.groups[1]
+		s.fill(mover, 200<<10)
+		s.awaitCalls()
+		spared := except(g.members, g.leader())[0]
+		defer s.sever(func(from, to grid.NodeID) bool { return from.Group == 0 && to == spared.id })()
+		var mend func()
+		s.when(phaseCopying, func(*sighting) { s.After(time.Second, func() { mend = s.cutLinks(grid.Registry, 0) }) })
+		s.awaitPhase(s.startMove(mover, 1), phaseChecked)
+		for _, m := range except(g.members, spared) {
+			m.hardware = throttled
+		}
+		s.pass(15 * time.Second)
+		s.expect(s.reached["event: leadership handed over"] == 0, "the lead was handed over %d times", s.reached["event: leadership handed over"])
+		mend()
+	})
+}
