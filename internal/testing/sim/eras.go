@@ -30,7 +30,7 @@ func (s *simulation) takeEra(c *call, said router.Outcome) router.Outcome {
 func (s *simulation) forgetSoon() {
 	values := s.setup.drawn.values
 	values["Host.ShelfBytes"], values["Machine.SettlingTime"] = 1, int64(time.Second)
-	values["Client.OutcomeLife"], values["Client.SessionLife"] = int64(time.Minute), int64(s.Between(5*time.Second, time.Minute))
+	values["Client.OutcomeTTL"], values["Client.SessionTTL"] = int64(time.Minute), int64(s.Between(5*time.Second, time.Minute))
 	delete(values, "Client.MaxStampLead")
 	s.keepRoomForRecords()
 }

@@ -1,20 +1,24 @@
-//go:build slow
-
 package sim
 
 import (
 	"testing"
 
 	"meridian/internal/testing/knownbug"
+	"meridian/internal/testing/sim/testservice"
 )
 
-// S460. A change of the core may give this seed another course without mending the bug.
+// S460. Full disks hold up the work that a deferred reply waits for, and its record fills the service meanwhile.
 func TestAServiceThatIsFullOfOutcomesAnswersAReadOnFullDisks(t *testing.T) {
-	t.Parallel()
 	if knownbug.Open(t, "S460", `answers no read`) {
 		return
 	}
-	if r := RunWide(t.Context(), 29100072, nil); r.Err != nil {
-		t.Fatal(r.Err)
-	}
+	shape := calm(1, 3)
+	shape.drawn.values = map[string]int64{"Host.MaxSavedBytes": 1, "Replica.ReserveBytes": 32 << 20}
+	scenario(t, shape, func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		waiting := s.ask(c, testservice.Task{Ending: testservice.Never})
+		s.await(waitLimit, func() string { return unless(s.handled[callID{waiting.session.name, 1}], "the call has not run") })
+		defer s.leaveSpace(g.members, 0, 32)()
+		s.expectReads(g, nil)
+	})
 }

@@ -10,7 +10,7 @@ import (
 // A seed skips the lifetime of records whenever a call waits for room. It must not do so for one that waits for a reply.
 func TestNoTimeIsSkippedForAReplyThatIsNeverGiven(t *testing.T) {
 	shape := calm(1, 3)
-	shape.drawn.values = map[string]int64{"Host.MaxSavedBytes": 1, "Client.OutcomeLife": int64(2 * time.Second), "Client.MaxStampLead": int64(time.Second)}
+	shape.drawn.values = map[string]int64{"Host.MaxSavedBytes": 1, "Client.OutcomeTTL": int64(2 * time.Second), "Client.MaxStampLead": int64(time.Second)}
 	scenario(t, shape, func(s *simulation) {
 		c := s.deployOn(0)[0]
 		s.expireRecords()

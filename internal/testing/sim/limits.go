@@ -63,6 +63,11 @@ func (d draw) String() string {
 // newLimits returns the limits for one start of a replica or a gateway.
 func (s *simulation) newLimits() *limits.Set {
 	d := &s.setup.drawn
+	for name := range d.values {
+		if !slices.ContainsFunc(limits.Specs(), func(spec limits.Spec) bool { return spec.Name == name }) {
+			panic("there is no limit " + name)
+		}
+	}
 	l := s.coverage.NewSet(func(spec limits.Spec) int64 {
 		switch value, ok := d.values[spec.Name]; {
 		case !ok:

@@ -36,7 +36,7 @@ func main() {}
 // Build compiles the service into a module.
 func Build(ctx context.Context) ([]byte, error) {
 	asMain := func(source []byte) *fstest.MapFile {
-		return &fstest.MapFile{Data: bytes.Replace(source, []byte("package witness"), []byte("package main"), 1)}
+		return &fstest.MapFile{Data: bytes.Replace(source, []byte("package testservice"), []byte("package main"), 1)}
 	}
 	return guestbuild.Source(ctx, fstest.MapFS{
 		"main.go":    {Data: []byte(mainSource)},
