@@ -29,6 +29,7 @@ import (
 	"meridian/internal/protocol/versions"
 	"meridian/internal/replica/formats"
 	"meridian/internal/sandbox"
+	"meridian/internal/storage/diskspace"
 	"meridian/internal/tracing/timeline"
 )
 
@@ -158,7 +159,7 @@ func (n *node) run(ctx context.Context, cancel context.CancelCauseFunc) (err err
 	background.Go(func() { process.Watch(ctx, n.timeline) })
 	tuneRuntime(ctx, config)
 	engine, err := sandbox.NewEngine(n.folder.Path(n.config.Cache))
-	if err != nil {
+	if err != nil && !diskspace.Full(err) {
 		return err
 	}
 	defer engine.Close()

@@ -16,6 +16,7 @@ import (
 	"meridian/internal/replica"
 	"meridian/internal/replica/formats"
 	"meridian/internal/sandbox"
+	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 )
 
@@ -40,7 +41,7 @@ func Rehearse(folder topology.Folder, config *topology.Config, r program.Rehears
 		return err
 	}
 	engine, err := sandbox.NewEngine(folder.Path(config.Cache))
-	if err != nil {
+	if err != nil && !diskspace.Full(err) {
 		return err
 	}
 	defer engine.Close()

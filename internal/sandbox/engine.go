@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"meridian/internal/sandbox/native"
-	"meridian/internal/storage/diskspace"
 )
 
 // An Engine compiles modules and makes Programs of them. It is safe for concurrent use.
@@ -39,10 +38,11 @@ var errClosed = errors.New("the sandbox is closed")
 // NewEngine returns an Engine that keeps compiled code in cacheDir, unless that
 // is "". Any number of processes may share the folder; one compiles a module and
 // the others load it. Whoever can write there can run code in this process.
-func NewEngine(cacheDir string) (*Engine, error) {
+// The cache only saves time, so the Engine works even if there is an error.
+func NewEngine(cacheDir string) (_ *Engine, err error) {
 	if cacheDir != "" {
-		if err := os.MkdirAll(cacheDir, 0o700); err != nil && !diskspace.Full(err) { // the cache only saves time
-			return nil, fmt.Errorf("making the cache of compiled modules: %w", err)
+		if err = os.MkdirAll(cacheDir, 0o700); err != nil {
+			err = fmt.Errorf("making the cache of compiled modules: %w", err)
 		}
 	}
 	return &Engine{
@@ -50,7 +50,7 @@ func NewEngine(cacheDir string) (*Engine, error) {
 		initialise: newInstance,
 		modules:    map[[sha256.Size]byte]weak.Pointer[compiled]{},
 		accepted:   map[[sha256.Size]byte]bool{},
-	}, nil
+	}, err
 }
 
 // Load returns a new instance of a module, initialised. It takes seconds for a Go
