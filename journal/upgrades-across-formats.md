@@ -62,3 +62,9 @@ consensus a switch of all replicas is safe in 240,213 states, and unsafe if the 
 - The converted state was left for the next ordinary checkpoint. A second rollout within those 20 s then failed its rehearsal, on a checkpoint that was two builds old. The simulated operator doesn't rehearse, so only real processes showed it.
   A replica now asks for that checkpoint at once, which mends both.
 - An agent that does nothing was thought to leave the seeds alone. It changed 52 of 65, because the end of a pause draws a delay for every lane.
+
+## A replacement in the middle of a switch
+
+An empty replacement that runs the next build counts as a holder of the halt, or a group could wait for ever for the replica that it replaced.
+The model then found a stop: the replacement fetches a state, loses every message that says that the halt is final, and all who knew that die.
+So a replacement counts as one of the failed minority until it has heard. Nothing is lost in that stop, and replacing the dead adds holders.

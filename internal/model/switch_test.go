@@ -81,7 +81,7 @@ const (
 
 type switcher struct {
 	dead  bool
-	empty bool // it has lost its disk, and has yet to get both a state and word of the halt
+	empty bool // it has lost its disk, and has yet to get both a state and word that the halt is final
 	// On its disk:
 	logged     bool // the halt entry
 	checkpoint haltState
@@ -183,8 +183,10 @@ func (m switching) progress(w *switchState, r switcher, offer switchOffer) {
 		offer(!p.dead && p.switched && r.switched && holds(p) && !holds(r), "fetches a state", func(r *switcher, _ *switchState) { r.checkpoint = p.checkpoint })
 	}
 	offer(exchange(func(p switcher) bool { return p.knowsHalt }) > 0, "hears of the halt", func(r *switcher, _ *switchState) { r.heard, r.knowsHalt = true, true })
+	final := exchange(holds) > 0 && exchange(func(p switcher) bool { return holds(p) || p.switched && p.knowsHalt }) >= majority || exchange(func(p switcher) bool { return p.knowsFinal }) > 0 || holds(r) && m.without == awaitingMajority
+	offer(final, "hears that the halt is final", func(r *switcher, _ *switchState) { r.heard, r.knowsHalt, r.knowsFinal = true, true, true })
 	if r.switched {
-		offer(holds(r) && r.knowsHalt, "has recovered", func(r *switcher, _ *switchState) { r.empty = false })
+		offer(holds(r) && r.knowsFinal, "has recovered", func(r *switcher, _ *switchState) { r.empty = false })
 		offer(quorum && (holds(r) || m.without == fetchingIfMissed), "converts and serves", func(r *switcher, _ *switchState) { r.serving = true })
 		return
 	}
@@ -203,8 +205,6 @@ func (m switching) progress(w *switchState, r switcher, offer switchOffer) {
 	offer(r.applied != beforeHalt && (verified || m.without == verifyingHalt), "writes its checkpoint", func(r *switcher, _ *switchState) {
 		r.checkpoint, r.knowsHalt = r.applied, true
 	})
-	final := exchange(holds) > 0 && exchange(func(p switcher) bool { return holds(p) || p.switched && p.knowsHalt }) >= majority || exchange(func(p switcher) bool { return p.knowsFinal }) > 0 || holds(r) && m.without == awaitingMajority
-	offer(final, "hears that the halt is final", func(r *switcher, _ *switchState) { r.heard, r.knowsHalt, r.knowsFinal = true, true, true })
 	offer(r.knowsFinal, "starts the next build", func(r *switcher, _ *switchState) { r.switched, r.applied = true, beforeHalt })
 }
 
