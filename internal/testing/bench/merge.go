@@ -184,6 +184,9 @@ func (r *Report) addCalls(plan *workload.Plan, total *Part) {
 	for _, b := range total.Blocks {
 		r.Series.Traffic = append(r.Series.Traffic, callSeries(plan, b, total.Last))
 	}
+	if from, ok := coolingStart(plan, total.Autopilot); ok {
+		r.Cooled = cooled(seconds.Due, from)
+	}
 	all := seconds.total()
 	waits := &all.Waits
 	r.Calls = Calls{
@@ -339,7 +342,7 @@ func (r *Report) AddControl(control *Report) error {
 	if r.Moves.StallP99 != nil && r.Moves.ControlP99 != nil {
 		r.Moves.AboveControl = new(*r.Moves.StallP99 - *r.Moves.ControlP99)
 	}
-	r.Control = &Control{control.Calls, control.Traffic, control.BystanderRatio, control.Relief, control.CPUPerCall, control.Series, control.Worst, control.Nodes, control.Hosts}
+	r.Control = &Control{control.Calls, control.Traffic, control.BystanderRatio, control.Relief, control.Cooled, control.CPUPerCall, control.Series, control.Worst, control.Nodes, control.Hosts}
 	for _, note := range control.Notes {
 		if !slices.Contains(r.Notes, note) {
 			r.note("in the control, %s", note)

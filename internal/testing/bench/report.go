@@ -21,6 +21,7 @@ type Report struct {
 
 	BystanderRatio *float64 `json:"bystander_p99_ratio"`
 	Relief         *Seconds `json:"relief_s"`
+	Cooled         *Seconds `json:"cooled_s"`
 	Healed         *Seconds `json:"healed_s"`
 	CPUPerCall     *float64 `json:"cpu_us_per_call"`
 	PeakRSS        *float64 `json:"peak_rss_mib"`
@@ -195,6 +196,7 @@ type Control struct {
 	Traffic        []Block     `json:"traffic"`
 	BystanderRatio *float64    `json:"bystander_p99_ratio"`
 	Relief         *Seconds    `json:"relief_s"`
+	Cooled         *Seconds    `json:"cooled_s"`
 	CPUPerCall     *float64    `json:"cpu_us_per_call"`
 	Series         Series      `json:"series"`
 	Worst          []*SlowCall `json:"worst_waits"`

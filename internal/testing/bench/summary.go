@@ -39,7 +39,8 @@ func (r *Report) Summary() string {
 			optional(m.MirrorMax, durationText), optional(m.FreezeMax, durationText))
 		line("stall", "p99 %s, max %s; control %s, above it %s; %d unmeasured", optional(m.StallP99, durationText),
 			optional(m.StallMax, durationText), optional(m.ControlP99, durationText), optional(m.AboveControl, durationText), m.Unmeasured)
-		line("others", "bystanders' p99 %s; relief %s", optional(r.BystanderRatio, format("%.2f×")), optional(r.Relief, durationText))
+		line("others", "bystanders' p99 %s; relief %s; cooled %s", optional(r.BystanderRatio, format("%.2f×")),
+			optional(r.Relief, durationText), optional(r.Cooled, durationText))
 	}
 	if r.Healed != nil {
 		line("healed", "%s after the last fault ended", durationText(*r.Healed))

@@ -36,6 +36,7 @@ var columns = []struct {
 	{"order_s", 1, func(r *Report) *float64 { return in(time.Second, &r.Moves.SlowestOrder) }},
 	{"slowed", 0, func(r *Report) *float64 { return new(float64(r.Moves.Slowed)) }},
 	{"bystanders", 2, func(r *Report) *float64 { return r.BystanderRatio }},
+	{"cooled_s", 1, func(r *Report) *float64 { return in(time.Second, r.Cooled) }},
 	{"healed_s", 1, func(r *Report) *float64 { return in(time.Second, r.Healed) }},
 	{"cpu_us", 0, func(r *Report) *float64 { return r.CPUPerCall }},
 	{"rss_mib", 0, func(r *Report) *float64 { return r.PeakRSS }},
