@@ -76,22 +76,25 @@ const (
 	Progress_COPYING   Progress_Stage = 0 // from the destination
 	Progress_FOLLOWING Progress_Stage = 1 // from the source, as is FROZEN
 	Progress_FROZEN    Progress_Stage = 2
-	Progress_VERIFYING Progress_Stage = 3 // from the destination
+	Progress_VERIFYING Progress_Stage = 3   // from the destination
+	Progress_STAGED    Progress_Stage = 300 // from the destination, once: enough replicas have verified a staged move's copy. It then sends no more until it is finished.
 )
 
 // Enum value maps for Progress_Stage.
 var (
 	Progress_Stage_name = map[int32]string{
-		0: "COPYING",
-		1: "FOLLOWING",
-		2: "FROZEN",
-		3: "VERIFYING",
+		0:   "COPYING",
+		1:   "FOLLOWING",
+		2:   "FROZEN",
+		3:   "VERIFYING",
+		300: "STAGED",
 	}
 	Progress_Stage_value = map[string]int32{
 		"COPYING":   0,
 		"FOLLOWING": 1,
 		"FROZEN":    2,
 		"VERIFYING": 3,
+		"STAGED":    300,
 	}
 )
 
@@ -1554,11 +1557,13 @@ func (x *ModuleGone) GetRefused() bool {
 	return false
 }
 
+// Moves that begin in one entry of their source are a wave: they share its checkpoints.
 type Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
 	Service       uint32                 `protobuf:"varint,2,opt,name=service,proto3" json:"service,omitempty"`
 	Destination   uint32                 `protobuf:"varint,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	Staged        bool                   `protobuf:"varint,300,opt,name=staged,proto3" json:"staged,omitempty"` // see Pace
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,6 +1617,13 @@ func (x *Begin) GetDestination() uint32 {
 		return x.Destination
 	}
 	return 0
+}
+
+func (x *Begin) GetStaged() bool {
+	if x != nil {
+		return x.Staged
+	}
+	return false
 }
 
 type Begun struct {
@@ -1684,6 +1696,8 @@ type Expect struct {
 	InRounds       bool                   `protobuf:"varint,5,opt,name=in_rounds,json=inRounds,proto3" json:"in_rounds,omitempty"`
 	BytesPerSecond int64                  `protobuf:"varint,6,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"` // for each replica's copy; 0 is the default
 	Load           float64                `protobuf:"fixed64,7,opt,name=load,proto3" json:"load,omitempty"`                                            // the share of a core that the service used when the move was ordered
+	Staged         bool                   `protobuf:"varint,300,opt,name=staged,proto3" json:"staged,omitempty"`                                       // see Pace
+	Urgent         bool                   `protobuf:"varint,301,opt,name=urgent,proto3" json:"urgent,omitempty"`                                       // likewise
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1774,14 +1788,33 @@ func (x *Expect) GetLoad() float64 {
 	return 0
 }
 
+func (x *Expect) GetStaged() bool {
+	if x != nil {
+		return x.Staged
+	}
+	return false
+}
+
+func (x *Expect) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
 // Pace changes a move while it runs. It goes to both ends; a paused source doesn't freeze.
 type Pace struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Move           uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
 	BytesPerSecond int64                  `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	Paused         bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The copy is made, verified and kept fresh, and the source starts no mirror. A Pace without this finishes the move.
+	// It can be set only if it has been so since Begin.
+	Staged        bool    `protobuf:"varint,300,opt,name=staged,proto3" json:"staged,omitempty"`
+	Urgent        bool    `protobuf:"varint,301,opt,name=urgent,proto3" json:"urgent,omitempty"` // the source is overloaded and this move relieves it, so the copy doesn't slow down for its callers
+	Load          float64 `protobuf:"fixed64,302,opt,name=load,proto3" json:"load,omitempty"`    // replaces Expect.load, unless it is 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pace) Reset() {
@@ -1833,6 +1866,27 @@ func (x *Pace) GetPaused() bool {
 		return x.Paused
 	}
 	return false
+}
+
+func (x *Pace) GetStaged() bool {
+	if x != nil {
+		return x.Staged
+	}
+	return false
+}
+
+func (x *Pace) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
+func (x *Pace) GetLoad() float64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
 }
 
 // Ready says how far the destination's live replicas, and a majority, have got.
@@ -5989,15 +6043,16 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"ModuleGone\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
-	"\arefused\x18\x02 \x01(\bR\arefused\"W\n" +
+	"\arefused\x18\x02 \x01(\bR\arefused\"p\n" +
 	"\x05Begin\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12 \n" +
-	"\vdestination\x18\x03 \x01(\rR\vdestination\"N\n" +
+	"\vdestination\x18\x03 \x01(\rR\vdestination\x12\x17\n" +
+	"\x06staged\x18\xac\x02 \x01(\bR\x06staged\"N\n" +
 	"\x05Begun\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
-	"\tin_rounds\x18\x03 \x01(\bR\binRounds\"\xd7\x01\n" +
+	"\tin_rounds\x18\x03 \x01(\bR\binRounds\"\x89\x02\n" +
 	"\x06Expect\x12\x16\n" +
 	"\x06module\x182 \x01(\fR\x06module\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
@@ -6006,11 +6061,16 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tin_rounds\x18\x05 \x01(\bR\binRounds\x12(\n" +
 	"\x10bytes_per_second\x18\x06 \x01(\x03R\x0ebytesPerSecond\x12\x12\n" +
-	"\x04load\x18\a \x01(\x01R\x04load\"\\\n" +
+	"\x04load\x18\a \x01(\x01R\x04load\x12\x17\n" +
+	"\x06staged\x18\xac\x02 \x01(\bR\x06staged\x12\x17\n" +
+	"\x06urgent\x18\xad\x02 \x01(\bR\x06urgent\"\xa3\x01\n" +
 	"\x04Pace\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x03R\x0ebytesPerSecond\x12\x16\n" +
-	"\x06paused\x18\x03 \x01(\bR\x06paused\"}\n" +
+	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x17\n" +
+	"\x06staged\x18\xac\x02 \x01(\bR\x06staged\x12\x17\n" +
+	"\x06urgent\x18\xad\x02 \x01(\bR\x06urgent\x12\x13\n" +
+	"\x04load\x18\xae\x02 \x01(\x01R\x04load\"}\n" +
 	"\x05Ready\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x123\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1d.meridian.control.Ready.StageR\x05stage\"+\n" +
@@ -6062,19 +6122,20 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\"4\n" +
 	"\x06Failed\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xe9\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf6\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x126\n" +
 	"\x05stage\x18\x02 \x01(\x0e2 .meridian.control.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12#\n" +
 	"\rbacklog_bytes\x18\x04 \x01(\x03R\fbacklogBytes\x12\x16\n" +
-	"\x06slowed\x18\x05 \x01(\bR\x06slowed\">\n" +
+	"\x06slowed\x18\x05 \x01(\bR\x06slowed\"K\n" +
 	"\x05Stage\x12\v\n" +
 	"\aCOPYING\x10\x00\x12\r\n" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\x95\x06\n" +
+	"\tVERIFYING\x10\x03\x12\v\n" +
+	"\x06STAGED\x10\xac\x02\"\x95\x06\n" +
 	"\fObservations\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x1e\n" +
