@@ -12,8 +12,7 @@ import (
 // A replica that has diverged can't tell. So an entry is *verified* only once a majority has run it to the same trace,
 // and until then nothing that follows from it leaves a replica's memory:
 //
-//   - A leader's answers, slices and acknowledgements wait (Replica.hold), and so do the digests on which followers would
-//     skip the entry's handlers. A replica that reads a transcript therefore never makes a majority.
+//   - A leader's answers, slices and acknowledgements wait (Replica.hold).
 //   - So does any replica's answer to a question.
 //   - A checkpoint is cut, but not written. Exports, moves and catch-ups read only checkpoints.
 //   - The stable index passes it only once a later entry says that it is verified. So no log is cut beyond it, no source frees a

@@ -21,8 +21,8 @@ const entryOverheadBytes = 2048
 //
 // One is due by its age, by the bytes of log or of unwritten state, or by the time that a restart would spend
 // replaying the log. The bytes say little of that time: a short call may compute for long, or use many keys
-// that a restarted replica must read from its disk. Only the leader can estimate it, because followers skip most
-// handlers. So the leader puts its estimate in the log (takeReplayCost), and each replica adds that up.
+// that a restarted replica must read from its disk. All replicas must count the same time,
+// so the leader puts its estimate in the log (takeReplayCost), and each replica adds that up.
 //
 // After a restart, the first replica to finish its replay serves, provided that a majority is not far behind it. So not
 // every checkpoint has to be recent, and the replicas take turns. They count the same entries, and so keep the

@@ -90,8 +90,6 @@ type Tuning struct {
 	CheckpointAge   time.Duration // after which any change is due for one
 	KeepLogBytes    int64         // kept behind the checkpoint for replicas that lag
 
-	// ScribeAbove is the share of a core that handlers must take for five followers to be spared them.
-	ScribeAbove float64
 	// SpreadAbove is the work of a round that is worth waking other cores for. Zero means that none is.
 	SpreadAbove time.Duration
 
@@ -109,7 +107,6 @@ func DefaultTuning() Tuning {
 		CheckpointBytes:    24 << 20,
 		CheckpointAge:      20 * time.Second,
 		KeepLogBytes:       256 << 20,
-		ScribeAbove:        0.01,
 		SpreadAbove:        400 * time.Microsecond,
 		PageBytes:          256 << 10,
 		CopyBytesPerSecond: 160 << 20,

@@ -26,7 +26,6 @@ type leader struct {
 	halted       bool   // the log has a halt entry, so no other may be proposed
 	streamSender streamSender
 	observations observations
-	scribes      scribes
 	times        proposalTimes
 	reads        reads
 
@@ -84,7 +83,7 @@ func (l *leader) whenVerified(index uint64, send func()) {
 	})
 }
 
-func (l *leader) onOutput(index uint64, out *machine.Output, v voucher) {
+func (l *leader) onOutput(index uint64, out *machine.Output) {
 	if out == nil {
 		return
 	}
@@ -99,7 +98,6 @@ func (l *leader) onOutput(index uint64, out *machine.Output, v voucher) {
 		for _, f := range out.Frames {
 			l.r.sendToGateway(f.Gateway, f.Data)
 		}
-		l.vouch(v)
 	})
 }
 
@@ -383,9 +381,6 @@ func (l *leader) gatherObservations() *control.Observations {
 	if reach := l.r.state.tasks.Reach; len(reach) > 0 {
 		f.Reachable = l.streamSender.reachable(reach)
 	}
-	if l.scribes.appointed {
-		f.Scribe = new(uint32(l.scribes.index))
-	}
 	if l.budget.work > l.r.cfg.Limits.Host.DefaultWork.Get() {
 		f.WorkMicros = uint32(l.budget.work.Microseconds())
 	}
@@ -409,7 +404,6 @@ func (l *leader) tick() {
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
 	l.observations.askAround()
-	l.appointScribe()
 	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
 	faster, slow := l.fasterSuccessor()
 	if l.blocked() {

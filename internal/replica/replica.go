@@ -88,7 +88,6 @@ type state struct {
 	restoring  bool
 	since      uint64 // the index of the state that was last fetched from a peer
 	fed        uint64
-	wanted     uint64 // the index up to which a follower feeds at once
 	applied    uint64
 	appliedAt  time.Duration
 	wallOffset time.Duration // the group's wall time less its steady time, as of that entry
@@ -232,8 +231,6 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		r.node.Receive(int(from.Index), content)
 	case kind == grid.FrameStanding && fromPeer:
 		r.onStanding(int(from.Index), content)
-	case kind == grid.FrameTranscripts && fromPeer:
-		r.onTranscripts(from.Index, content)
 	case kind == grid.FrameTrace && fromPeer:
 		r.onTrace(from.Index, content)
 	case kind == grid.FrameAsk:
@@ -321,7 +318,6 @@ func (r *Replica) followLeadership() {
 func (r *Replica) takeOffice() {
 	l := newLeader(r)
 	r.leader = l
-	r.node.Summon(0)
 	r.applier.lane.Do(func() { r.applier.lead(l) })
 	r.announceToGateways()
 }
@@ -343,15 +339,9 @@ func (r *Replica) feed() {
 	if r.disk.starvedLong && r.spaceAdvice().GetFallBehind() {
 		return
 	}
-	// A follower that its leader doesn't wait for gathers entries: waking its lane, with cold caches, costs
-	// more than a small entry does. It takes them when a transcript comes, or at its next tick.
-	hurry := r.leader != nil || !r.known.Known || r.node.Hurried() || !r.node.Trusted()
-	if summoned := r.node.Hurried(); r.applier.summoned.Swap(summoned) != summoned && summoned {
-		r.applier.lane.Do(r.applier.run)
-	}
 	batch := &r.limits.FeedEntries
 	commit, term := r.switchover.committed()
-	for s.fed < commit && s.fed-s.applied < 2*batch.Get() && (hurry || s.fed < s.wanted || batch.Reached(commit-s.fed)) {
+	for s.fed < commit && s.fed-s.applied < 2*batch.Get() {
 		wanted := batch.Clamp(commit - s.fed)
 		entries, err := r.log.Entries(s.fed+1, s.fed+wanted+1, r.limits.FeedBytes.Get())
 		if err != nil {
@@ -449,8 +439,8 @@ func (r *Replica) onProgress(p progress) {
 	}
 	r.noteFitness()
 	if r.leader != nil && p.leader == r.leader {
-		r.leader.onOutput(p.applied, p.output, p.voucher)
-		r.leader.scribes.work, r.leader.budget.busy = p.work, p.busy
+		r.leader.onOutput(p.applied, p.output)
+		r.leader.budget.busy = p.busy
 		r.leader.replayCost += p.replay
 		r.leader.storeBehind = p.storeBehind
 		r.leader.overtime = append(r.leader.overtime, p.overtime...)
@@ -515,7 +505,6 @@ func (r *Replica) tick() {
 	}
 	r.measureDelay()
 	r.noteFitness()
-	r.state.wanted = max(r.state.wanted, r.node.Commit())
 	awaited := len(r.state.tasks.Reached)+len(r.state.tasks.Checks) > 0 || r.world.Elapsed()-r.state.tasksAt < r.tickInterval()
 	r.tickGateways()
 	r.seekWitnesses()

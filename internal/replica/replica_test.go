@@ -100,11 +100,6 @@ func FuzzStanding(f *testing.F) {
 		control.Append(nil, &control.Standing{Applied: 2, Diverged: true}))
 }
 
-func FuzzTranscripts(f *testing.F) {
-	some := []transcript{{index: 9, before: 1, digest: 2, data: []byte("x")}, {index: 2}}
-	fuzzFrames(f, grid.FrameTranscripts, 0, transcriptsFrame(true, some)[1:], transcriptsFrame(false, some)[1:])
-}
-
 func FuzzTraces(f *testing.F) {
 	fuzzFrames(f, grid.FrameTrace, 0, traceFrame{asks: true, index: 2}.frame()[1:], traceFrame{hasState: true, index: 2, trace: 7}.frame()[1:])
 }

@@ -149,7 +149,7 @@ func (f *observations) keepsUp(s *control.Standing) bool {
 			return false
 		}
 	}
-	return s.GetSound() && !f.r.limits.ScribeMaxLag.Exceeded(f.r.state.applied-min(f.r.state.applied, s.Applied))
+	return s.GetSound() && !f.r.limits.MaxSuccessorLag.Exceeded(f.r.state.applied-min(f.r.state.applied, s.Applied))
 }
 
 // findSlowReplicas compares each replica's CPU and disk with a majority's. It asks for twice the difference that moves the

@@ -129,7 +129,6 @@ func (w *switchover) logHas(halt *upgrade.Halt) bool {
 func (w *switchover) committed() (index, term uint64) {
 	r := w.r
 	if halt := w.agent.View().Halt; w.logHas(halt) {
-		r.state.wanted = halt.Index
 		return halt.Index, max(r.node.Term(), halt.CommittedBy)
 	} else if h := r.state.halted; h != nil {
 		return h.index, r.node.Term()

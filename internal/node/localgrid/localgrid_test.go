@@ -23,7 +23,6 @@ import (
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/statemachine/host"
 )
 
 const waitLimit = 2 * time.Minute
@@ -283,7 +282,6 @@ func TestAPanicOrADivergenceInALogIsAnAlarm(t *testing.T) {
 		"panic: sandbox: stack overflow",
 		`{"level":"ERROR","msg":"this replica's state differs from the majority's"}`,
 		`{"level":"ERROR","msg":"this replica's state is disputed, and no majority can settle it"}`,
-		`{"level":"WARN","msg":"rebuilding the state from a peer","why":"` + host.ErrTranscript.Error() + `"}`,
 	} {
 		check(t, os.WriteFile(path, []byte(string(calm)+line+"\n"), 0o600))
 		if got := g.Alarms(); len(got) != 1 {

@@ -43,6 +43,9 @@ type Replica struct {
 	StuckAfter Duration `default:"2s" draw:"1500ms.."`
 	// DelayWindow is the time over which delays are averaged. It must hold several ticks.
 	DelayWindow Duration `default:"1s" draw:"400ms.."`
+	// MaxSuccessorLag is how far behind a follower may seem, and take over from a slow leader. Its reports are up to
+	// Machine.AuditEntries old.
+	MaxSuccessorLag Entries `default:"384" draw:"1.."`
 	// HandOverInterval is the least time between a leader's attempts to hand over.
 	HandOverInterval Duration `default:"300ms" draw:"1ms.."`
 	// HandOverWait is how long a planned stop waits for a successor.
@@ -181,22 +184,6 @@ type Replica struct {
 	// InquiryTTL is how long a replica goes on asking for its peers' traces after it last had cause to. It must
 	// outlast WitnessTimeout.
 	InquiryTTL Duration `default:"10s" draw:"5s.."`
-
-	// Applying recorded effects instead of running handlers.
-
-	// ScribeTerm is how long one follower verifies the leader's handlers.
-	ScribeTerm Duration `default:"500ms" draw:"1ms..2s"`
-	// ScribeMaxLag is how far behind a follower may seem, and be chosen. Its reports are up to Machine.AuditEntries
-	// old.
-	ScribeMaxLag Entries `default:"384" draw:"1.."`
-	// VouchInterval is how long a leader gathers digests for it.
-	VouchInterval Duration `default:"12ms" draw:"1us..100ms"`
-	// TranscriptTimeout is its silence after which the other followers run the handlers themselves.
-	TranscriptTimeout Duration `default:"80ms" draw:"1us..200ms"`
-	// MaxTranscriptBytes is how many bytes of transcripts a replica keeps. An entry with a longer one is run by all.
-	MaxTranscriptBytes Bytes `default:"16MiB" draw:"1B.."`
-	// MaxTranscripts is how many transcripts it keeps.
-	MaxTranscripts Count `default:"4096" draw:"1.."`
 
 	// Exports.
 

@@ -2715,8 +2715,6 @@ type Observations struct {
 	Disk *DiskCredit `protobuf:"bytes,35,opt,name=disk,proto3" json:"disk,omitempty"`
 	// How long this entry's handlers may run, if entries are far apart.
 	WorkMicros uint32 `protobuf:"varint,8,opt,name=work_micros,json=workMicros,proto3" json:"work_micros,omitempty"`
-	// The follower that runs this entry's handlers beside the leader, and tells the others what they did.
-	Scribe *uint32 `protobuf:"varint,9,opt,name=scribe,proto3,oneof" json:"scribe,omitempty"`
 	// How long the entries since the last such figure would take to apply after a restart. It makes checkpoints due.
 	ReplayMicros uint32 `protobuf:"varint,20,opt,name=replay_micros,json=replayMicros,proto3" json:"replay_micros,omitempty"`
 	// The wall time at this entry, if it has not kept pace with the entries' stamps, which are steady time.
@@ -2853,13 +2851,6 @@ func (x *Observations) GetDisk() *DiskCredit {
 func (x *Observations) GetWorkMicros() uint32 {
 	if x != nil {
 		return x.WorkMicros
-	}
-	return 0
-}
-
-func (x *Observations) GetScribe() uint32 {
-	if x != nil && x.Scribe != nil {
-		return *x.Scribe
 	}
 	return 0
 }
@@ -6135,7 +6126,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\x95\x06\n" +
+	"\x06STAGED\x10\xac\x02\"\xf3\x05\n" +
 	"\fObservations\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x1e\n" +
@@ -6153,19 +6144,18 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\beveryone\x18\x06 \x01(\bR\beveryone\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x1f\n" +
 	"\vwork_micros\x18\b \x01(\rR\n" +
-	"workMicros\x12\x1b\n" +
-	"\x06scribe\x18\t \x01(\rH\x00R\x06scribe\x88\x01\x01\x12#\n" +
+	"workMicros\x12#\n" +
 	"\rreplay_micros\x18\x14 \x01(\rR\freplayMicros\x12\x17\n" +
-	"\x04wall\x18\x1e \x01(\x03H\x01R\x04wall\x88\x01\x01\x12\x1b\n" +
+	"\x04wall\x18\x1e \x01(\x03H\x00R\x04wall\x88\x01\x01\x12\x1b\n" +
 	"\tpin_image\x18< \x01(\bR\bpinImage\x126\n" +
 	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertime\x12!\n" +
 	"\fstore_behind\x18\x0e \x01(\bR\vstoreBehind\x12%\n" +
 	"\x0everified_index\x18\x0f \x01(\x04R\rverifiedIndex\x12%\n" +
 	"\x0everified_trace\x18\x10 \x01(\x06R\rverifiedTrace\x12\x1d\n" +
 	"\n" +
-	"no_gateway\x18G \x01(\bR\tnoGatewayB\t\n" +
-	"\a_scribeB\a\n" +
-	"\x05_wallJ\x04\b\a\x10\b\"u\n" +
+	"no_gateway\x18G \x01(\bR\tnoGatewayB\a\n" +
+	"\x05_wallJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"\"u\n" +
 	"\bOvertime\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x16\n" +

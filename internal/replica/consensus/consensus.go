@@ -67,7 +67,6 @@ type Node struct {
 	opened   position
 	floor    uint64 // every replica's log reaches this far
 	eager    bool
-	hurried  bool // by the leader
 	refused  bool // entries, since the last tick
 	ticks    int
 	beatenAt uint64 // the log's last index at the last heartbeat
@@ -187,17 +186,14 @@ func (n *Node) InTouch(index int) bool {
 	return p.life != 0 && n.World.Elapsed()-p.heardAt < n.Limits.ElectionTimeout.Get()
 }
 
-// SetEager says whether all followers should hear of each commit, and apply it, at once. Otherwise those that
-// aren't summoned hear with the next entry or heartbeat, which halves their packets.
+// SetEager says whether all followers should hear of each commit at once. Otherwise those that
+// get batches hear with the next entry or heartbeat, which halves their packets.
 func (n *Node) SetEager(eager bool) {
 	n.eager = eager
 	if eager {
 		n.releaseHeld()
 	}
 }
-
-// Hurried reports whether the leader has asked that commits be applied at once.
-func (n *Node) Hurried() bool { return n.hurried }
 
 // FlushTime returns how long this replica's disk has lately taken for a flush.
 func (n *Node) FlushTime() time.Duration {

@@ -15,7 +15,6 @@ type envelope struct {
 	stable   uint64 // see stable.go
 	admitted bool   // from a leader: that life's fence is proven
 	floor    uint64 // from a leader
-	hurry    bool   // from a leader
 	message  *pb.Message
 }
 
@@ -27,7 +26,7 @@ func (e *envelope) frame() []byte {
 	}
 	b := append(make([]byte, 0, size), byte(grid.FrameConsensus))
 	b = wire.Bool(wire.Bool(wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank), e.steady), e.vouched)
-	b = wire.Bool(wire.Uint(wire.Bool(wire.Uint(wire.Fixed(b, e.toLife), e.stable), e.admitted), e.floor), e.hurry)
+	b = wire.Uint(wire.Bool(wire.Uint(wire.Fixed(b, e.toLife), e.stable), e.admitted), e.floor)
 	if m == nil {
 		return b
 	}
@@ -58,7 +57,7 @@ func decodeEnvelope(content []byte) (envelope, error) {
 	r := wire.Read(content)
 	e := envelope{
 		standing: standing{life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), steady: r.Bool(), vouched: r.Bool()},
-		toLife:   r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(), hurry: r.Bool(),
+		toLife:   r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(),
 	}
 	if e.life == 0 {
 		r.Fail()

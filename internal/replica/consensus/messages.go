@@ -39,7 +39,7 @@ func (n *Node) transmit(to int, m *pb.Message) {
 	p := &n.peers[to]
 	e := envelope{standing: n.trust.standing, toLife: p.life, stable: n.Stable(), message: m}
 	if n.Leading() {
-		e.floor, e.admitted, e.hurry = n.floor, p.admissible(n.trust.proven, n.trust.match[to]), n.hurries(to)
+		e.floor, e.admitted = n.floor, p.admissible(n.trust.proven, n.trust.match[to])
 	}
 	channel := grid.Urgent
 	if isPulse(m) {
@@ -108,7 +108,7 @@ func (n *Node) Receive(from int, content []byte) {
 	default:
 		if m.GetTerm() >= n.term {
 			n.heardLeader()
-			n.floor, n.hurried = e.floor, e.hurry
+			n.floor = e.floor
 			if e.admitted && e.toLife == n.trust.life {
 				n.becomeAdmitted()
 			}

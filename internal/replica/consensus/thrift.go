@@ -19,23 +19,18 @@ const spareFollowers = 1
 
 // thrift is a leader's record of this.
 type thrift struct {
-	busy     bool
-	last     uint64 // the log's last index, at the last tick
-	commit   uint64
-	waiting  bool   // for the batch timer
-	summoned uint64 // see Summon
+	busy    bool
+	last    uint64 // the log's last index, at the last tick
+	commit  uint64
+	waiting bool // for the batch timer
 }
 
 // Busy reports whether this node leads, and makes entries so often that its followers get them in batches.
 func (n *Node) Busy() bool { return n.thrift.busy && n.Leading() }
 
-// Summon names, by a bit for each, the followers that are to hear of each commit and apply it at once. They are always
-// prompt. With none named, all that are prompt do so.
-func (n *Node) Summon(followers uint64) { n.thrift.summoned = followers }
-
-// hurries reports whether a follower is to apply each commit at once.
+// hurries reports whether a follower is to hear of each commit at once.
 func (n *Node) hurries(index int) bool {
-	return n.eager || n.thrift.summoned>>index&1 != 0 || n.thrift.summoned == 0 && !n.peers[index].batched
+	return n.eager || !n.peers[index].batched
 }
 
 // choosePrompt is called at each tick.
@@ -50,8 +45,6 @@ func (n *Node) choosePrompt() {
 			p.dawdledAt = now + 2 // the very last
 		case match[i] < t.commit:
 			p.dawdledAt = now + 1
-		case t.summoned != 0 && t.summoned>>i&1 == 0:
-			p.dawdledAt = now
 		}
 		order = append(order, p)
 	}

@@ -2,11 +2,9 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -53,26 +51,18 @@ func TestADivergedLeaderSendsNoWrongCall(t *testing.T) {
 	})
 }
 
-func TestALeaderAndAScribeThatGoWrongAlikeAreOutvoted(t *testing.T) {
+func TestALeaderAndAFollowerThatGoWrongAlikeAreOutvoted(t *testing.T) {
 	shape := calm(1, 7)
-	shape.limits = func(l *limits.Set) { l.Replica.ScribeTerm.Set(2 * time.Second) }
-	shape.tuning = func() replica.Tuning {
-		t := smallTuning()
-		t.ScribeAbove = 0
-		return t
-	}
 	scenario(t, shape, func(s *simulation) {
 		c, g := s.deployOn(0)[0], s.groups[0]
 		stop := s.keepCalling(c, 5*time.Millisecond, testservice.Task{Writes: 1})
-		s.expectEvent("read a transcript")
+		s.pass(time.Second)
 		stop()
 		s.awaitCalls()
 		s.pass(100 * time.Millisecond) // until all have applied those calls
 
 		followers := except(g.members, g.leader())
-		i := slices.IndexFunc(followers, func(m *member) bool { return m.mayBeScribeOf(m.applied) })
-		s.expect(i >= 0, "the group has no scribe")
-		g.leader().stray, followers[i].stray = stray{armed: true}, stray{armed: true}
+		g.leader().stray, followers[0].stray = stray{armed: true}, stray{armed: true}
 		s.outcomeOf(s.ask(c, testservice.Task{Writes: 1}))
 		s.outvote(c)
 		s.pass(time.Second)

@@ -292,16 +292,6 @@ func (m *member) agrees() bool {
 	return m.stray.since == 0 && !m.stray.armed
 }
 
-// mayBeScribeOf reports whether an entry names this replica as its scribe, or can't be read.
-func (m *member) mayBeScribeOf(index uint64) bool {
-	entries, err := m.replica.Holdings().Log.Entries(index, index+1, 0)
-	if err != nil {
-		return true
-	}
-	entry, err := (&machine.Build{EntryFormat: byte(m.installed.build.set()[0])}).OpenEntry(entries[0].Data)
-	return err != nil || entry.Observations != nil && entry.Observations.Scribe != nil && entry.Observations.GetScribe() == uint32(m.id.Index)
-}
-
 func (m *member) event(name string) {
 	if opening := m.life == nil; opening || m.running() {
 		m.s.say("%v: %s", m.id, name)

@@ -19,7 +19,7 @@ func TestCallsThatWouldBeSlowToReplayMakeCheckpointsDue(t *testing.T) {
 	}
 	shape.tuning = func() replica.Tuning {
 		t := smallTuning()
-		t.CheckpointAge, t.ScribeAbove = time.Hour, 0
+		t.CheckpointAge = time.Hour
 		return t
 	}
 	scenario(t, shape, func(s *simulation) {

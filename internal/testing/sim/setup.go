@@ -109,7 +109,6 @@ func drawTuning(u *simworld.Universe) replica.Tuning {
 	t.SpreadAbove = pick(r, 0, 1, 1, t.SpreadAbove)
 	t.KeepLogBytes = pick[int64](r, 1<<10, 16<<10, 256<<10)
 	t.PageBytes, t.CopyBytesPerSecond = pick(r, 128, 1<<10, 4<<10, 32<<10), pick[int64](r, 256<<10, 4<<20, 80<<20)
-	t.ScribeAbove = pick(r, 0, t.ScribeAbove, 100) // always, when busy, or never
 	return t
 }
 

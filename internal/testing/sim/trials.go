@@ -34,7 +34,7 @@ func allTrials() []trial {
 		{"old disks", (*simulation).enlargeGroups, (*simulation).oldDisksReturn},
 		{"retirement", (*simulation).addGroup, (*simulation).retirement},
 		{"presumed dead", (*simulation).addGroupToFew, (*simulation).presumeDead},
-		{"divergences", (*simulation).employScribes, (*simulation).divergences},
+		{"divergences", (*simulation).useLargeGroups, (*simulation).divergences},
 		{"lone holder", (*simulation).keepRoomForRecords, (*simulation).loneHolder},
 		{"clocks were ahead", (*simulation).forgetSoon, (*simulation).clocksWereAhead},
 	}
@@ -89,13 +89,7 @@ func (s *simulation) lengthenReplays() {
 	}
 }
 
-func (s *simulation) employScribes() {
-	draw := s.setup.tuning
-	s.setup.tuning = func() replica.Tuning {
-		t := draw()
-		t.ScribeAbove = 0
-		return t
-	}
+func (s *simulation) useLargeGroups() {
 	s.setup.groups, s.setup.replicas = min(s.setup.groups, 3), pick(s.Rand, 5, 5, 7)
 }
 
@@ -543,8 +537,7 @@ func (s *simulation) oldDisksReturn() {
 	})
 }
 
-// divergences has one replica after another go wrong, mostly its group's scribe, while some followers get their entries late.
-// Those then find any transcript there before the entry.
+// divergences has one replica after another go wrong, while some followers get their entries late.
 func (s *simulation) divergences() {
 	defer s.bustle(2)()
 	s.attend()
@@ -559,9 +552,6 @@ func (s *simulation) divergences() {
 		s.pass(s.Between(200*time.Millisecond, 1500*time.Millisecond))
 		if leader := g.leader(); leader != nil {
 			victim := pick(s.Rand, g.members...)
-			if i := slices.IndexFunc(g.members, func(m *member) bool { return m.running() && m.mayBeScribeOf(m.applied) }); i >= 0 && s.Chance(0.7) {
-				victim = g.members[i]
-			}
 			late := s.someOf(except(g.members, leader, victim), min(len(g.members)-2, 1+s.Rand.IntN(2)))
 			s.say("FAULT %v is to diverge, and %v gets entries late", victim.id, late[0].id)
 			s.repairAfter(s.Between(30*time.Millisecond, 300*time.Millisecond), s.sever(func(from, to grid.NodeID) bool { return from == leader.id && among(late, to) }))

@@ -11,7 +11,6 @@ var activities = map[string]string{
 	"replica.(*Replica).feed":           "applying entries",
 	"replica.(*Replica).ask":            "answering a question from a gateway",
 	"replica.(*Replica).onCopies":       "noting the progress of copies",
-	"replica.(*Replica).onTranscripts":  "taking in the results of handlers that other replicas ran",
 	"replica.(*Replica).measureDisk":    "accounting for disk space",
 	"replica.(*Replica).takeOffice":     "taking over as the leader",
 	"replica.(*applier).run":            "applying entries",

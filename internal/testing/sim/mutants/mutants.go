@@ -215,11 +215,6 @@ var mutants = []mutant{
 
 // wideMutants each break a rule, or take out the fix of a bug, that ordinary seeds miss. Wide seeds hunt them.
 var wideMutants = []mutant{
-	{"scribe-speaks-alone", []edit{{
-		"internal/replica/scribe.go",
-		" && own.digest == voucher.digest",
-		"",
-	}}},
 	{"give-up-a-state-at-the-takeover", []edit{{
 		"internal/replica/copies.go",
 		"return r.outdated()",
