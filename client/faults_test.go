@@ -24,7 +24,7 @@ import (
 	"meridian/internal/sandbox/guestbuild"
 )
 
-// patience only keeps a broken test from hanging. The simulation holds recovery to its deadlines.
+// waitLimit only keeps a broken test from hanging. The simulation holds recovery to its deadlines.
 const waitLimit = 2 * time.Minute
 
 // A rig is a real grid with two counters in each group: goN for the Go client, and httpN for plain HTTP.

@@ -9,6 +9,8 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
 - [consensus-model](consensus-model.md): checking those rules in every state of a small group, and the four flaws that it showed.
 - [upgrades-across-formats](upgrades-across-formats.md): halting each group at one entry, and when a replica may leave for the next build.
+- [checking-upgrades](checking-upgrades.md): taking the real old build through a rollout, under load and faults.
+- [zones](zones.md): why each node reports its own zone, and how leaders prefer one without oscillating.
 - [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
 - [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
 - [crews](crews.md): running a group's services side by side, with the same result in any order.

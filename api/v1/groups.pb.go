@@ -205,13 +205,15 @@ func (x TopRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TopRequest_By.Descriptor instead.
 func (TopRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The asker's time, against which the nodes' clocks are checked. The default is the gateway's.
-	Now           *timestamppb.Timestamp `protobuf:"bytes,30,opt,name=now,proto3" json:"now,omitempty"`
+	Now *timestamppb.Timestamp `protobuf:"bytes,30,opt,name=now,proto3" json:"now,omitempty"`
+	// Each replica first writes to its disks, and counts as unreachable if that hangs.
+	ProveDisks    bool `protobuf:"varint,360,opt,name=prove_disks,json=proveDisks,proto3" json:"prove_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *StatusRequest) GetNow() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *StatusRequest) GetProveDisks() bool {
+	if x != nil {
+		return x.ProveDisks
+	}
+	return false
+}
+
 type StatusResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Groups         []*GroupStatus         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`    // by number, with the registry last
@@ -266,6 +275,7 @@ type StatusResponse struct {
 	Refusing       []string               `protobuf:"bytes,41,rep,name=refusing,proto3" json:"refusing,omitempty"`                                    // the lines of all groups
 	RegistrySilent bool                   `protobuf:"varint,42,opt,name=registry_silent,json=registrySilent,proto3" json:"registry_silent,omitempty"` // it has not answered in time, so the moves and the autopilot are unknown, and the services may be miscounted
 	Rollout        string                 `protobuf:"bytes,100,opt,name=rollout,proto3" json:"rollout,omitempty"`                                     // describes the one that is under way, if any
+	Zones          []*ZoneStatus          `protobuf:"bytes,360,rep,name=zones,proto3" json:"zones,omitempty"`                                         // by name: those of the replicas that have answered
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -377,6 +387,81 @@ func (x *StatusResponse) GetRollout() string {
 	return ""
 }
 
+func (x *StatusResponse) GetZones() []*ZoneStatus {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+type ZoneStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Ready         uint32                 `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"` // replicas
+	Leaders       uint32                 `protobuf:"varint,3,opt,name=leaders,proto3" json:"leaders,omitempty"`
+	NeededBy      []string               `protobuf:"bytes,4,rep,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"` // the groups that would lack a ready majority without it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneStatus) Reset() {
+	*x = ZoneStatus{}
+	mi := &file_api_v1_groups_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneStatus) ProtoMessage() {}
+
+func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_groups_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
+func (*ZoneStatus) Descriptor() ([]byte, []int) {
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ZoneStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneStatus) GetReady() uint32 {
+	if x != nil {
+		return x.Ready
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetLeaders() uint32 {
+	if x != nil {
+		return x.Leaders
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetNeededBy() []string {
+	if x != nil {
+		return x.NeededBy
+	}
+	return nil
+}
+
 type GroupStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`    // its number, or "registry"
@@ -396,7 +481,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_v1_groups_proto_msgTypes[2]
+	mi := &file_api_v1_groups_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +493,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[2]
+	mi := &file_api_v1_groups_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +506,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupStatus) GetName() string {
@@ -514,13 +599,14 @@ type ReplicaStatus struct {
 	LogBytes      int64                  `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	FreeBytes     int64                  `protobuf:"varint,10,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"` // why its state was last rebuilt, if it ever was
+	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`                              // empty if it has none, or has not answered
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_v1_groups_proto_msgTypes[3]
+	mi := &file_api_v1_groups_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +618,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[3]
+	mi := &file_api_v1_groups_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +631,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaStatus) GetIndex() uint32 {
@@ -625,6 +711,13 @@ func (x *ReplicaStatus) GetLastRepair() string {
 	return ""
 }
 
+func (x *ReplicaStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // GroupLoad is what a group has done over the last few seconds.
 type GroupLoad struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -655,7 +748,7 @@ type GroupLoad struct {
 
 func (x *GroupLoad) Reset() {
 	*x = GroupLoad{}
-	mi := &file_api_v1_groups_proto_msgTypes[4]
+	mi := &file_api_v1_groups_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +760,7 @@ func (x *GroupLoad) String() string {
 func (*GroupLoad) ProtoMessage() {}
 
 func (x *GroupLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[4]
+	mi := &file_api_v1_groups_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +773,7 @@ func (x *GroupLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLoad.ProtoReflect.Descriptor instead.
 func (*GroupLoad) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupLoad) GetBusy() float64 {
@@ -835,7 +928,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_v1_groups_proto_msgTypes[5]
+	mi := &file_api_v1_groups_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +940,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[5]
+	mi := &file_api_v1_groups_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +953,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Usage) GetHeld() int64 {
@@ -896,7 +989,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_api_v1_groups_proto_msgTypes[6]
+	mi := &file_api_v1_groups_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1001,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[6]
+	mi := &file_api_v1_groups_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1014,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusals) GetPerSecond() float64 {
@@ -950,7 +1043,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_api_v1_groups_proto_msgTypes[7]
+	mi := &file_api_v1_groups_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1055,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[7]
+	mi := &file_api_v1_groups_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1068,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Backlog) GetTo() string {
@@ -1011,7 +1104,7 @@ type TopRequest struct {
 
 func (x *TopRequest) Reset() {
 	*x = TopRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[8]
+	mi := &file_api_v1_groups_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1116,7 @@ func (x *TopRequest) String() string {
 func (*TopRequest) ProtoMessage() {}
 
 func (x *TopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[8]
+	mi := &file_api_v1_groups_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1129,7 @@ func (x *TopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
 func (*TopRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TopRequest) GetGroup() uint32 {
@@ -1077,7 +1170,7 @@ type TopResponse struct {
 
 func (x *TopResponse) Reset() {
 	*x = TopResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[9]
+	mi := &file_api_v1_groups_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1182,7 @@ func (x *TopResponse) String() string {
 func (*TopResponse) ProtoMessage() {}
 
 func (x *TopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[9]
+	mi := &file_api_v1_groups_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1195,7 @@ func (x *TopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopResponse.ProtoReflect.Descriptor instead.
 func (*TopResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TopResponse) GetServices() []*ServiceLoad {
@@ -1138,7 +1231,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_api_v1_groups_proto_msgTypes[10]
+	mi := &file_api_v1_groups_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1243,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[10]
+	mi := &file_api_v1_groups_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1256,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServiceLoad) GetAddress() string {
@@ -1251,7 +1344,7 @@ type DirectoryRequest struct {
 
 func (x *DirectoryRequest) Reset() {
 	*x = DirectoryRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[11]
+	mi := &file_api_v1_groups_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1356,7 @@ func (x *DirectoryRequest) String() string {
 func (*DirectoryRequest) ProtoMessage() {}
 
 func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[11]
+	mi := &file_api_v1_groups_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1369,7 @@ func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
 func (*DirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{12}
 }
 
 type DirectoryResponse struct {
@@ -1290,7 +1383,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[12]
+	mi := &file_api_v1_groups_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1395,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[12]
+	mi := &file_api_v1_groups_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1408,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DirectoryResponse) GetGroups() []*Group {
@@ -1351,7 +1444,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_v1_groups_proto_msgTypes[13]
+	mi := &file_api_v1_groups_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1456,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[13]
+	mi := &file_api_v1_groups_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1469,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -1419,7 +1512,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_v1_groups_proto_msgTypes[14]
+	mi := &file_api_v1_groups_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1524,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[14]
+	mi := &file_api_v1_groups_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1537,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Replica) GetGroup() string {
@@ -1487,7 +1580,7 @@ type AddGroupRequest struct {
 
 func (x *AddGroupRequest) Reset() {
 	*x = AddGroupRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[15]
+	mi := &file_api_v1_groups_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1592,7 @@ func (x *AddGroupRequest) String() string {
 func (*AddGroupRequest) ProtoMessage() {}
 
 func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[15]
+	mi := &file_api_v1_groups_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1605,7 @@ func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddGroupRequest) GetGroup() uint32 {
@@ -1545,7 +1638,7 @@ type AddGroupResponse struct {
 
 func (x *AddGroupResponse) Reset() {
 	*x = AddGroupResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[16]
+	mi := &file_api_v1_groups_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1650,7 @@ func (x *AddGroupResponse) String() string {
 func (*AddGroupResponse) ProtoMessage() {}
 
 func (x *AddGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[16]
+	mi := &file_api_v1_groups_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1663,7 @@ func (x *AddGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupResponse.ProtoReflect.Descriptor instead.
 func (*AddGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddGroupResponse) GetAdded() bool {
@@ -1591,7 +1684,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[17]
+	mi := &file_api_v1_groups_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1696,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[17]
+	mi := &file_api_v1_groups_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1709,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainRequest) GetGroup() uint32 {
@@ -1645,7 +1738,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[18]
+	mi := &file_api_v1_groups_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1750,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[18]
+	mi := &file_api_v1_groups_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1763,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainResponse) GetPlan() *PlanResponse {
@@ -1716,7 +1809,7 @@ type RetireGroupRequest struct {
 
 func (x *RetireGroupRequest) Reset() {
 	*x = RetireGroupRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[19]
+	mi := &file_api_v1_groups_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1821,7 @@ func (x *RetireGroupRequest) String() string {
 func (*RetireGroupRequest) ProtoMessage() {}
 
 func (x *RetireGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[19]
+	mi := &file_api_v1_groups_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1834,7 @@ func (x *RetireGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireGroupRequest.ProtoReflect.Descriptor instead.
 func (*RetireGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetireGroupRequest) GetGroup() uint32 {
@@ -1773,7 +1866,7 @@ type RetireGroupResponse struct {
 
 func (x *RetireGroupResponse) Reset() {
 	*x = RetireGroupResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[20]
+	mi := &file_api_v1_groups_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1878,7 @@ func (x *RetireGroupResponse) String() string {
 func (*RetireGroupResponse) ProtoMessage() {}
 
 func (x *RetireGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[20]
+	mi := &file_api_v1_groups_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1891,7 @@ func (x *RetireGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireGroupResponse.ProtoReflect.Descriptor instead.
 func (*RetireGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{21}
 }
 
 type SetReplicaRequest struct {
@@ -1814,7 +1907,7 @@ type SetReplicaRequest struct {
 
 func (x *SetReplicaRequest) Reset() {
 	*x = SetReplicaRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[21]
+	mi := &file_api_v1_groups_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1919,7 @@ func (x *SetReplicaRequest) String() string {
 func (*SetReplicaRequest) ProtoMessage() {}
 
 func (x *SetReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[21]
+	mi := &file_api_v1_groups_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1932,7 @@ func (x *SetReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaRequest.ProtoReflect.Descriptor instead.
 func (*SetReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetReplicaRequest) GetReplica() *Replica {
@@ -1871,7 +1964,7 @@ type SetReplicaResponse struct {
 
 func (x *SetReplicaResponse) Reset() {
 	*x = SetReplicaResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[22]
+	mi := &file_api_v1_groups_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1976,7 @@ func (x *SetReplicaResponse) String() string {
 func (*SetReplicaResponse) ProtoMessage() {}
 
 func (x *SetReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[22]
+	mi := &file_api_v1_groups_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1989,7 @@ func (x *SetReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaResponse.ProtoReflect.Descriptor instead.
 func (*SetReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{23}
 }
 
 type TrustDisksRequest struct {
@@ -1910,7 +2003,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[23]
+	mi := &file_api_v1_groups_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2015,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[23]
+	mi := &file_api_v1_groups_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2028,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TrustDisksRequest) GetGroup() string {
@@ -1954,6 +2047,7 @@ func (x *TrustDisksRequest) GetLives() []uint64 {
 
 type TrustDisksResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
+	Group    string                 `protobuf:"bytes,360,opt,name=group,proto3" json:"group,omitempty"`
 	Replicas []uint32               `protobuf:"varint,1,rep,packed,name=replicas,proto3" json:"replicas,omitempty"` // those that have taken the word
 	// If the request named none: the lives of the running replicas. A life is one start of a replica.
 	Lives         []uint64 `protobuf:"fixed64,2,rep,packed,name=lives,proto3" json:"lives,omitempty"`
@@ -1963,7 +2057,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[24]
+	mi := &file_api_v1_groups_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2069,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[24]
+	mi := &file_api_v1_groups_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2082,14 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *TrustDisksResponse) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 func (x *TrustDisksResponse) GetReplicas() []uint32 {
@@ -2015,7 +2116,7 @@ type SetModuleBudgetRequest struct {
 
 func (x *SetModuleBudgetRequest) Reset() {
 	*x = SetModuleBudgetRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[25]
+	mi := &file_api_v1_groups_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2128,7 @@ func (x *SetModuleBudgetRequest) String() string {
 func (*SetModuleBudgetRequest) ProtoMessage() {}
 
 func (x *SetModuleBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[25]
+	mi := &file_api_v1_groups_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2141,7 @@ func (x *SetModuleBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetModuleBudgetRequest.ProtoReflect.Descriptor instead.
 func (*SetModuleBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetModuleBudgetRequest) GetGroup() uint32 {
@@ -2065,7 +2166,7 @@ type SetModuleBudgetResponse struct {
 
 func (x *SetModuleBudgetResponse) Reset() {
 	*x = SetModuleBudgetResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[26]
+	mi := &file_api_v1_groups_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2178,7 @@ func (x *SetModuleBudgetResponse) String() string {
 func (*SetModuleBudgetResponse) ProtoMessage() {}
 
 func (x *SetModuleBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[26]
+	mi := &file_api_v1_groups_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,16 +2191,18 @@ func (x *SetModuleBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetModuleBudgetResponse.ProtoReflect.Descriptor instead.
 func (*SetModuleBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{27}
 }
 
 var File_api_v1_groups_proto protoreflect.FileDescriptor
 
 const file_api_v1_groups_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/v1/groups.proto\x12\vmeridian.v1\x1a\x12api/v1/moves.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"=\n" +
+	"\x13api/v1/groups.proto\x12\vmeridian.v1\x1a\x12api/v1/moves.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"_\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x03now\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x03now\"\x89\x03\n" +
+	"\x03now\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12 \n" +
+	"\vprove_disks\x18\xe8\x02 \x01(\bR\n" +
+	"proveDisks\"\xb9\x03\n" +
 	"\x0eStatusResponse\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.meridian.v1.GroupStatusR\x06groups\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -2111,7 +2214,14 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\tcondition\x18( \x01(\x0e2\x16.meridian.v1.ConditionR\tcondition\x12\x1a\n" +
 	"\brefusing\x18) \x03(\tR\brefusing\x12'\n" +
 	"\x0fregistry_silent\x18* \x01(\bR\x0eregistrySilent\x12\x18\n" +
-	"\arollout\x18d \x01(\tR\arollout\"\xa9\x03\n" +
+	"\arollout\x18d \x01(\tR\arollout\x12.\n" +
+	"\x05zones\x18\xe8\x02 \x03(\v2\x17.meridian.v1.ZoneStatusR\x05zones\"m\n" +
+	"\n" +
+	"ZoneStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05ready\x18\x02 \x01(\rR\x05ready\x12\x18\n" +
+	"\aleaders\x18\x03 \x01(\rR\aleaders\x12\x1b\n" +
+	"\tneeded_by\x18\x04 \x03(\tR\bneededBy\"\xa9\x03\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x124\n" +
@@ -2124,7 +2234,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x120\n" +
 	"\bproblems\x18( \x03(\x0e2\x14.meridian.v1.ProblemR\bproblems\x12\x1a\n" +
 	"\brefusing\x18) \x03(\tR\brefusingB\t\n" +
-	"\a_leader\"\xb3\x02\n" +
+	"\a_leader\"\xc8\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -2142,7 +2252,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"free_bytes\x18\n" +
 	" \x01(\x03R\tfreeBytes\x12\x1f\n" +
 	"\vlast_repair\x18\v \x01(\tR\n" +
-	"lastRepair\"\xee\x05\n" +
+	"lastRepair\x12\x13\n" +
+	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\"\xee\x05\n" +
 	"\tGroupLoad\x12\x12\n" +
 	"\x04busy\x18\x01 \x01(\x01R\x04busy\x12(\n" +
 	"\x10calls_per_second\x18\x02 \x01(\x01R\x0ecallsPerSecond\x12\x1a\n" +
@@ -2255,8 +2366,9 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x12SetReplicaResponse\"?\n" +
 	"\x11TrustDisksRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
-	"\x05lives\x18\x02 \x03(\x06R\x05lives\"F\n" +
-	"\x12TrustDisksResponse\x12\x1a\n" +
+	"\x05lives\x18\x02 \x03(\x06R\x05lives\"]\n" +
+	"\x12TrustDisksResponse\x12\x15\n" +
+	"\x05group\x18\xe8\x02 \x01(\tR\x05group\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x14\n" +
 	"\x05lives\x18\x02 \x03(\x06R\x05lives\"S\n" +
 	"\x16SetModuleBudgetRequest\x12\x19\n" +
@@ -2296,75 +2408,77 @@ func file_api_v1_groups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_v1_groups_proto_goTypes = []any{
 	(Condition)(0),                  // 0: meridian.v1.Condition
 	(Problem)(0),                    // 1: meridian.v1.Problem
 	(TopRequest_By)(0),              // 2: meridian.v1.TopRequest.By
 	(*StatusRequest)(nil),           // 3: meridian.v1.StatusRequest
 	(*StatusResponse)(nil),          // 4: meridian.v1.StatusResponse
-	(*GroupStatus)(nil),             // 5: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),           // 6: meridian.v1.ReplicaStatus
-	(*GroupLoad)(nil),               // 7: meridian.v1.GroupLoad
-	(*Usage)(nil),                   // 8: meridian.v1.Usage
-	(*Refusals)(nil),                // 9: meridian.v1.Refusals
-	(*Backlog)(nil),                 // 10: meridian.v1.Backlog
-	(*TopRequest)(nil),              // 11: meridian.v1.TopRequest
-	(*TopResponse)(nil),             // 12: meridian.v1.TopResponse
-	(*ServiceLoad)(nil),             // 13: meridian.v1.ServiceLoad
-	(*DirectoryRequest)(nil),        // 14: meridian.v1.DirectoryRequest
-	(*DirectoryResponse)(nil),       // 15: meridian.v1.DirectoryResponse
-	(*Group)(nil),                   // 16: meridian.v1.Group
-	(*Replica)(nil),                 // 17: meridian.v1.Replica
-	(*AddGroupRequest)(nil),         // 18: meridian.v1.AddGroupRequest
-	(*AddGroupResponse)(nil),        // 19: meridian.v1.AddGroupResponse
-	(*DrainRequest)(nil),            // 20: meridian.v1.DrainRequest
-	(*DrainResponse)(nil),           // 21: meridian.v1.DrainResponse
-	(*RetireGroupRequest)(nil),      // 22: meridian.v1.RetireGroupRequest
-	(*RetireGroupResponse)(nil),     // 23: meridian.v1.RetireGroupResponse
-	(*SetReplicaRequest)(nil),       // 24: meridian.v1.SetReplicaRequest
-	(*SetReplicaResponse)(nil),      // 25: meridian.v1.SetReplicaResponse
-	(*TrustDisksRequest)(nil),       // 26: meridian.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 27: meridian.v1.TrustDisksResponse
-	(*SetModuleBudgetRequest)(nil),  // 28: meridian.v1.SetModuleBudgetRequest
-	(*SetModuleBudgetResponse)(nil), // 29: meridian.v1.SetModuleBudgetResponse
-	nil,                             // 30: meridian.v1.Refusals.ByCauseEntry
-	(*timestamppb.Timestamp)(nil),   // 31: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 32: google.protobuf.Duration
-	(*PlanResponse)(nil),            // 33: meridian.v1.PlanResponse
+	(*ZoneStatus)(nil),              // 5: meridian.v1.ZoneStatus
+	(*GroupStatus)(nil),             // 6: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),           // 7: meridian.v1.ReplicaStatus
+	(*GroupLoad)(nil),               // 8: meridian.v1.GroupLoad
+	(*Usage)(nil),                   // 9: meridian.v1.Usage
+	(*Refusals)(nil),                // 10: meridian.v1.Refusals
+	(*Backlog)(nil),                 // 11: meridian.v1.Backlog
+	(*TopRequest)(nil),              // 12: meridian.v1.TopRequest
+	(*TopResponse)(nil),             // 13: meridian.v1.TopResponse
+	(*ServiceLoad)(nil),             // 14: meridian.v1.ServiceLoad
+	(*DirectoryRequest)(nil),        // 15: meridian.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),       // 16: meridian.v1.DirectoryResponse
+	(*Group)(nil),                   // 17: meridian.v1.Group
+	(*Replica)(nil),                 // 18: meridian.v1.Replica
+	(*AddGroupRequest)(nil),         // 19: meridian.v1.AddGroupRequest
+	(*AddGroupResponse)(nil),        // 20: meridian.v1.AddGroupResponse
+	(*DrainRequest)(nil),            // 21: meridian.v1.DrainRequest
+	(*DrainResponse)(nil),           // 22: meridian.v1.DrainResponse
+	(*RetireGroupRequest)(nil),      // 23: meridian.v1.RetireGroupRequest
+	(*RetireGroupResponse)(nil),     // 24: meridian.v1.RetireGroupResponse
+	(*SetReplicaRequest)(nil),       // 25: meridian.v1.SetReplicaRequest
+	(*SetReplicaResponse)(nil),      // 26: meridian.v1.SetReplicaResponse
+	(*TrustDisksRequest)(nil),       // 27: meridian.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 28: meridian.v1.TrustDisksResponse
+	(*SetModuleBudgetRequest)(nil),  // 29: meridian.v1.SetModuleBudgetRequest
+	(*SetModuleBudgetResponse)(nil), // 30: meridian.v1.SetModuleBudgetResponse
+	nil,                             // 31: meridian.v1.Refusals.ByCauseEntry
+	(*timestamppb.Timestamp)(nil),   // 32: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),     // 33: google.protobuf.Duration
+	(*PlanResponse)(nil),            // 34: meridian.v1.PlanResponse
 }
 var file_api_v1_groups_proto_depIdxs = []int32{
-	31, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
-	5,  // 1: meridian.v1.StatusResponse.groups:type_name -> meridian.v1.GroupStatus
+	32, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
+	6,  // 1: meridian.v1.StatusResponse.groups:type_name -> meridian.v1.GroupStatus
 	0,  // 2: meridian.v1.StatusResponse.condition:type_name -> meridian.v1.Condition
-	0,  // 3: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
-	6,  // 4: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	7,  // 5: meridian.v1.GroupStatus.load:type_name -> meridian.v1.GroupLoad
-	10, // 6: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
-	1,  // 7: meridian.v1.GroupStatus.problems:type_name -> meridian.v1.Problem
-	8,  // 8: meridian.v1.GroupLoad.waiting_memory:type_name -> meridian.v1.Usage
-	8,  // 9: meridian.v1.GroupLoad.record_memory:type_name -> meridian.v1.Usage
-	8,  // 10: meridian.v1.GroupLoad.unanswered_calls:type_name -> meridian.v1.Usage
-	32, // 11: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
-	9,  // 12: meridian.v1.GroupLoad.refused:type_name -> meridian.v1.Refusals
-	8,  // 13: meridian.v1.GroupLoad.module_memory:type_name -> meridian.v1.Usage
-	30, // 14: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry
-	32, // 15: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
-	2,  // 16: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
-	13, // 17: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
-	8,  // 18: meridian.v1.ServiceLoad.waiting_memory:type_name -> meridian.v1.Usage
-	8,  // 19: meridian.v1.ServiceLoad.record_memory:type_name -> meridian.v1.Usage
-	32, // 20: meridian.v1.ServiceLoad.wait:type_name -> google.protobuf.Duration
-	9,  // 21: meridian.v1.ServiceLoad.refused:type_name -> meridian.v1.Refusals
-	16, // 22: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
-	17, // 23: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
-	33, // 24: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
-	17, // 25: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 3: meridian.v1.StatusResponse.zones:type_name -> meridian.v1.ZoneStatus
+	0,  // 4: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
+	7,  // 5: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	8,  // 6: meridian.v1.GroupStatus.load:type_name -> meridian.v1.GroupLoad
+	11, // 7: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
+	1,  // 8: meridian.v1.GroupStatus.problems:type_name -> meridian.v1.Problem
+	9,  // 9: meridian.v1.GroupLoad.waiting_memory:type_name -> meridian.v1.Usage
+	9,  // 10: meridian.v1.GroupLoad.record_memory:type_name -> meridian.v1.Usage
+	9,  // 11: meridian.v1.GroupLoad.unanswered_calls:type_name -> meridian.v1.Usage
+	33, // 12: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
+	10, // 13: meridian.v1.GroupLoad.refused:type_name -> meridian.v1.Refusals
+	9,  // 14: meridian.v1.GroupLoad.module_memory:type_name -> meridian.v1.Usage
+	31, // 15: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry
+	33, // 16: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
+	2,  // 17: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
+	14, // 18: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
+	9,  // 19: meridian.v1.ServiceLoad.waiting_memory:type_name -> meridian.v1.Usage
+	9,  // 20: meridian.v1.ServiceLoad.record_memory:type_name -> meridian.v1.Usage
+	33, // 21: meridian.v1.ServiceLoad.wait:type_name -> google.protobuf.Duration
+	10, // 22: meridian.v1.ServiceLoad.refused:type_name -> meridian.v1.Refusals
+	17, // 23: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
+	18, // 24: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
+	34, // 25: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
+	18, // 26: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_groups_proto_init() }
@@ -2373,16 +2487,16 @@ func file_api_v1_groups_proto_init() {
 		return
 	}
 	file_api_v1_moves_proto_init()
-	file_api_v1_groups_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_v1_groups_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_v1_groups_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_v1_groups_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_v1_groups_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_v1_groups_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_groups_proto_rawDesc), len(file_api_v1_groups_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,10 +37,10 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 		Example: `  meridian provision --dir grid --groups 3 --hosts-file hosts --gateway-hosts gw1,gw2 --data /var/lib/meridian`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if spec.Hosts, err = hosts.read(cmd); err != nil {
+			if spec.Hosts, err = hosts.read(cmd, &spec.Zoning); err != nil {
 				return misuse(cmd, err)
 			}
-			if spec.Gateways, err = parseHosts("--gateway-hosts", spec.Gateways); err != nil {
+			if spec.Gateways, err = parseHosts("--gateway-hosts", spec.Gateways, &spec.Zoning); err != nil {
 				return misuse(cmd, err)
 			}
 			if len(spec.Gateways) == 0 {
@@ -55,7 +56,10 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 			defer unlock()
 			plan, err := provision.Create(gridDir(cmd), spec)
 			if err != nil {
-				return err
+				return adviseOnZones(err)
+			}
+			if warning := plan.GatewayZoneWarning(); warning != "" {
+				fmt.Fprintln(cmd.ErrOrStderr(), warning)
 			}
 			return handOut(cmd, plan, plan.Grid.Members, fmt.Sprintf("Clients then need: --endpoint %s --ca %s --token $(cat %s)",
 				strings.Join(plan.Endpoints(), ","), filepath.Join(gridDir(cmd), topology.AuthorityFile), filepath.Join(gridDir(cmd), provision.TokenFile)))
@@ -66,6 +70,7 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 	f.IntVar(&spec.Groups, "groups", 3, "groups that run services")
 	f.IntVar(&spec.Replicas, "replicas", 7, "replicas in each group, and in the registry")
 	addOldDisksFlag(cmd, &spec.OldDisks)
+	addLeaderZoneFlag(cmd, &spec.LeaderZone)
 	f.StringSliceVar(&spec.Gateways, "gateway-hosts", nil, "the host of each gateway (default: one, on the first host)")
 	f.IntVar(&spec.Port, "port", 8100, "first port on each host; a node takes one for its peers, and the next for its health")
 	f.IntVar(&spec.PublicPort, "public-port", gatewayPort, "gateway 0's port for clients; the others add their index")
@@ -77,6 +82,13 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 	f.IntVar(&spec.Tuning.CacheBytes, "cache-bytes", 0, "size of each replica's write-back cache")
 	f.IntVar(&spec.Tuning.BlockCacheBytes, "block-cache-bytes", 0, "size of each replica's cache of disk blocks")
 	return cmd
+}
+
+func addLeaderZoneFlag(cmd *cobra.Command, chosen *string) {
+	cmd.Flags().Func("leader-zone", "the `zone` whose replicas lead while they are well (default: any)", func(text string) (err error) {
+		*chosen, err = topology.ParseZone(text)
+		return err
+	})
 }
 
 func addOldDisksFlag(cmd *cobra.Command, chosen **int) {
@@ -162,6 +174,11 @@ func changeGrid(cmd *cobra.Command, do func(context.Context, hold) error, replac
 	if err := plan.CatchUp(listed.Msg, replacing...); err != nil {
 		return err
 	}
+	status, err := c.Grid().Status(ctx, connect.NewRequest(new(apiv1.StatusRequest)))
+	if err != nil {
+		return fmt.Errorf("the grid can't be asked for its zones, so nothing was changed: %w", apiError{err})
+	}
+	plan.LearnZones(status.Msg)
 	return do(ctx, hold{plan, c.Grid(), listed.Msg})
 }
 
@@ -218,14 +235,18 @@ Both ask the running grid first, so that no group's number is given out twice.`,
 			case plan.Local():
 				return addLocalGroup(cmd)
 			}
-			machines, err := hosts.read(cmd)
+			var given provision.Zoning
+			machines, err := hosts.read(cmd, &given)
 			if err != nil {
 				return misuse(cmd, err)
 			}
 			return changeGrid(cmd, func(ctx context.Context, c hold) error {
+				if err := c.plan.Add(given); err != nil {
+					return err
+				}
 				group, err := c.plan.AddGroup(machines, func(group grid.GroupID) error { return c.plan.ReserveGroup(ctx, c.api, group) })
 				if err != nil {
-					return fmt.Errorf("no group was added: %w", apiError{err})
+					return adviseOnZones(fmt.Errorf("no group was added: %w", apiError{err}))
 				}
 				return handOut(cmd, c.plan, c.plan.Grid.Group(group), fmt.Sprintf("When they run: meridian add-group --dir %s --join %v", gridDir(cmd), group))
 			})
@@ -271,6 +292,7 @@ func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
 
 func replaceCommand() *cobra.Command {
 	var host string
+	var given provision.Zoning
 	cmd := &cobra.Command{
 		Use:   "replace NODE",
 		Short: "Replace a dead machine",
@@ -303,18 +325,26 @@ confirmed calls can be lost.`,
 				return replaceLocal(cmd, id)
 			}
 			return changeGrid(cmd, func(ctx context.Context, c hold) error {
+				if err := c.plan.Add(given); err != nil {
+					return err
+				}
 				m, err := c.replace(ctx, id, host)
 				if err != nil {
-					return err
+					return adviseOnZones(err)
 				}
 				return handOut(cmd, c.plan, []topology.Member{m}, "It needs no --init: it catches up from its group.")
 			}, id)
 		},
 	}
-	cmd.Flags().Func("host", "the new machine's `name` (default: the old one's)", func(text string) (err error) {
-		host, err = provision.ParseHost(text)
-		return err
+	cmd.Flags().Func("host", "the new machine's `name`, or \"NAME zone=ZONE\" (default: the old one's)", func(text string) error {
+		hosts, err := given.AddHosts(text)
+		if len(hosts) != 1 {
+			return cmp.Or(errors.Unwrap(err), errors.New("name one host"))
+		}
+		host = hosts[0]
+		return nil
 	})
+	addZoneLossFlag(cmd, &given.AllowZoneLoss)
 	// Gains a way to replace a replica while no gateway or registry answers; the time saved was not measured. Off, since without
 	// the check a group can lose a replica that it can't spare. Turn it on only if those are down, and you know that the rest of
 	// the group is a sound majority. See journal/L10-replace-ends-a-needed-replica.md.

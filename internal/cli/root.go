@@ -45,7 +45,7 @@ func sections() []section {
 			rebalanceCommand(), autopilotCommand(), pinCommand(), unpinCommand(),
 		}},
 		{"Look after a grid:", []*cobra.Command{
-			rolloutCommand(), restartCommand(), replaceCommand(), addGroupCommand(),
+			rolloutCommand(), restartCommand(), canStopCommand(), replaceCommand(), addGroupCommand(),
 			drainCommand(), retireCommand(), trustDisksCommand(), tenantCommand(), tokenCommand(), auditCommand(),
 		}},
 		{"Measure and test:", []*cobra.Command{

@@ -125,6 +125,7 @@ func writeGrid(w io.Writer, s *apiv1.StatusResponse) {
 	if s.Rollout != "" {
 		writeLines(w, "Rollout", []string{s.Rollout})
 	}
+	writeLines(w, "Zones", zoneLines(s.Zones))
 	writeLines(w, "Waiting", s.Stuck)
 	writeLines(w, "Refused", s.Refusing)
 }
@@ -188,6 +189,7 @@ func writeGroup(w io.Writer, g *apiv1.GroupStatus) {
 	t := newTable(w, "REPLICA", "ROLE", "TERM", "COMMIT", "APPLIED", "CHECKPOINT", "LOG", "FREE DISK", "")
 	for _, r := range g.Replicas {
 		var notes phrases
+		notes.addIf(r.Zone != "", "zone %s", printable(r.Zone))
 		notes.addIf(r.WaitingFor != "", "waiting for %s", r.WaitingFor)
 		notes.addIf(r.LastRepair != "", "last repair: %s", r.LastRepair)
 		if r.Role == "unreachable" || r.Term == 0 && r.FreeBytes == 0 { // a tenant is told no figures

@@ -11,6 +11,7 @@ import (
 
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/localgrid"
+	"meridian/internal/node/provision"
 	"meridian/internal/protocol/grid"
 )
 
@@ -57,6 +58,9 @@ with the program that the grid has. If some nodes can't start, the others are le
 				}
 			}
 			o.Dir, o.Partly = gridDir(cmd), true
+			if provision.Exists(o.Dir) && !cmd.Flags().Changed("port") {
+				o.Port = 0 // its last one, where consoles and clients look for it
+			}
 			return up(cmd, o)
 		},
 	}
@@ -65,7 +69,9 @@ with the program that the grid has. If some nodes can't start, the others are le
 	f.IntVar(&o.Replicas, "replicas", 0, "replicas in each group, and in the registry (default 7)")
 	f.IntVar(&o.Gateways, "gateways", 0, "gateways (default 1)")
 	addOldDisksFlag(cmd, &o.OldDisks)
-	f.IntVar(&o.Port, "port", gatewayPort, "the first gateway's port, if it is free")
+	f.IntVar(&o.Zones, "zones", 0, "deal each group's replicas to so many zones, named a, b, and so on")
+	addLeaderZoneFlag(cmd, &o.LeaderZone)
+	f.IntVar(&o.Port, "port", gatewayPort, "the first gateway's port, if it is free; a grid that is restarted keeps its own")
 	f.IntVar(&o.Cores, "cores", 0, "CPUs that each replica may use (default: any)")
 	f.BoolVar(&o.Detach, "detach", false, "return when the grid is ready, and leave it running")
 	return cmd

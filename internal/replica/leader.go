@@ -422,6 +422,9 @@ func (l *leader) tick() {
 		r.cfg.Log.Warn("this leader can't reach a majority with disk space, and a follower can", "follower", successor)
 		r.relievedAt[successor] = r.world.Elapsed()
 		l.handOverTo(successor)
+	} else if preferred, ok := l.preferredSuccessor(); ok {
+		r.cfg.Event("lead returned to its zone")
+		l.handOverTo(preferred)
 	}
 }
 

@@ -43,6 +43,7 @@ func (r *Replica) stand() {
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
 		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: r.durable(),
 		Starved: r.disk.starvedLong, EraseRequest: r.disk.request, Delay: r.delays.report(), Backoff: r.delays.gaveWay.backoffFor(r.known.Term),
+		Zone: r.cfg.Zone, Preferred: r.prefersToLead(),
 	}
 	for _, c := range r.state.copies {
 		if c.Near {

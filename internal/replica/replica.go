@@ -22,6 +22,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/consensus"
+	"meridian/internal/replica/handover"
 	"meridian/internal/replica/transfer"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/machine"
@@ -59,6 +60,7 @@ type Replica struct {
 	state      state
 	switchover switchover
 	known      grid.Leadership
+	preference handover.Preference
 	relievedAt [grid.MaxReplicas]time.Duration // when it last asked each to lead, for being slow or for lack of links to disks with space
 	steady     followerClock
 	wall       *world.WallClock

@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// patience bounds every wait for a system: to start, to move, to answer.
+// waitLimit bounds every wait for a system: to start, to move, to answer.
 const waitLimit = time.Minute
 
 // A site is the folder, the cores and the processes of one system, for one part of a run.

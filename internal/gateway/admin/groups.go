@@ -190,7 +190,7 @@ func (s *Server) TrustDisks(ctx context.Context, r *connect.Request[apiv1.TrustD
 		return nil, invalid("a group has only %d replicas to vouch for", s.cfg.Replicas)
 	}
 	trust := &control.Question{Kind: &control.Question_TrustDisks{TrustDisks: &control.Lives{Lives: r.Msg.Lives}}}
-	response := new(apiv1.TrustDisksResponse)
+	response := &apiv1.TrustDisksResponse{Group: group.String()}
 	for i, heard := range inParallel(s.replicasOf(group), func(node grid.NodeID) bool {
 		report, err := s.askNode(ctx, node, trust, 2*glanceTimeout)
 		return err == nil && report.Error == ""

@@ -78,7 +78,7 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 	groups, survey := s.knownGroups(ctx)
 	refused := refusedOf(s.backlogs(ctx))
 	observed := inParallel(append(slices.Clip(groups), &apiv1.Group{Group: uint32(grid.Registry)}), func(g *apiv1.Group) health.Observation {
-		o := s.observe(ctx, g)
+		o := s.observeBy(ctx, g, &control.Question{Kind: healthQuestion.Kind, ProveDisks: r.Msg.ProveDisks && Caller(ctx).Tenant == ""})
 		o.At = o.At.Add(askerAhead)
 		o.AtGateway = slices.DeleteFunc(slices.Clone(refused), func(r *control.Refused) bool { return r.Owner != g.Group })
 		return o
@@ -101,11 +101,15 @@ func (s *Server) replicasOf(group grid.GroupID) []grid.NodeID {
 
 // observe asks a group's replicas how they are, and again while they may be in an ordinary election.
 func (s *Server) observe(ctx context.Context, g *apiv1.Group) health.Observation {
+	return s.observeBy(ctx, g, healthQuestion)
+}
+
+func (s *Server) observeBy(ctx context.Context, g *apiv1.Group, question *control.Question) health.Observation {
 	for began := time.Now(); ; {
 		at, loads := s.cfg.Router.Now(), make(chan *control.Load, 1)
 		go func() { loads <- s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout) }()
 		replicas := inParallel(s.replicasOf(grid.GroupID(g.Group)), func(node grid.NodeID) *control.Health {
-			report, _ := s.askNode(ctx, node, healthQuestion, glanceTimeout)
+			report, _ := s.askNode(ctx, node, question, glanceTimeout)
 			return report.GetHealth()
 		})
 		o := health.Observation{Group: g, Replicas: replicas, Load: <-loads, At: at}

@@ -12,7 +12,7 @@ type look struct {
 }
 
 const (
-	// patience is how many looks in a row must find a group hot. Loads are averages of a few seconds already.
+	// waitLimit is how many looks in a row must find a group hot. Loads are averages of a few seconds already.
 	waitLimit = 2
 	// minBacklog is the least number of waiting calls whose rise or fall means anything.
 	minBacklog = 1000

@@ -21,7 +21,7 @@ import (
 	"meridian/internal/sandbox/guestbuild"
 )
 
-// patience only keeps a broken test from hanging.
+// waitLimit only keeps a broken test from hanging.
 const waitLimit = 2 * time.Minute
 
 func TestMain(m *testing.M) { gridtest.Main(m) }

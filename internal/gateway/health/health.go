@@ -104,6 +104,7 @@ func Judge(observed []Observation, survey *request.Survey) *apiv1.StatusResponse
 		status.Groups = append(status.Groups, g.status())
 	}
 	v.addRefusals(status)
+	status.Zones = describeZones(status.Groups)
 	byCondition := func(a, b *apiv1.GroupStatus) int { return worstFirst(a.Condition, b.Condition) }
 	for _, g := range slices.SortedStableFunc(slices.Values(status.Groups), byCondition) {
 		status.Condition = cmp.Or(status.Condition, g.Condition)

@@ -76,6 +76,10 @@ type Config struct {
 	FaultSwitch bool   `json:"fault_switch,omitempty"`
 	Tuning      Tuning `json:"tuning"`
 
+	// Zone names the machines that can fail together with this one. A replica asks for the lead if its zone is its LeaderZone.
+	Zone       string `json:"zone,omitempty"`
+	LeaderZone string `json:"leader_zone,omitempty"`
+
 	Grid Topology `json:"grid"`
 }
 

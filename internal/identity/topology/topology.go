@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,6 +40,16 @@ func (n *Name) UnmarshalText(text []byte) error {
 	id, err := ParseNode(string(text))
 	*n = Name(id)
 	return err
+}
+
+var zoneName = regexp.MustCompile(`^[\pL\pN][\pL\pN_./-]{0,62}$`)
+
+// ParseZone returns a zone's name in lower case, so that two spellings are never taken for two zones.
+func ParseZone(text string) (string, error) {
+	if text = strings.TrimSpace(text); !zoneName.MatchString(text) {
+		return "", fmt.Errorf("%.80q is not a zone's name: use up to 63 letters, digits and the signs _ . / -", text)
+	}
+	return strings.ToLower(text), nil
 }
 
 // FolderName is the name of a node's folder among those of its grid.

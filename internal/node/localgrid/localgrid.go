@@ -44,6 +44,9 @@ type Options struct {
 	Gateways int // default 1
 
 	OldDisks *int // see provision.Spec
+	// Zones and LeaderZone are LocalZones and LeaderZone in provision.Zoning.
+	Zones      int
+	LeaderZone string
 
 	// Cores is how many CPUs each replica may use. Replicas get CPUs of their own if there are enough.
 	Cores  int

@@ -111,6 +111,9 @@ func (g *Grid) provision() (err error) {
 	if o.Gateways < 0 {
 		return fmt.Errorf("a grid can't have %d gateways", o.Gateways)
 	}
+	if o.Zones < 0 || o.Zones > grid.MaxReplicas {
+		return fmt.Errorf("a grid on one machine has up to %d zones, not %d", grid.MaxReplicas, o.Zones)
+	}
 	host, port := chooseAddress()
 	g.plan, err = provision.Create(o.Dir, provision.Spec{
 		Groups: cmp.Or(o.Groups, 3), Replicas: cmp.Or(o.Replicas, 7), OldDisks: o.OldDisks,
@@ -118,6 +121,7 @@ func (g *Grid) provision() (err error) {
 		Settings: provision.Settings{
 			Port: port, PublicPort: firstPort, AdminHost: host,
 			Data: dataFolder, Cache: cmp.Or(o.Cache, cacheFolder), FaultSwitch: true, Tuning: o.Tuning,
+			Zoning: provision.Zoning{LocalZones: o.Zones, LeaderZone: o.LeaderZone},
 		},
 	})
 	return err
@@ -132,6 +136,9 @@ func (g *Grid) checkShape() error {
 	if cmp.Or(o.Groups, groups) != groups || cmp.Or(o.Replicas, t.Replicas) != t.Replicas || cmp.Or(o.Gateways, gateways) != gateways {
 		return fmt.Errorf("%s holds a grid of another shape (groups: %d, replicas: %d, gateways: %d): "+
 			"leave the numbers out to restart it, or choose another folder", o.Dir, groups, t.Replicas, gateways)
+	}
+	if cmp.Or(o.Zones, g.plan.LocalZones) != g.plan.LocalZones || cmp.Or(o.LeaderZone, g.plan.LeaderZone) != g.plan.LeaderZone {
+		return fmt.Errorf("%s holds a grid with other zones: leave them out to restart it, or choose another folder", o.Dir)
 	}
 	if o.OldDisks != nil && *o.OldDisks != t.OldDisks {
 		return fmt.Errorf("%s holds a grid that was made with --old-disks %d: leave that out to restart it, or choose another folder", o.Dir, t.OldDisks)

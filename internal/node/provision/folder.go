@@ -46,6 +46,7 @@ func (p *Plan) Config(m topology.Member) *topology.Config {
 	c := &topology.Config{
 		Format: topology.ConfigFormat, Node: m.Node, Listen: address(listenHost, port),
 		Cache: cmp.Or(p.Cache, "cache"), FaultSwitch: p.FaultSwitch, Tuning: p.Tuning, Grid: p.Grid,
+		Zone: p.ZoneOf(m), LeaderZone: p.LeaderZone,
 	}
 	if m.Node.Group == grid.Gateways {
 		c.Public = address(listenHost, p.publicPort(m))

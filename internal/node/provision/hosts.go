@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"meridian/internal/identity/topology"
 
 	encoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -42,24 +43,34 @@ func ParseHostLines(text string) (lines []HostLine, err error) {
 	return lines, nil
 }
 
-// ReadHosts reads a file that has one host on each line.
-func ReadHosts(path string) (hosts []string, err error) {
-	text, err := os.ReadFile(path)
+// AddHosts reads lines that each have one host, and perhaps "zone=NAME". It records their zones, and returns the hosts.
+func (z *Zoning) AddHosts(text string) (hosts []string, err error) {
+	lines, err := ParseHostLines(text)
 	if err != nil {
 		return nil, err
 	}
-	lines, err := ParseHostLines(string(text))
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
 	for _, line := range lines {
-		if len(line.Words) > 0 { // it could be another host, or a note on this one
-			return nil, fmt.Errorf("%s: line %d: %q follows the host %s: write one host on each line, and begin a comment with #",
-				path, line.Number, line.Words[0], line.Host)
+		zone, err := line.zone()
+		if err == nil {
+			err = z.SetZone(line.Host, zone)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", line.Number, err)
 		}
 		hosts = append(hosts, line.Host)
 	}
 	return hosts, nil
+}
+
+func (l HostLine) zone() (string, error) {
+	if len(l.Words) == 0 {
+		return "", nil
+	}
+	key, name, found := strings.Cut(strings.Join(l.Words, " "), "=")
+	if !found || !strings.EqualFold(strings.TrimSpace(key), "zone") { // it could be another host, or a note on this one
+		return "", fmt.Errorf("%q follows the host %s: write one host on each line, name its zone as zone=NAME, and begin a comment with #", l.Words[0], l.Host)
+	}
+	return topology.ParseZone(name)
 }
 
 var (

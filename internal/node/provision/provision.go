@@ -70,6 +70,7 @@ type Settings struct {
 	// FaultSwitch is off but for local grids: topology.Config says why.
 	FaultSwitch bool            `json:"fault_switch,omitempty"`
 	Tuning      topology.Tuning `json:"tuning"`
+	Zoning
 }
 
 // A Spec describes a new grid.
@@ -77,7 +78,7 @@ type Spec struct {
 	Groups, Replicas int
 	// OldDisks is how many old disks a group tolerates when most of it restarts at once. Nil means a whole minority.
 	OldDisks *int
-	// Hosts are dealt the registry's replicas and then each group's, in turn.
+	// Hosts are dealt the registry's replicas and then each group's: in turn, or spread over their zones.
 	Hosts []string
 	// Gateways has the host of each gateway.
 	Gateways []string
@@ -126,17 +127,19 @@ func Create(dir string, s Spec) (*Plan, error) {
 	if s.OldDisks != nil {
 		p.Grid.OldDisks = *s.OldDisks
 	}
-	for n := range (s.Groups + 1) * s.Replicas {
+	for n := range s.Groups + 1 {
 		group := grid.Registry
-		if n >= s.Replicas {
-			group = grid.GroupID(n/s.Replicas - 1)
+		if n > 0 {
+			group = grid.GroupID(n - 1)
 		}
-		p.place(grid.NodeID{Group: group, Index: uint16(n % s.Replicas)}, s.Hosts[n%len(s.Hosts)], 1)
+		if err := p.placeGroup(group, s.Hosts, n*s.Replicas); err != nil {
+			return nil, err
+		}
 	}
 	for i, host := range s.Gateways {
 		p.place(grid.NodeID{Group: grid.Gateways, Index: uint16(i)}, host, 1)
 	}
-	if err := p.Grid.Check(); err != nil {
+	if err := cmp.Or(p.Grid.Check(), p.checkLeaderZone()); err != nil {
 		return nil, err
 	}
 	if err := p.checkVacant(); err != nil {
@@ -270,7 +273,7 @@ func (p *Plan) Folder(id grid.NodeID) topology.Folder {
 	return topology.Folder(filepath.Join(p.dir, nodesFolder, topology.FolderName(id)))
 }
 
-// AddGroup provisions the founders of one more group, on hosts that are dealt its replicas in turn. As with
+// AddGroup provisions the founders of one more group, on some hosts. As with
 // Replace, nothing is written unless approve accepts it.
 func (p *Plan) AddGroup(hosts []string, approve func(grid.GroupID) error) (grid.GroupID, error) {
 	group := slices.Max(p.Grid.Groups()) + 1
@@ -284,10 +287,7 @@ func (p *Plan) AddGroup(hosts []string, approve func(grid.GroupID) error) (grid.
 	if err := p.checkFree(members); err != nil {
 		return 0, fmt.Errorf("%w, though the plan has no group %v: bring back the newest %s, or move that away", err, group, planFile)
 	}
-	for i, m := range members {
-		p.place(m.ID(), hosts[i%len(hosts)], 1)
-	}
-	if err := p.Grid.Check(); err != nil {
+	if err := cmp.Or(p.placeGroup(group, hosts, 0), p.Grid.Check()); err != nil {
 		return 0, err
 	}
 	if approve != nil {
@@ -337,7 +337,7 @@ func (p *Plan) Replace(id grid.NodeID, host string, approve func(topology.Member
 		host = Host(old)
 	}
 	m := p.place(id, host, old.Generation+1)
-	if err := p.Grid.Check(); err != nil {
+	if err := cmp.Or(p.Grid.Check(), p.checkReplacementsZone(old, m)); err != nil {
 		return m, err
 	}
 	if approve != nil {

@@ -63,6 +63,8 @@ type Replica struct {
 	// LeastTenure keeps a group from passing the lead round and round if each replica lacks some link. A leader needs
 	// that long to do any work.
 	LeastTenure Duration `default:"2s" draw:"200ms.."`
+	// PreferredRest is how long a replica in the preferred zone is well before it asks for the lead. See handover.Preference.
+	PreferredRest Duration `default:"5s" draw:"200ms.."`
 
 	// Applying entries.
 

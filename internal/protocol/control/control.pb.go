@@ -3053,6 +3053,8 @@ func (x *DiskCredit) GetCompaction() int64 {
 // A Standing is what a replica tells its leader, which sums them up in Observations.
 type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
+	Preferred     bool                   `protobuf:"varint,361,opt,name=preferred,proto3" json:"preferred,omitempty"` // it is in the zone that leaders prefer, and asks for the lead
 	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	Trace         uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"`          // after that entry
 	Durable       uint64                 `protobuf:"varint,18,opt,name=durable,proto3" json:"durable,omitempty"`      // the index that it has applied, has in its log on disk, and has read the copies for
@@ -3131,6 +3133,20 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Standing) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Standing) GetPreferred() bool {
+	if x != nil {
+		return x.Preferred
+	}
+	return false
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -4631,6 +4647,7 @@ func (x *Report) GetUsage() []*TenantUsage {
 
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
 	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`                               // leader, follower, candidate or recovering
 	WaitingFor    string                 `protobuf:"bytes,2,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // empty if all is well
 	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`                            // caught up, voting, and in touch with a leader
@@ -4685,6 +4702,13 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *Health) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 func (x *Health) GetRole() string {
@@ -6168,8 +6192,11 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xe5\t\n" +
-	"\bStanding\x12\x18\n" +
+	"compaction\"\x99\n" +
+	"\n" +
+	"\bStanding\x12\x13\n" +
+	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x1d\n" +
+	"\tpreferred\x18\xe9\x02 \x01(\bR\tpreferred\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
 	"\adurable\x18\x12 \x01(\x04R\adurable\x12\x14\n" +
@@ -6315,8 +6342,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06groups\x18\n" +
 	" \x03(\rR\x06groups\x126\n" +
 	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\x123\n" +
-	"\x05usage\x18F \x03(\v2\x1d.meridian.control.TenantUsageR\x05usage\"\xa9\x06\n" +
-	"\x06Health\x12\x12\n" +
+	"\x05usage\x18F \x03(\v2\x1d.meridian.control.TenantUsageR\x05usage\"\xbe\x06\n" +
+	"\x06Health\x12\x13\n" +
+	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
 	"waitingFor\x12\x14\n" +

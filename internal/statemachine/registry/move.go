@@ -243,7 +243,7 @@ func (r *Registry) timed(m *record.Move) bool {
 	return waitLimit != nil || !r.limits.StalledAfter.Reached(waited)
 }
 
-// patience returns how long a move has waited, and how long it may; or nil if it may wait for ever.
+// waitLimit returns how long a move has waited, and how long it may; or nil if it may wait for ever.
 func (r *Registry) waitLimit(m *record.Move) (waited time.Duration, waitLimit *limits.Duration) {
 	v, waited := m.View, r.since(m.Heard)
 	switch {

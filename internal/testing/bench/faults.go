@@ -159,10 +159,24 @@ func (s *saboteur) observe(ctx context.Context, f workload.Fault, at time.Durati
 // injury works out what a fault does. It gives the same result on every host.
 func (s *saboteur) injury(f workload.Fault, seen observation, random *rand.Rand) *injury {
 	in := &injury{do: f.Do, nodes: victims(s.resolve(f.Group, seen, random), f.Who, seen, random)}
+	if f.Who == "zone" {
+		in.nodes = s.firstZone()
+	}
 	if f.ApartFrom != "" {
 		in.apart = []grid.GroupID{s.resolve(f.ApartFrom, seen, random)}
 	}
 	return in
+}
+
+// firstZone returns the replicas of the largest zone, in every group and in the registry.
+func (s *saboteur) firstZone() (nodes []grid.NodeID) {
+	for index := 0; index < s.plan.Grid.Replicas; index += s.plan.Grid.Zones {
+		nodes = append(nodes, grid.NodeID{Group: grid.Registry, Index: uint16(index)})
+		for group := range s.plan.Grid.Groups {
+			nodes = append(nodes, grid.NodeID{Group: grid.GroupID(group), Index: uint16(index)})
+		}
+	}
+	return nodes
 }
 
 // own returns those of an injury's nodes that are on this host.
@@ -245,7 +259,7 @@ func victims(group grid.GroupID, who string, seen observation, random *rand.Rand
 	random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	slices.SortStableFunc(nodes, func(a, b grid.NodeID) int { return seen.Injuries[a.Index] - seen.Injuries[b.Index] })
 	switch who {
-	case "all":
+	case "all", "zone":
 		return nodes
 	case "majority":
 		return nodes[:grid.Majority(len(nodes))]

@@ -22,7 +22,7 @@ const (
 	// shortestNap keeps a busy lane from waking for every burst. Calls are charged for the delay.
 	shortestNap = 100 * time.Microsecond
 	longestNap  = 20 * time.Millisecond
-	// patience is how long a drain goes on with no call getting its outcome.
+	// waitLimit is how long a drain goes on with no call getting its outcome.
 	waitLimit = time.Minute
 )
 

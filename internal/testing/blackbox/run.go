@@ -55,7 +55,7 @@ type Options struct {
 	Log              io.Writer
 }
 
-// patience is how long the check waits for something that must happen in the end. It is no promise of speed.
+// waitLimit is how long the check waits for something that must happen in the end. It is no promise of speed.
 const waitLimit = 3 * time.Minute
 
 // tight is the tuning of even seeds. It must change no answer, and makes checkpoints, cache misses and cut logs common.

@@ -23,7 +23,7 @@ import (
 	"meridian/internal/protocol/grid"
 )
 
-// patience only keeps a broken test from hanging. Nothing that passes comes near it.
+// waitLimit only keeps a broken test from hanging. Nothing that passes comes near it.
 const waitLimit = 3 * time.Minute
 
 func TestMain(m *testing.M) {

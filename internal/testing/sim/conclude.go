@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// patience is how long a healed grid may take over anything.
+	// waitLimit is how long a healed grid may take over anything.
 	waitLimit = time.Minute
 	// freedWithin is how long a copy may outlast its move.
 	freedWithin = time.Minute

@@ -14,14 +14,15 @@ import (
 // bug that needs one thing to happen many times is hidden by a run that does a little of everything.
 type setup struct {
 	groups, replicas, gateways int
-	oneOldDisk                 bool                  // the operator has chosen that, in place of a whole minority
-	stubborn                   bool                  // a replica that diverges does so again each time that it runs the same entry
-	swayed                     bool                  // and it then gives other replies, and makes other calls
-	noClaims                   bool                  // no ballast grows beyond its reserve, as if each disk had filled just too soon for that
-	limits                     func(*limits.Set)     // a scenario's changes to the defaults, on every node
-	drawn                      draw                  // a seed's
-	tuning                     func() replica.Tuning // each replica has its own
-	weather                    simworld.Weather      // while no fault is on it
+	oneOldDisk                 bool // the operator has chosen that, in place of a whole minority
+	zoning
+	stubborn bool                  // a replica that diverges does so again each time that it runs the same entry
+	swayed   bool                  // and it then gives other replies, and makes other calls
+	noClaims bool                  // no ballast grows beyond its reserve, as if each disk had filled just too soon for that
+	limits   func(*limits.Set)     // a scenario's changes to the defaults, on every node
+	drawn    draw                  // a seed's
+	tuning   func() replica.Tuning // each replica has its own
+	weather  simworld.Weather      // while no fault is on it
 
 	services int
 	keys     int // of data, in each service
@@ -99,6 +100,7 @@ func drawSetup(u *simworld.Universe) setup {
 	s.oneOldDisk = u.Chance(0.5)
 	s.stubborn, s.swayed = u.Chance(0.5), u.Chance(0.5)
 	s.timeouts, s.eras = 0.5, 0.7
+	s.zoning = zoning{pick(r, 0, 3), pick(r, "", "a", "c")}
 	return s
 }
 

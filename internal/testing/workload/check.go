@@ -129,8 +129,13 @@ func (w *Workload) checkFault(f mistakes, fault Fault) {
 		f.oneOf("when", fault.When, "copying", "frozen", "committed")
 	}
 	f.oneOf("do", fault.Do, "kill", "pause", "throttle", "cut", "wipe", "rewind")
-	f.oneOf("who", fault.Who, "leader", "follower", "minority", "majority", "all")
-	w.checkTarget(f, "group", fault.Group, "source", "destination", "registry", "random")
+	f.oneOf("who", fault.Who, "leader", "follower", "minority", "majority", "all", "zone")
+	if fault.Who == "zone" {
+		f.unless(fault.Group == "", "a zone has replicas of every group, so leave group out")
+		f.unless(w.Grid.Zones > 0, "a zone can fail only in a grid that has zones")
+	} else {
+		w.checkTarget(f, "group", fault.Group, "source", "destination", "registry", "random")
+	}
 	if fault.ApartFrom != "" {
 		f.unless(fault.Do == "cut", "apart_from is only for a cut")
 		w.checkTarget(f, "apart_from", fault.ApartFrom, "registry", "source", "destination")

@@ -32,6 +32,7 @@ type Grid struct {
 	Groups   int `toml:"groups"`
 	Replicas int `toml:"replicas"`
 	Cores    int `toml:"cores"` // for each replica; 0 is no limit
+	Zones    int `toml:"zones"` // to which each group's replicas are dealt in turn
 }
 
 // A Class is a number of like services.

@@ -36,7 +36,7 @@ const (
 	healTime = 30 * time.Second
 )
 
-// patience only keeps a broken test from hanging.
+// waitLimit only keeps a broken test from hanging.
 func waitLimit() time.Duration { return 2*time.Minute + time.Duration(*diskMiB)*time.Second/32 }
 
 func TestMain(m *testing.M) {

@@ -35,7 +35,7 @@ var (
 )
 
 const (
-	// patience only keeps a broken test from hanging. Nothing that passes comes near it.
+	// waitLimit only keeps a broken test from hanging. Nothing that passes comes near it.
 	waitLimit    = 2 * time.Minute
 	mostResident = 1536 << 20
 	aimedWait    = 100 * time.Millisecond
