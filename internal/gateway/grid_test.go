@@ -74,6 +74,8 @@ type testNetwork struct {
 	gateway uint16
 }
 
+func (testNetwork) RoundTrip(grid.NodeID) time.Duration { return 0 }
+
 func (n testNetwork) Send(to grid.NodeID, _ grid.Channel, frame []byte) {
 	n.mu.Lock()
 	replies, routers := n.take(n.gateway, to.Group, frame), map[uint16]*router.Router{}

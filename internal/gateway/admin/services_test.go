@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -19,6 +20,8 @@ import (
 
 // A fullRegistry has no module, and no room for one. It remembers that the command with the key "done" was carried out.
 type fullRegistry struct{ asker chan *router.Router }
+
+func (fullRegistry) RoundTrip(grid.NodeID) time.Duration { return 0 }
 
 func (f fullRegistry) Send(to grid.NodeID, _ grid.Channel, frame []byte) {
 	id, body, _ := grid.DecodeExchange(frame[1:])

@@ -56,6 +56,8 @@ func (s *script) After(d time.Duration, f func()) {
 	s.events = slices.Insert(s.events, i, event{s.now + d, f})
 }
 
+func (*script) RoundTrip(grid.NodeID) time.Duration { return 0 }
+
 func (s *script) Send(to grid.NodeID, _ grid.Channel, frame []byte) {
 	s.sent = append(s.sent, sentFrame{to, frame})
 	if grid.FrameKind(frame[0]) == grid.FrameCalls {

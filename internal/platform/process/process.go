@@ -28,6 +28,7 @@ const (
 // A Network carries a World's frames.
 type Network interface {
 	Send(to grid.NodeID, channel grid.Channel, frame []byte)
+	RoundTrip(peer grid.NodeID) time.Duration
 }
 
 // A World serves one life of a node, until Stop.
@@ -75,6 +76,9 @@ func (w *World) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
 		w.network.Send(to, channel, frame)
 	}
 }
+
+// RoundTrip implements world.World.
+func (w *World) RoundTrip(peer grid.NodeID) time.Duration { return w.network.RoundTrip(peer) }
 
 // NewLane implements world.World.
 func (w *World) NewLane(_ string, work world.Work) world.Lane {

@@ -34,6 +34,9 @@ type conn struct {
 	asked   atomic.Bool // we have written something that needs an answer
 	owed    atomic.Bool // we have read something that needs one, and not written since
 	carried atomic.Bool // a frame has passed, either way
+	timed   atomic.Bool // we have sent a ping with the time
+
+	echo atomic.Pointer[time.Duration] // the time in the peer's ping, less ours when it came; nil once it is answered
 
 	// The link's lock guards these.
 	attached time.Time
@@ -79,7 +82,8 @@ func (c *conn) encrypt(p packet) error {
 	return nil
 }
 
-func (c *conn) noteWrite(p packet) {
+// put encrypts a packet, and keeps the connection's accounts.
+func (c *conn) put(p packet) error {
 	c.owed.Store(false)
 	if p.kind != kindPong {
 		c.asked.Store(true)
@@ -88,6 +92,10 @@ func (c *conn) noteWrite(p packet) {
 		c.carried.Store(true)
 		c.sent.Add(1)
 	}
+	if err := c.encryptStamps(p); err != nil {
+		return err
+	}
+	return c.encrypt(p)
 }
 
 // writeNow writes as much of a packet as the kernel takes at once. If that isn't all, write sends the rest.
@@ -95,8 +103,7 @@ func (c *conn) writeNow(p packet) (done bool, err error) {
 	if !c.carries(p) {
 		return true, nil
 	}
-	c.noteWrite(p)
-	if err := c.encrypt(p); err != nil {
+	if err := c.put(p); err != nil {
 		return false, err
 	}
 	return c.socket.flush(false)
@@ -109,8 +116,7 @@ func (c *conn) write(packets []packet) error {
 		if !c.carries(p) {
 			continue
 		}
-		c.noteWrite(p)
-		if err := c.encrypt(p); err != nil {
+		if err := c.put(p); err != nil {
 			return err
 		}
 		packets[i] = packet{}

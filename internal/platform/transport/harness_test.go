@@ -181,6 +181,7 @@ type relay struct {
 type pipe struct {
 	to            net.Conn
 	swallow, flip atomic.Bool
+	delay         atomic.Int64
 }
 
 func (p *pipe) Write(b []byte) (int, error) {
@@ -191,6 +192,7 @@ func (p *pipe) Write(b []byte) (int, error) {
 		b = bytes.Clone(b)
 		b[len(b)-1] ^= 1
 	}
+	time.Sleep(time.Duration(p.delay.Load()))
 	return p.to.Write(b)
 }
 

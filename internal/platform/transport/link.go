@@ -18,7 +18,8 @@ type linkID struct {
 // anything, there is such a goroutine, or one that is dialling.
 type link struct {
 	linkID
-	transport *Transport
+	transport  *Transport
+	roundTrips *roundTrips
 
 	mu     sync.Mutex
 	conn   *conn // nil if there is none
@@ -170,7 +171,10 @@ func (l *link) deliver(c *conn, p packet) error {
 		}
 	case kindMembers:
 		return t.learnMembers(c.peer.ID(), p.data)
-	case kindPing, kindPong:
+	case kindPing:
+		c.onPing(p.data)
+	case kindPong:
+		l.roundTrips.onPong(p.data)
 	default:
 		return errDamaged
 	}
@@ -188,6 +192,7 @@ func (l *link) sweep() {
 		return
 	}
 	heard, asked, owed := c.heard.Swap(false), c.asked.Swap(false), c.owed.Load()
+	c.timed.Store(false)
 	c.silent, c.unused = c.silent+1, c.unused+1
 	if c.carried.Swap(false) {
 		c.unused = 0

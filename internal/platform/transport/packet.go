@@ -27,8 +27,8 @@ const (
 	kindHello         // the dialler's first packet: the channel
 	kindMembers       // the replacements in the sender's group
 	kindReplaced      // instead of a welcome: the member that has replaced the dialler
-	kindPing
-	kindPong // the only packet that needs no answer
+	kindPing          // empty, or with a time: see roundtrip.go
+	kindPong          // the only packet that needs no answer
 )
 
 const (

@@ -96,8 +96,9 @@ type Transport struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	mu    sync.RWMutex
-	links map[linkID]*link
+	mu         sync.RWMutex
+	links      map[linkID]*link
+	roundTrips map[grid.NodeID]*roundTrips
 }
 
 // New returns a Transport that can dial. It accepts once it is told to Serve.
@@ -106,6 +107,7 @@ func New(config Config) *Transport {
 		config: config, self: config.Credentials.Self.ID(), tls: config.Credentials.TLS(),
 		complaints: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		links:      map[linkID]*link{},
+		roundTrips: map[grid.NodeID]*roundTrips{},
 	}
 	t.tls.NextProtos, t.tls.DynamicRecordSizingDisabled = t.protocols(), true
 	t.tls.GetConfigForClient = t.checkFormats
@@ -240,8 +242,11 @@ func (t *Transport) link(id linkID) *link {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.roundTrips[id.peer] == nil {
+		t.roundTrips[id.peer] = new(roundTrips)
+	}
 	if t.links[id] == nil {
-		t.links[id] = &link{linkID: id, transport: t}
+		t.links[id] = &link{linkID: id, transport: t, roundTrips: t.roundTrips[id.peer]}
 	}
 	return t.links[id]
 }

@@ -49,6 +49,10 @@ type World interface {
 	// Send never blocks. The frame may be lost, delayed or repeated, but not changed, so neither end may
 	// write to it afterwards.
 	Send(to grid.NodeID, channel grid.Channel, frame []byte)
+	// RoundTrip is the least time that a small frame to a peer and its answer have lately taken, or 0 if none has been measured.
+	// So it tells distance, and not load or whether the peer is up. It follows a shorter path within a second of traffic, and a
+	// longer one within ten. The first figure may include a pause, so bound what is derived from it. Any lane may ask, and often.
+	RoundTrip(peer grid.NodeID) time.Duration
 }
 
 // A Node is what a world delivers to. Its methods may be called from any goroutine.

@@ -100,6 +100,19 @@ func (u *Universe) send(sender *Life, l link, frame []byte) {
 	u.After(at-u.now, arrive)
 }
 
+// RoundTrip implements world.World. It is the least that send allows, once the peer has sent anything to this node.
+func (l *Life) RoundTrip(peer grid.NodeID) time.Duration {
+	u := l.u
+	if u.links[link{peer, l.id, grid.Urgent}] == 0 && u.links[link{peer, l.id, grid.Bulk}] == 0 {
+		return 0
+	}
+	least := l.hardware.Latency + u.Weather.Delay/2
+	if other := u.lives[peer]; other != nil {
+		least += other.hardware.Latency
+	}
+	return max(least, 1)
+}
+
 // Hangup tells a node that its connection to a peer has broken, whether or not that is so.
 func (u *Universe) Hangup(node, peer grid.NodeID) {
 	u.After(u.Between(100*time.Microsecond, 5*time.Millisecond), func() {
