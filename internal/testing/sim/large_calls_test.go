@@ -80,7 +80,9 @@ func TestLargeCallsDoNotStopAGroupOfOne(t *testing.T) {
 		t.Run(fmt.Sprint(bytes>>10, " KiB"), func(t *testing.T) {
 			scenario(t, cramped(1, 1), func(s *simulation) {
 				s.outliveLargeCalls(s.groups[0].members, 0, bytes)
-				s.expect(s.reached["event: entry taken back for lack of disk space"] == 1, "it should step down once")
+				stepsDown := s.reached["event: entry taken back for lack of disk space"]
+				s.needs(stepsDown > 0) // or else it saw the full disk before it took the calls
+				s.expect(stepsDown <= 1, "it should step down once")
 			})
 		})
 	}

@@ -15,7 +15,7 @@ import (
 	"meridian/internal/testing/sim/testservice"
 )
 
-var tell = flag.Bool("tell", false, "print each story as it unfolds")
+var tell = flag.Bool("tell", false, "print each scenario as it unfolds")
 
 // calm is a grid to which nothing happens but what a scenario does.
 func calm(groups, replicas int) setup {
@@ -39,17 +39,34 @@ func scenarioWithSeed(t *testing.T, seed uint64, shape setup, plot func(s *simul
 	if *tell {
 		log = os.Stdout
 	}
-	s := newSimulation(seed, log)
-	s.setup = shape
-	result := s.play(func() {
-		s.boot()
-		s.await(waitLimit, s.unreadyReplicas)
-		plot(s)
-		s.conclude()
-	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
+	for try := range uint64(maxTries) {
+		s := newSimulation(seed+try, log)
+		s.setup = shape
+		result := s.play(func() {
+			s.boot()
+			s.await(waitLimit, s.unreadyReplicas)
+			plot(s)
+			s.conclude()
+		})
+		if result.Err != nil {
+			t.Fatal(result.Err)
+		}
+		if s.reached[missedCase] == 0 {
+			return
+		}
 	}
+	t.Fatalf("none of %d seeds has brought about the scenario's case", maxTries)
+}
+
+const maxTries, missedCase = 20, "the scenario's case was missed"
+
+// needs is for a case that comes about only with some delays. If it hasn't, the run is checked to its end all the same,
+// and the scenario is then played with the next seed too. It is never for what the system promises.
+func (s *simulation) needs(so bool) bool {
+	if !so {
+		s.count(missedCase)
+	}
+	return so
 }
 
 // expect ends the scenario unless something is so.

@@ -3,6 +3,15 @@
 // The token comes in the URL's fragment, which browsers don't send, and is kept for this tab alone.
 export const session = {
   get token() { return sessionStorage.getItem("token"); },
+  // claims only decide what the page offers. The gateway decides what is allowed.
+  get claims() {
+    try {
+      return JSON.parse(atob(this.token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
+    } catch {
+      return {};
+    }
+  },
+  get operates() { return this.claims.role === "operate"; },
   open(token) { sessionStorage.setItem("token", token); },
   close() { sessionStorage.removeItem("token"); },
 };
@@ -23,6 +32,17 @@ export class APIError extends Error {
 
 const timeoutMs = 15_000;
 
+let clockOffsetMs = 0;
+
+// gridNow is the gateway's time, which a browser's clock may be far from.
+export const gridNow = () => Date.now() + clockOffsetMs;
+
+// The header has whole seconds, so a small difference means nothing.
+function followClock(response) {
+  const offset = Date.parse(response.headers.get("Date")) + 500 - Date.now();
+  if (Math.abs(offset - clockOffsetMs) > 1500) clockOffsetMs = Math.abs(offset) > 1500 ? offset : 0;
+}
+
 // ask never gives one user the answer that was meant for the last.
 export async function ask(procedure, request = {}, headers = {}) {
   const { token } = session;
@@ -36,7 +56,14 @@ export async function ask(procedure, request = {}, headers = {}) {
 // change asks for a change that the grid must refuse if it arrives after a later one.
 export async function change(procedure, request) {
   const { sequence = "0" } = await ask("ListMoves", { limit: 1 });
-  return ask(procedure, request, { "Meridian-As-Of": sequence });
+  for (let resends = request.key ? 2 : 0; ; resends--) {
+    try {
+      return await ask(procedure, request, { "Meridian-As-Of": sequence });
+    } catch (error) {
+      if (![undefined, "unavailable", "deadline_exceeded"].includes(error.code)) throw error;
+      if (resends === 0) throw new APIError("unknown", "No answer has come, so this may or may not have been done. It is safe to try again.");
+    }
+  }
 }
 
 async function post(token, procedure, request, headers) {
@@ -52,6 +79,7 @@ async function post(token, procedure, request, headers) {
   } catch {
     throw new APIError("unavailable", "The gateway doesn't answer.");
   }
+  followClock(response);
   const body = await response.json().catch(() => ({}));
   if (response.ok) return body;
   const code = response.status === 401 ? "unauthenticated" : body.code;

@@ -5,9 +5,9 @@ import { $, erase } from "./dom.js";
 import { counted } from "./format.js";
 import { showHeatmap, showReplicas, showTotals } from "./groups.js";
 import { fetchWaits, showMove } from "./move.js";
-import { fetchMoves, showMoves } from "./moves.js";
-import { planBack, planMove, planRebalance, showPlan } from "./plan.js";
-import { fetchServices, showServices, steady } from "./services.js";
+import { fetchMoves, newLedger, showMoves } from "./moves.js";
+import { planBack, planFinish, planMove, planRebalance, showPlan } from "./plan.js";
+import { fetchServices, hovered, showServices, steady } from "./services.js";
 import { fetchSlowest } from "./waits.js";
 
 const blank = () => ({
@@ -19,7 +19,8 @@ const blank = () => ({
   list: undefined, // the services in view
   chosen: new Map(), // services, by address
   plan: undefined, // the order being previewed
-  moves: undefined,
+  ledger: newLedger(), // the moves that the page follows
+  moves: undefined, // the same, as they are listed
   move: undefined, // the move in view
   waits: undefined, // its callers'
   slowest: undefined, // the slowest call of that move, or of the one in view before
@@ -37,11 +38,15 @@ const troubles = new Map();
 
 // feed runs refresh again and again while the page is in view, each time after the last has ended, so a
 // slow grid is asked less often. It returns a function that runs it at once.
-function feed(pauseMs, refresh) {
+function feed(pauseMs, refresh, overdueMs) {
   async function once() {
     if (!session.token) return;
+    const overdue = overdueMs && setTimeout(() => {
+      troubles.set(refresh, state.trouble = "The gateway is slow to answer.");
+      show();
+    }, overdueMs);
     try {
-      await refresh();
+      await refresh().finally(() => clearTimeout(overdue));
       troubles.delete(refresh);
     } catch (error) {
       if (error.code === "signed_out") return;
@@ -63,16 +68,17 @@ function feed(pauseMs, refresh) {
 const firstToken = takeTokenFromURL();
 if (firstToken) session.open(firstToken);
 
-const refreshStatus = feed(1000, async () => { state.status = await ask("Status", { now: new Date().toISOString() }); });
+// A gateway answers this within about 3 s, whatever else is down.
+const refreshStatus = feed(1000, async () => { state.status = await ask("Status"); }, 3500);
 
 const refreshServices = feed(1500, async () => {
   const { group, search, measure } = state;
-  const list = await fetchServices(state);
-  if (group === state.group && search === state.search && measure === state.measure) state.list = steady(state.list, list);
+  const list = await fetchServices(state, hovered(state.list));
+  if (group === state.group && search === state.search && measure === state.measure) state.list = steady(hovered(state.list), list) ?? state.list;
 });
 
 const refreshMoves = feed(500, async () => {
-  state.moves = await fetchMoves();
+  state.moves = await fetchMoves(state.ledger, state.move);
   const move = state.move = state.moves.find((m) => m.id === state.move?.id) ?? state.move ?? state.moves[0];
   if (!move) return;
   const waits = await fetchWaits(move, state.waits);
@@ -117,17 +123,19 @@ async function openPlan(plan) {
 }
 
 async function steer(procedure, request) {
+  toast("Sending…", 60_000);
   const { moves = [], refusals = [] } = await change(procedure, request);
+  $("toast").hidden = true;
   if (moves.length === 0 && refusals.length > 0) toast(refusals[0].reason);
   await refreshMoves();
 }
 
 let toastTimer;
-function toast(text) {
+function toast(text, forMs = 6000) {
   $("toast").textContent = text;
   $("toast").hidden = false;
   clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => { $("toast").hidden = true; }, 6000);
+  toastTimer = setTimeout(() => { $("toast").hidden = true; }, forMs);
 }
 
 const actions = {
@@ -142,7 +150,7 @@ const actions = {
     if (!state.chosen.delete(address)) state.chosen.set(address, state.list.services.find((s) => s.address === address));
   },
   "choose-all"() {
-    const { services } = state.list;
+    const services = state.list.services.filter((s) => !s.gone);
     const all = services.every((s) => state.chosen.has(s.address));
     for (const s of services) all ? state.chosen.delete(s.address) : state.chosen.set(s.address, s);
   },
@@ -151,11 +159,13 @@ const actions = {
   rebalance: () => openPlan(planRebalance()),
   back: (order) => openPlan(planBack(order)),
   "close-plan": () => $("plan").close(),
-  async apply() {
+  finish: (id) => openPlan(planFinish(state.moves.find((m) => m.id === id))),
+  async apply(how) {
     const { plan } = state;
+    const request = how === "stage" ? { ...plan.request, stage: true, key: `${plan.request.key}-stage` } : plan.request;
     plan.ordering = true;
     show();
-    const { moves = [], refusals = [] } = await change(plan.procedure, plan.request).finally(() => { plan.ordering = false; });
+    const { moves = [], refusals = [] } = await change(plan.procedure, request).finally(() => { plan.ordering = false; });
     if (refusals.length > 0) toast(`${counted(refusals.length, "move")} refused: ${refusals[0].reason}`);
     if (plan === state.plan) {
       $("plan").close();

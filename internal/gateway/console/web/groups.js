@@ -1,5 +1,6 @@
 // The grid as a whole: its totals, the heat map, and one group's replicas.
 
+import { session } from "./api.js";
 import { does, figures, h, meter, render } from "./dom.js";
 import { compact, count, counted, ms, num, percent, size, time, word } from "./format.js";
 
@@ -33,15 +34,20 @@ export function showTotals({ status, trouble }) {
   const groups = serving(status);
   const healthy = groups.filter((g) => word(g.condition) === "healthy").length;
   const refused = sum(groups, measures.refused);
+  // A group that hasn't answered is not an empty one.
+  const total = (measure, text) => {
+    const known = groups.filter((g) => g.load).length;
+    return known === 0 ? "unknown" : (known < groups.length ? "at least " : "") + text(sum(groups, measure));
+  };
   render("totals", status && figures([
     ["Worst group", h(`span.${tone(status)}`, {}, word(status.condition))],
     ["Healthy groups", h(healthy === groups.length ? "span" : "span.warn", {}, `${healthy} of ${groups.length}`)],
-    ["Services", count(status.services)],
-    ["Calls a second", count(sum(groups, measures.calls))],
-    ["Refused a second", h(refused > 0 ? "span.warn" : "span", {}, count(refused))],
-    ["State", size(sum(groups, measures.bytes))],
+    ["Services", (status.registrySilent ? "at least " : "") + count(status.services)],
+    ["Calls a second", total(measures.calls, count)],
+    ["Refused a second", h(refused > 0 ? "span.warn" : "span", {}, total(measures.refused, count))],
+    ["State", total(measures.bytes, size)],
     ["Table version", count(status.version)],
-    ["Autopilot", status.registrySilent ? "unknown" : status.autopilot ? "on" : "off"],
+    ["Autopilot", status.registrySilent || session.claims.tenant ? "unknown" : status.autopilot ? "on" : "off"],
   ]));
   const stuck = status?.stuck ?? [];
   const shown = 3;
@@ -87,12 +93,12 @@ function tile(g, measure, full, chosen) {
     ...does("group", g.name),
     style: `--share:${heat.toFixed(3)}`,
     "aria-pressed": `${chosen}`,
-    title: [`Group ${g.name}: ${condition}, ${counted(g.load?.waiting, "call")} waiting`, ...(g.stuck ?? []), ...(g.refusing ?? [])].join("\n"),
+    title: [`Group ${g.name}: ${condition}${g.load ? `, ${counted(g.load.waiting, "call")} waiting` : ""}`, ...(g.stuck ?? []), ...(g.refusing ?? [])].join("\n"),
   },
   h("span.name", {}, h("span", {}, h("span.wide", {}, "Group "), g.name),
     h("span", {}, leaving > 0 && `↑${leaving}`, arriving > 0 && ` ↓${arriving}`, g.draining && " draining")),
   (queueing || g.refusing) && h("span.queue", {}, [queueing && "queueing", g.refusing && "refusing"].filter(Boolean).join(", ")),
-  h("b", {}, failing(g) ? condition : measure.text(value)),
+  h("b", {}, failing(g) || !g.load ? condition : measure.text(value)),
   h("span.wide", {}, g.load && `${counted(g.load.services, "service")} · ${compact(g.load.callsPerSecond)} calls/s`),
   dots(g));
 }
@@ -111,9 +117,9 @@ export function showReplicas({ status, group }) {
   render("replicas",
     h("ul", {}, replicas.map((r) => h(`li.${health(r)}`, { title: replicaTitle(r) },
       h("b", {}, `${num(r.index)} ${r.role}`),
-      h("span", {}, r.role === "unreachable" ? "no answer" : lag(r, newest))))),
-    h("p.quiet", {},
-      g.load && `${counted(g.load.waiting, "call")} waiting · `,
+      h("span", {}, r.role === "unreachable" ? "no answer" : newest > 0 && lag(r, newest))))),
+    g.load && h("p.quiet", {},
+      `${counted(g.load.waiting, "call")} waiting · `,
       backlog.length === 0 ? "no stream backlog"
         : `streams hold ${size(backlogBytes)}; the oldest, to ${backlog[0].to}, for ${time(ms(backlog[0].age))}`),
     g.load && group !== "registry" && h("p.pools.quiet", {},
@@ -127,7 +133,8 @@ const pool = (name, usage, text) =>
 
 const lag = (r, newest) => (num(r.applied) === newest ? `at ${count(newest)}` : `${count(newest - num(r.applied))} behind`);
 
-const replicaTitle = (r) => [
+const replicaTitle = (r) => r.term && [
+  r.zone && `zone ${r.zone}`,
   `term ${count(r.term)}, applied ${count(r.applied)}, checkpoint ${count(r.checkpoint)}`,
   `log ${size(r.logBytes)}, ${size(r.freeBytes)} free`,
   r.waitingFor && `waiting for ${r.waitingFor}`,

@@ -1,6 +1,6 @@
 // One move: its timeline and its callers' waits on one axis of time, and its receipt.
 
-import { ask } from "./api.js";
+import { ask, gridNow } from "./api.js";
 import { $, empty, figures, h, render, svg } from "./dom.js";
 import { count, counted, ms, num, size, time, word } from "./format.js";
 import { ended, note, phaseTag } from "./moves.js";
@@ -9,12 +9,16 @@ import { slowestCall } from "./waits.js";
 // The chart shows this much before the order and after the end, to compare with.
 const marginMs = 3000;
 
-const steps = (m) => (m.timeline ?? []).map((s) => ({ phase: word(s.phase), at: Date.parse(s.at) }));
+// A staged move may have waited for days, so its steps begin at the order that finished it.
+function steps(m) {
+  const all = (m.timeline ?? []).map((s) => ({ phase: word(s.phase), at: Math.max(Date.parse(s.at), Date.parse(m.orderedAt ?? s.at)) }));
+  return m.orderedAt ? all.slice(all.findLastIndex((s) => s.at === all[0].at)) : all;
+}
 
 function span(m) {
   const all = steps(m);
   const start = all[0].at;
-  const end = ended(m) ? all.at(-1).at : Math.max(Date.now(), all.at(-1).at);
+  const end = ended(m) ? all.at(-1).at : Math.max(gridNow(), all.at(-1).at);
   return { start, end, from: start - marginMs, to: end + marginMs };
 }
 
@@ -22,7 +26,7 @@ function span(m) {
 // gateway forgets them after a while.
 export async function fetchWaits(m, known) {
   if (known?.final) return known;
-  const { from, to } = span(m), now = Date.now();
+  const { from, to } = span(m), now = gridNow();
   const { spells = [], length } = await ask("Waits", { address: m.address, last: `${Math.ceil((now - from) / 1000) + 1}s` });
   return {
     final: ended(m) && now > to,
@@ -39,7 +43,7 @@ export function showMove({ move: m, waits, slowest }) {
       h("h2", {}, `Move ${m.id}`, h("span.address", {}, m.address)),
       h("span.quiet", {}, `group ${num(m.source)} → ${num(m.destination)} · ${time(end - start)}`), phaseTag(m)),
     h("div.scroll", {},
-      chart(m, waits?.spells ?? []),
+      chart(m, waits?.spells ?? [], slowest?.move === m.id && slowest.call),
       h("ul.key", {}, phases(m).map((p) => h(`li.${p.phase}`, {}, `${p.phase} ${time(p.until - p.at)}`))),
       slowest?.move === m.id && slowestCall(slowest),
       m.receipt ? h("dl.receipt", {}, figures(receipt(m.receipt)))
@@ -68,7 +72,10 @@ function roundUp(n) {
   return power * [1, 2, 5, 10].find((step) => step * power >= n);
 }
 
-function chart(m, waits) {
+// The slowest call may be a service's, or have come through another gateway, so it is drawn beside this gateway's waits.
+function chart(m, spells, slowest) {
+  const waits = [...spells];
+  if (slowest) waits.push({ at: Math.min(Date.parse(slowest.start) + ms(slowest.wait), span(m).to - 100), length: 100, calls: 1, longest: ms(slowest.wait) });
   const width = Math.max($("move").clientWidth - 32, 300), height = 168;
   const left = 48, top = 24, floor = height - 38, band = floor + 6;
   const { start, from, to } = span(m);
@@ -101,5 +108,5 @@ function caption(m, waits) {
   const longest = (list) => time(Math.max(...list.map((w) => w.longest)));
   const before = waits.filter((w) => w.at + w.length <= start), since = waits.filter((w) => w.at + w.length > start);
   const parts = [before.length > 0 && `${longest(before)} before the order`, since.length > 0 && `${longest(since)} since`];
-  return `Longest wait of clients' calls at this gateway: ${parts.filter(Boolean).join(", ")}`;
+  return `Longest wait on record: ${parts.filter(Boolean).join(", ")}`;
 }

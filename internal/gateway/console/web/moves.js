@@ -1,43 +1,86 @@
 // The list of moves, under the orders that started them.
 
-import { ask } from "./api.js";
+import { ask, session } from "./api.js";
 import { does, empty, h, meter, render } from "./dom.js";
-import { ms, num, size, time, word } from "./format.js";
+import { count, ms, num, size, time, word } from "./format.js";
 
 const rows = 200;
 
 export const ended = (m) => ["done", "aborted"].includes(word(m.phase));
 export const committed = (m) => ["committed", "done"].includes(word(m.phase));
-const steerable = (m) => !ended(m) && !committed(m);
+const steerable = (m) => session.operates && !ended(m) && !committed(m);
 
-// fetchMoves returns the newest moves, and those older ones that are still under way.
-export async function fetchMoves() {
-  const lists = await Promise.all([ask("ListMoves", { limit: rows }), ask("ListMoves", { active: true, limit: rows })]);
-  const moves = new Map(lists.flatMap((list) => list.moves ?? []).map((m) => [m.id, m]));
-  return [...moves.values()].sort((a, b) => b.order - a.order || ended(a) - ended(b) || a.id - b.id);
+export const newLedger = () => ({ moves: new Map(), orders: new Set(), sequence: undefined, older: false });
+
+// fetchMoves brings the ledger up to date, and returns its moves. It holds whole orders, so that their counts are right:
+// the newest, those that are under way, and that of the move in view.
+export async function fetchMoves(ledger, inView) {
+  const take = (list) => {
+    for (const m of list.moves ?? []) if (num(m.sequence) >= num(ledger.moves.get(m.id)?.sequence)) ledger.moves.set(m.id, m);
+    return list;
+  };
+  const list = (filter) => ask("ListMoves", filter).then(take);
+  const first = ledger.sequence === undefined;
+  const [news] = await Promise.all([list(first ? { limit: rows } : { changedSince: ledger.sequence }), list({ active: true, limit: rows })]);
+  ledger.sequence = news.sequence ?? "0";
+  ledger.older ||= first && Boolean(news.more);
+
+  let listed = 0;
+  const unread = [];
+  for (const [order, moves] of [...Map.groupBy(ledger.moves.values(), (m) => m.order)].sort(([a], [b]) => b - a)) {
+    if (listed >= rows && moves.every((m) => ended(m) && m.id !== inView?.id)) {
+      for (const m of moves) ledger.moves.delete(m.id);
+      ledger.orders.delete(order);
+      ledger.older = true;
+    } else if (!ledger.orders.has(order)) {
+      unread.push(order);
+    }
+    listed += moves.length;
+  }
+  for (const order of unread) {
+    if (ledger.older) await list({ order });
+    ledger.orders.add(order);
+  }
+  return [...ledger.moves.values()].sort((a, b) => b.order - a.order || ended(a) - ended(b) || b.id - a.id);
 }
 
-export function showMoves({ moves, move, status }) {
-  render("moves-count", status && (status.registrySilent ? "unknown" : `${num(status.movesRunning)} running · ${num(status.movesQueued)} queued`));
-  if (!moves?.length) return render("moves", moves && empty("Nothing has moved yet. Choose some services above."));
-  const orders = [...Map.groupBy(moves, (m) => m.order)];
-  render("moves", h("table", {}, orders.map(([order, moves]) =>
-    h("tbody", {}, orderRow(order, moves), moves.map((m) => row(m, m.id === move?.id))))));
+function totals(status) {
+  if (status.registrySilent) return "unknown";
+  const staged = num(status.movesStaged) > 0 ? ` · ${count(status.movesStaged)} staged, of ${size(status.stagedBytes)}` : "";
+  return `${count(status.movesRunning)} running · ${count(status.movesQueued)} queued${staged}`;
+}
+
+export function showMoves({ moves, ledger, move, status }) {
+  render("moves-count", status && !session.claims.tenant && totals(status));
+  if (!moves?.length) return render("moves", moves && empty(`Nothing has moved yet.${session.operates ? " Choose some services above." : ""}`));
+  let room = rows;
+  render("moves", h("table", {}, [...Map.groupBy(moves, (m) => m.order)].map(([order, moves]) => {
+    const shown = moves.slice(0, Math.max(room, 5));
+    room -= shown.length;
+    return h("tbody", {}, orderRow(order, moves), shown.map((m) => row(m, m.id === move?.id)),
+      shown.length < moves.length && h("tr", {}, h("td.quiet", { colspan: 6 }, `and ${count(moves.length - shown.length)} more`)));
+  })), ledger.older && empty("Older orders are not shown."));
+}
+
+// stage is a move's phase, in the words of the command line.
+function stage(m) {
+  if (!m.staged || word(m.phase) !== "copying") return word(m.phase);
+  return m.ready ? "staged" : "staging";
 }
 
 function orderRow(order, moves) {
   const open = moves.filter(steerable);
-  const phases = [...Map.groupBy(moves, (m) => word(m.phase))].map(([phase, list]) => `${list.length} ${phase}`);
+  const phases = [...Map.groupBy(moves, stage)].map(([phase, list]) => `${list.length} ${phase}`);
   return h("tr.order", {}, h("th", { colspan: 6 }, h("div", {},
-    h("b", {}, `Order ${order}`), h("span.quiet", {}, phases.join(" · ")),
+    h("b", {}, `Order ${order}`), moves[0].byAutopilot && h("span.tag", {}, "autopilot"), h("span.quiet", {}, phases.join(" · ")),
     open.length > 0 && [
       open.every((m) => m.paused) ? h("button.plain", does("resume", order), "Resume") : h("button.plain", does("pause", order), "Pause"),
       h("button.plain", does("cancel-order", order), "Cancel all"),
     ],
-    moves.every(ended) && moves.some(committed) && h("button.plain", does("back", order), "Move back…"))));
+    session.operates && moves.every(ended) && moves.some(committed) && h("button.plain", does("back", order), "Move back…"))));
 }
 
-export const phaseTag = (m) => h(`span.phase.${word(m.phase)}`, {}, m.paused && !ended(m) ? "paused" : word(m.phase));
+export const phaseTag = (m) => h(`span.phase.${word(m.phase)}`, {}, m.paused && !ended(m) ? "paused" : stage(m));
 
 function row(m, shown) {
   const share = committed(m) ? 1 : num(m.copied) / Math.max(num(m.bytes), 1);
@@ -47,14 +90,16 @@ function row(m, shown) {
     h("td.state", {}, phaseTag(m)),
     h("td.n.load", {}, meter(share, word(m.phase)), h("span", {}, size(m.receipt?.bytes ?? m.bytes))),
     h("td.note", { title: note(m) }, note(m)),
-    h("td.act", {}, steerable(m) && h("button.plain", does("cancel", m.id), "Cancel")));
+    h("td.act", {}, steerable(m) && m.staged && h("button.plain", does("finish", m.id), "Finish…"),
+      steerable(m) && h("button.plain", does("cancel", m.id), "Cancel")));
 }
 
 // note says the most useful thing about a move in a few words.
 export function note(m) {
   if (m.abortReason) return m.abortReason;
   if (m.receipt?.freeze) return `frozen for ${time(ms(m.receipt.freeze))}`;
-  if (ended(m)) return "";
+  if (ended(m) || m.paused) return "";
+  if (stage(m) === "staged") return "its copy is kept fresh";
   const parts = [
     num(m.bytesPerSecond) > 0 && `${size(m.bytesPerSecond)}/s`,
     m.timeLeft && `${time(ms(m.timeLeft))} left`,

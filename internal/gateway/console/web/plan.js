@@ -1,9 +1,11 @@
 // The preview of an order. What is ordered is exactly what was previewed.
 
-import { ask, newKey } from "./api.js";
-import { does, h, meter, render } from "./dom.js";
+import { ask, newKey, session } from "./api.js";
+import { $, does, h, meter, render } from "./dom.js";
 import { count, counted, ms, num, percent, size, time } from "./format.js";
 import { serving } from "./groups.js";
+
+const rows = 200;
 
 const candidates = (status) => serving(status).filter((g) => g.load && !g.draining);
 
@@ -37,37 +39,49 @@ export function planMove({ chosen, status }, to) {
 export const planRebalance = () => ({
   title: "Rebalance",
   async fetch() {
-    const { moves, notes, keepOthers } = await ask("Plan", { rebalance: {} });
-    const order = moves || keepOthers ? await preview("Order", { moves, keepOthers }) : { dry: {} };
+    const { moves, notes, keepOthers, forecast } = await ask("Plan", { rebalance: {} });
+    const order = session.operates && (moves || keepOthers) ? await preview("Order", { moves, keepOthers })
+      : { dry: { forecast, moves: moves?.map((m) => ({ address: m.address, destination: m.group, planned: true })) } };
     return { ...order, notes: notes ?? (moves ? [] : ["No group is hot."]) };
   },
+});
+
+export const planFinish = (m) => ({
+  title: `Finish move ${m.id}`,
+  fetch: () => preview("Order", { moves: [{ address: m.address, group: num(m.destination) }] }),
 });
 
 export const planBack = (order) => ({ title: `Move order ${order} back`, fetch: () => preview("MoveBack", { order }) });
 
 export function showPlan({ plan, status }) {
+  $("rebalance").hidden = Boolean(session.claims.tenant);
   if (!plan) return;
   const { moves = [], refusals = [], forecast = {} } = plan.dry ?? {};
   const { acceptInPlace, keepOthers, moves: named = [] } = plan.request ?? {};
   const keeps = moves.length === 0 && (keepOthers || acceptInPlace && named.length > refusals.length);
-  const changed = (forecast.groups ?? []).filter((g) =>
-    moves.some((m) => num(m.source) === num(g.group) || num(m.destination) === num(g.group)));
+  const changed = (forecast.groups ?? []).filter((g) => num(g.servicesBefore) !== num(g.servicesAfter) ||
+    moves.some((m) => !m.planned && num(m.source) === num(g.group) || num(m.destination) === num(g.group)));
   render("plan",
     h("div.title", {}, h("h2", {}, plan.title), plan.to !== undefined && destinations(plan, status)),
     h("div.scroll", {},
       plan.trouble ? h("p.bad", {}, plan.trouble) : !plan.dry && h("p.quiet", {}, "Asking the grid…"),
       moves.length > 0 && h("p.lead", {}, `${counted(moves.length, "move")} · ${size(forecast.bytes)} to copy · about ${time(ms(forecast.time))}`),
       (plan.notes ?? []).map((note) => h("p.quiet", {}, note)),
+      (forecast.warnings ?? []).map((warning) => h("p.warn", {}, warning)),
       refusals.map((r) => h("p.warn", {}, `${r.address} is refused: ${r.reason}`)),
       changed.length > 0 && h("table", {},
         h("thead", {}, h("tr", {}, h("th", {}, "Group"), h("th.n.load", {}, "CPU now"), h("th.n.load", {}, "Afterwards"),
           h("th.n", {}, "Services"), h("th.n", {}, "State"))),
         h("tbody", {}, changed.map(groupRow))),
-      h("ul.planned", {}, moves.slice(0, 200).map((m) =>
-        h("li", {}, h("span.address", {}, m.address), ` ${num(m.source)} → ${num(m.destination)}`)))),
+      h("ul.planned", {}, moves.slice(0, rows).map((m) =>
+        h("li", {}, h("span.address", {}, m.address), ` ${m.planned ? "" : num(m.source)} → ${num(m.destination)}`))),
+      moves.length > rows && h("p.quiet", {}, `and ${count(moves.length - rows)} more`)),
     h("div.buttons", {},
       h("button", does("close-plan"), "Close"),
-      h("button.primary", { ...does("apply"), id: "apply", disabled: Boolean(plan.ordering) || moves.length === 0 && !keeps },
+      plan.to !== undefined && h("button", {
+        ...does("apply", "stage"), id: "stage", disabled: Boolean(plan.ordering) || moves.length === 0, title: "Copy now, and move later",
+      }, "Stage"),
+      session.operates && h("button.primary", { ...does("apply"), id: "apply", disabled: Boolean(plan.ordering) || moves.length === 0 && !keeps },
         plan.ordering ? "Ordering…" : keeps ? "Keep in place" : plan.dry ? `Move ${counted(moves.length, "service")}` : "Move")));
 }
 

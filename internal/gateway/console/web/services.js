@@ -1,6 +1,6 @@
 // The list of services: the busiest of the grid or of one group, or those that match a search.
 
-import { ask } from "./api.js";
+import { ask, session } from "./api.js";
 import { $, does, empty, h, meter, render } from "./dom.js";
 import { count, counted, ms, num, percent, size, time } from "./format.js";
 import { fullness, measures } from "./groups.js";
@@ -9,25 +9,39 @@ const rows = 50;
 
 // fetchServices returns a page of services with their loads. The registry does the searching, so the
 // page never holds more than it shows.
-export async function fetchServices({ group, search, measure }) {
+export async function fetchServices({ group, search, measure }, held) {
   if (group === "registry" && !search) return { services: [] };
   if (!search) {
-    const top = await ask("Top", { group: group && num(group), limit: rows, by: measures[measure].by });
-    return { services: top.services ?? [] };
+    const { services = [], unreachable } = await ask("Top", { group: group && num(group), limit: rows + 1, by: measures[measure].by });
+    const fallen = (held ?? []).filter((address) => !services.some((s) => s.address === address));
+    const { services: others = [] } = fallen.length > 0 ? await ask("Top", { addresses: fallen, limit: rows }) : {};
+    return { services: services.slice(0, rows), others: [...services.slice(rows), ...others], cut: services.length > rows, held, unreachable };
   }
   const found = await ask("ListServices", { search, limit: rows });
   const services = found.services ?? [];
   if (services.length === 0) return { services, total: 0 };
   const top = await ask("Top", { addresses: services.map((s) => s.address), limit: rows });
   const loads = new Map((top.services ?? []).map((s) => [s.address, s]));
-  return { services: services.map((s) => ({ ...loads.get(s.address), ...s })), total: num(found.total) };
+  return { services: services.map((s) => ({ ...loads.get(s.address) ?? { unknown: true }, ...s })), total: num(found.total), cut: num(found.total) > rows, held, unreachable: top.unreachable };
 }
 
-// steady keeps the rows where they are while the pointer is over them, so that one can be chosen.
-export function steady(old, fresh) {
-  if (!old?.services.length || !$("services").matches(":hover")) return fresh;
-  const now = new Map(fresh.services.map((s) => [s.address, s]));
-  return { ...fresh, services: old.services.map((s) => now.get(s.address) ?? s) };
+// hovered returns the addresses that are listed, if the pointer is over them.
+export const hovered = (list) => (list?.services.length && $("services").matches(":hover") ? list.services.map((s) => s.address) : undefined);
+
+// steady keeps the rows under the pointer where they are, so that one can be chosen, and gives them fresh figures.
+// It returns nothing if the pointer has come too late for those to be asked for.
+export function steady(held, fresh) {
+  if (!held) return fresh;
+  const now = new Map([...fresh.services, ...fresh.others ?? []].map((s) => [s.address, s]));
+  return fresh.held && { ...fresh, services: held.map((address) => now.get(address) ?? { address, unknown: true, gone: true }) };
+}
+
+// gaps says what the list leaves out.
+function gaps({ cut, unreachable }, search) {
+  return [
+    unreachable && h("p.empty.bad", {}, `No answer from group ${unreachable.join(", ")}, so ${search ? "figures" : "services"} are missing here.`),
+    cut && empty(`Only the ${search ? "first" : "top"} ${rows} are shown. ${search ? "Type more of the address." : "Search for others."}`),
+  ];
 }
 
 export function showServices({ list, group, search, chosen }) {
@@ -38,16 +52,16 @@ export function showServices({ list, group, search, chosen }) {
 
   const services = list?.services ?? [];
   const most = Math.max(0.01, ...services.map((s) => num(s.busy)));
-  render("services", list && (services.length === 0 ? empty(whyNone(group, search)) : h("table", {},
+  render("services", list && (services.length === 0 ? !list.unreachable && empty(whyNone(group, search)) : h("table", {},
     h("thead", {}, h("tr", {},
-      h("th.tick", {}, h("input", {
+      h("th.tick", {}, session.operates && h("input", {
         type: "checkbox", "aria-label": "Choose all", "data-do": "choose-all",
         checked: services.every((s) => chosen.has(s.address)),
       })),
       h("th", {}, "Service"), h("th.n", {}, "Group"), h("th.n.load", {}, "CPU"),
       h("th.n", {}, "Calls/s"), h("th.n", {}, "State"), h("th.n", {}, "Waiting"), h("th.n", {}, "Wait"),
       h("th.n", {}, "Memory"), h("th.n", {}, "Refused/s"))),
-    h("tbody", {}, services.map((s) => row(s, most, chosen.has(s.address)))))));
+    h("tbody", {}, services.map((s) => row(s, most, chosen.has(s.address)))))), list && gaps(list, search));
 
   render("chosen", chosen.size > 0 && [
     h("b", {}, `${counted(chosen.size, "service")} chosen`),
@@ -61,17 +75,22 @@ function whyNone(group, search) {
   return group === "registry" ? "The registry keeps the table of services, and runs none." : "No services yet.";
 }
 
-const row = (s, most, chosen) => h("tr", { ...does("choose", s.address), "aria-selected": `${chosen}` },
-  h("td.tick", {}, h("input", { type: "checkbox", checked: chosen, "aria-label": s.address })),
-  h("td.address", { title: s.address }, s.address, s.pinned && h("span.tag", {}, "pinned"), s.move && h("span.tag", {}, "moving")),
-  h("td.n", {}, num(s.group)),
+const row = (s, most, chosen) => h("tr", { ...session.operates && !s.gone && does("choose", s.address), "aria-selected": `${chosen}` },
+  h("td.tick", {}, session.operates && !s.gone && h("input", { type: "checkbox", checked: chosen, "aria-label": s.address })),
+  h("td.address", { title: s.address }, s.address, s.pinned && h("span.tag", {}, "pinned"), s.move && h("span.tag", {}, "moving"),
+    s.stagedMove && h("span.tag", {}, "staged")),
+  h("td.n", {}, s.gone ? "–" : num(s.group)),
+  s.unknown ? h("td.n.quiet", { colspan: 7 }, "no figures") : load(s, most));
+
+const load = (s, most) => [
   h("td.n.load", {}, meter(num(s.busy) / most, "accent"), h("span", {}, percent(s.busy))),
   h("td.n", {}, count(s.callsPerSecond)),
   h("td.n", {}, size(s.bytes)),
   h("td.n", { title: `${count(s.waiting)} in its group, ${count(s.heldAtGateway)} at this gateway` }, count(num(s.waiting) + num(s.heldAtGateway))),
   h("td.n", {}, ms(s.wait) >= 1 ? time(ms(s.wait)) : "–"),
   memory(s),
-  h(s.refused ? "td.n.warn" : "td.n", { title: causes(s.refused) }, s.refused ? count(s.refused.perSecond) : "–"));
+  h(s.refused ? "td.n.warn" : "td.n", { title: causes(s.refused) }, s.refused ? count(s.refused.perSecond) : "–"),
+];
 
 // memory shows what a service holds in both pools, and how near it is to its share of the one in which it is nearer.
 function memory({ waitingMemory, recordMemory }) {

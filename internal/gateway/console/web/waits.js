@@ -1,6 +1,6 @@
 // Where the time of a move's slowest call went.
 
-import { ask } from "./api.js";
+import { ask, gridNow } from "./api.js";
 import { h } from "./dom.js";
 import { ms, percent, time } from "./format.js";
 import { ended } from "./moves.js";
@@ -14,7 +14,7 @@ const rows = 4;
 // fetchSlowest returns the grid's account of the slowest call around a move. The longest so far is kept,
 // as nodes forget after a while.
 export async function fetchSlowest(m, before) {
-  const now = Date.now(), known = before?.move === m.id ? before : undefined;
+  const now = gridNow(), known = before?.move === m.id ? before : undefined;
   if (known && (known.final || now - known.askedAt < askEveryMs)) return known;
   const { calls: [call] = [], rememberedFrom } = await ask("SlowCalls", { move: m.id, limit: 1 });
   return {
