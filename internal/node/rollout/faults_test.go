@@ -66,7 +66,7 @@ func TestAStoppedGridIsStartedUnlessAProgramIsBad(t *testing.T) {
 	cut := func(code []byte) []byte { return code[:len(code)-1000] }
 	l.fails("cut short", l.edited(l.next, cut), "rollout")
 	l.fails("cut short", l.next, "rollout", "--via", l.edited(l.old, cut))
-	l.fails("changed since it was built", l.next, "rollout", "--via", l.edited(l.old, flipABit))
+	l.fails("changed since it was built", l.next, "rollout", "--via", l.edited(l.next, flipABit)) // l.old is from go run, which leaves no checksum
 	l.fails("no such file", l.next, "rollout", "--via", filepath.Join(l.dir, "nothing"))
 	l.fails("no build of Meridian", l.next, "rollout", "--via", l.edited(l.old, func([]byte) []byte { return []byte("#!/bin/sh\necho 'This is some other program.'\n") }))
 	for _, n := range l.grid.Nodes() {

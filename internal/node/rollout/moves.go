@@ -27,7 +27,7 @@ func (r *Rollout) prepare(ctx context.Context, order *upgrade.Order) (*upgrade.O
 			return nil, fmt.Errorf("waiting until no move is under way: %w", err)
 		case moves == 0:
 			if request.AbortMoves {
-				r.requeue(ctx, beforeAbort.Sequence)
+				r.requeue(ctx, beforeAbort)
 			}
 			order = orderIn(view)
 			order.Signature, err = r.Sign(order.Signed())
@@ -35,7 +35,7 @@ func (r *Rollout) prepare(ctx context.Context, order *upgrade.Order) (*upgrade.O
 		case first:
 			r.Note("Moves under way: %d. They get %v to finish.", moves, movesTimeout)
 		case !request.AbortMoves && time.Since(began) > movesTimeout:
-			if beforeAbort, err = retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{Limit: 1}); err != nil {
+			if beforeAbort, err = retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{Active: true}); err != nil {
 				return nil, err
 			}
 			request.AbortMoves = true
@@ -44,19 +44,23 @@ func (r *Rollout) prepare(ctx context.Context, order *upgrade.Order) (*upgrade.O
 	}
 }
 
-// requeue orders again the moves that the rollout has aborted since a sequence, unless they were paused. The registry holds them
+// requeue orders again the moves that the rollout has aborted since a listing, unless they were paused. The registry holds them
 // until the switch, so they are not lost with this command. It only reports a failure, which is no reason to keep the old program.
-func (r *Rollout) requeue(ctx context.Context, since uint64) {
-	changed, err := retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{ChangedSince: &since})
+func (r *Rollout) requeue(ctx context.Context, before *apiv1.ListMovesResponse) {
+	changed, err := retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{ChangedSince: &before.Sequence})
 	if err != nil {
 		r.Note(`Some moves were aborted, and are not ordered again (%v): "meridian moves" lists them.`, err)
+	}
+	paused := map[uint64]bool{} // a move that has ended no longer says so
+	for _, m := range before.Moves {
+		paused[m.Id] = m.Paused
 	}
 	for _, m := range changed.GetMoves() {
 		if !strings.Contains(m.AbortReason, "switch to another build") {
 			continue
 		}
 		fate := "it was paused, so order it again when you want it"
-		if !m.Paused {
+		if !paused[m.Id] {
 			fate = r.orderAgain(ctx, m)
 		}
 		r.Note("Move %d of %s to group %d was aborted: %s.", m.Id, m.Address, m.Destination, fate)
