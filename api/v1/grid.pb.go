@@ -24,7 +24,7 @@ var File_api_v1_grid_proto protoreflect.FileDescriptor
 
 const file_api_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\xb1\x16\n" +
+	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\xbd\x17\n" +
 	"\x04Grid\x12;\n" +
 	"\x04Call\x12\x18.meridian.v1.CallRequest\x1a\x19.meridian.v1.CallResponse\x12>\n" +
 	"\x05Where\x12\x19.meridian.v1.WhereRequest\x1a\x1a.meridian.v1.WhereResponse\x12A\n" +
@@ -57,7 +57,9 @@ const file_api_v1_grid_proto_rawDesc = "" +
 	"SetReplica\x12\x1e.meridian.v1.SetReplicaRequest\x1a\x1f.meridian.v1.SetReplicaResponse\x12M\n" +
 	"\n" +
 	"TrustDisks\x12\x1e.meridian.v1.TrustDisksRequest\x1a\x1f.meridian.v1.TrustDisksResponse\x12D\n" +
-	"\aRollout\x12\x1b.meridian.v1.RolloutRequest\x1a\x1c.meridian.v1.RolloutResponse\x12E\n" +
+	"\aRollout\x12\x1b.meridian.v1.RolloutRequest\x1a\x1c.meridian.v1.RolloutResponse\x12A\n" +
+	"\x06Backup\x12\x1a.meridian.v1.BackupRequest\x1a\x1b.meridian.v1.BackupResponse\x12G\n" +
+	"\bSnapshot\x12\x1c.meridian.v1.SnapshotRequest\x1a\x1d.meridian.v1.SnapshotResponse\x12E\n" +
 	"\fCreateTenant\x12 .meridian.v1.CreateTenantRequest\x1a\x13.meridian.v1.Tenant\x12?\n" +
 	"\tSetTenant\x12\x1d.meridian.v1.SetTenantRequest\x1a\x13.meridian.v1.Tenant\x12S\n" +
 	"\fDeleteTenant\x12 .meridian.v1.DeleteTenantRequest\x1a!.meridian.v1.DeleteTenantResponse\x12P\n" +
@@ -102,53 +104,57 @@ var file_api_v1_grid_proto_goTypes = []any{
 	(*SetReplicaRequest)(nil),       // 27: meridian.v1.SetReplicaRequest
 	(*TrustDisksRequest)(nil),       // 28: meridian.v1.TrustDisksRequest
 	(*RolloutRequest)(nil),          // 29: meridian.v1.RolloutRequest
-	(*CreateTenantRequest)(nil),     // 30: meridian.v1.CreateTenantRequest
-	(*SetTenantRequest)(nil),        // 31: meridian.v1.SetTenantRequest
-	(*DeleteTenantRequest)(nil),     // 32: meridian.v1.DeleteTenantRequest
-	(*ListTenantsRequest)(nil),      // 33: meridian.v1.ListTenantsRequest
-	(*SetAudienceRequest)(nil),      // 34: meridian.v1.SetAudienceRequest
-	(*UsageRequest)(nil),            // 35: meridian.v1.UsageRequest
-	(*IssueTokenRequest)(nil),       // 36: meridian.v1.IssueTokenRequest
-	(*RevokeTokenRequest)(nil),      // 37: meridian.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),       // 38: meridian.v1.ListTokensRequest
-	(*AuditRequest)(nil),            // 39: meridian.v1.AuditRequest
-	(*CallResponse)(nil),            // 40: meridian.v1.CallResponse
-	(*WhereResponse)(nil),           // 41: meridian.v1.WhereResponse
-	(*DeployResponse)(nil),          // 42: meridian.v1.DeployResponse
-	(*UpgradeResponse)(nil),         // 43: meridian.v1.UpgradeResponse
-	(*DeleteResponse)(nil),          // 44: meridian.v1.DeleteResponse
-	(*ListServicesResponse)(nil),    // 45: meridian.v1.ListServicesResponse
-	(*ExportResponse)(nil),          // 46: meridian.v1.ExportResponse
-	(*ImportResponse)(nil),          // 47: meridian.v1.ImportResponse
-	(*OrderResponse)(nil),           // 48: meridian.v1.OrderResponse
-	(*ListMovesResponse)(nil),       // 49: meridian.v1.ListMovesResponse
-	(*WaitsResponse)(nil),           // 50: meridian.v1.WaitsResponse
-	(*SlowCallsResponse)(nil),       // 51: meridian.v1.SlowCallsResponse
-	(*Explanation)(nil),             // 52: meridian.v1.Explanation
-	(*CancelResponse)(nil),          // 53: meridian.v1.CancelResponse
-	(*SteerResponse)(nil),           // 54: meridian.v1.SteerResponse
-	(*PlanResponse)(nil),            // 55: meridian.v1.PlanResponse
-	(*PinResponse)(nil),             // 56: meridian.v1.PinResponse
-	(*Autopilot)(nil),               // 57: meridian.v1.Autopilot
-	(*StatusResponse)(nil),          // 58: meridian.v1.StatusResponse
-	(*TopResponse)(nil),             // 59: meridian.v1.TopResponse
-	(*DirectoryResponse)(nil),       // 60: meridian.v1.DirectoryResponse
-	(*AddGroupResponse)(nil),        // 61: meridian.v1.AddGroupResponse
-	(*SetModuleBudgetResponse)(nil), // 62: meridian.v1.SetModuleBudgetResponse
-	(*DrainResponse)(nil),           // 63: meridian.v1.DrainResponse
-	(*RetireGroupResponse)(nil),     // 64: meridian.v1.RetireGroupResponse
-	(*SetReplicaResponse)(nil),      // 65: meridian.v1.SetReplicaResponse
-	(*TrustDisksResponse)(nil),      // 66: meridian.v1.TrustDisksResponse
-	(*RolloutResponse)(nil),         // 67: meridian.v1.RolloutResponse
-	(*Tenant)(nil),                  // 68: meridian.v1.Tenant
-	(*DeleteTenantResponse)(nil),    // 69: meridian.v1.DeleteTenantResponse
-	(*ListTenantsResponse)(nil),     // 70: meridian.v1.ListTenantsResponse
-	(*SetAudienceResponse)(nil),     // 71: meridian.v1.SetAudienceResponse
-	(*UsageResponse)(nil),           // 72: meridian.v1.UsageResponse
-	(*IssueTokenResponse)(nil),      // 73: meridian.v1.IssueTokenResponse
-	(*RevokeTokenResponse)(nil),     // 74: meridian.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),      // 75: meridian.v1.ListTokensResponse
-	(*AuditResponse)(nil),           // 76: meridian.v1.AuditResponse
+	(*BackupRequest)(nil),           // 30: meridian.v1.BackupRequest
+	(*SnapshotRequest)(nil),         // 31: meridian.v1.SnapshotRequest
+	(*CreateTenantRequest)(nil),     // 32: meridian.v1.CreateTenantRequest
+	(*SetTenantRequest)(nil),        // 33: meridian.v1.SetTenantRequest
+	(*DeleteTenantRequest)(nil),     // 34: meridian.v1.DeleteTenantRequest
+	(*ListTenantsRequest)(nil),      // 35: meridian.v1.ListTenantsRequest
+	(*SetAudienceRequest)(nil),      // 36: meridian.v1.SetAudienceRequest
+	(*UsageRequest)(nil),            // 37: meridian.v1.UsageRequest
+	(*IssueTokenRequest)(nil),       // 38: meridian.v1.IssueTokenRequest
+	(*RevokeTokenRequest)(nil),      // 39: meridian.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),       // 40: meridian.v1.ListTokensRequest
+	(*AuditRequest)(nil),            // 41: meridian.v1.AuditRequest
+	(*CallResponse)(nil),            // 42: meridian.v1.CallResponse
+	(*WhereResponse)(nil),           // 43: meridian.v1.WhereResponse
+	(*DeployResponse)(nil),          // 44: meridian.v1.DeployResponse
+	(*UpgradeResponse)(nil),         // 45: meridian.v1.UpgradeResponse
+	(*DeleteResponse)(nil),          // 46: meridian.v1.DeleteResponse
+	(*ListServicesResponse)(nil),    // 47: meridian.v1.ListServicesResponse
+	(*ExportResponse)(nil),          // 48: meridian.v1.ExportResponse
+	(*ImportResponse)(nil),          // 49: meridian.v1.ImportResponse
+	(*OrderResponse)(nil),           // 50: meridian.v1.OrderResponse
+	(*ListMovesResponse)(nil),       // 51: meridian.v1.ListMovesResponse
+	(*WaitsResponse)(nil),           // 52: meridian.v1.WaitsResponse
+	(*SlowCallsResponse)(nil),       // 53: meridian.v1.SlowCallsResponse
+	(*Explanation)(nil),             // 54: meridian.v1.Explanation
+	(*CancelResponse)(nil),          // 55: meridian.v1.CancelResponse
+	(*SteerResponse)(nil),           // 56: meridian.v1.SteerResponse
+	(*PlanResponse)(nil),            // 57: meridian.v1.PlanResponse
+	(*PinResponse)(nil),             // 58: meridian.v1.PinResponse
+	(*Autopilot)(nil),               // 59: meridian.v1.Autopilot
+	(*StatusResponse)(nil),          // 60: meridian.v1.StatusResponse
+	(*TopResponse)(nil),             // 61: meridian.v1.TopResponse
+	(*DirectoryResponse)(nil),       // 62: meridian.v1.DirectoryResponse
+	(*AddGroupResponse)(nil),        // 63: meridian.v1.AddGroupResponse
+	(*SetModuleBudgetResponse)(nil), // 64: meridian.v1.SetModuleBudgetResponse
+	(*DrainResponse)(nil),           // 65: meridian.v1.DrainResponse
+	(*RetireGroupResponse)(nil),     // 66: meridian.v1.RetireGroupResponse
+	(*SetReplicaResponse)(nil),      // 67: meridian.v1.SetReplicaResponse
+	(*TrustDisksResponse)(nil),      // 68: meridian.v1.TrustDisksResponse
+	(*RolloutResponse)(nil),         // 69: meridian.v1.RolloutResponse
+	(*BackupResponse)(nil),          // 70: meridian.v1.BackupResponse
+	(*SnapshotResponse)(nil),        // 71: meridian.v1.SnapshotResponse
+	(*Tenant)(nil),                  // 72: meridian.v1.Tenant
+	(*DeleteTenantResponse)(nil),    // 73: meridian.v1.DeleteTenantResponse
+	(*ListTenantsResponse)(nil),     // 74: meridian.v1.ListTenantsResponse
+	(*SetAudienceResponse)(nil),     // 75: meridian.v1.SetAudienceResponse
+	(*UsageResponse)(nil),           // 76: meridian.v1.UsageResponse
+	(*IssueTokenResponse)(nil),      // 77: meridian.v1.IssueTokenResponse
+	(*RevokeTokenResponse)(nil),     // 78: meridian.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),      // 79: meridian.v1.ListTokensResponse
+	(*AuditResponse)(nil),           // 80: meridian.v1.AuditResponse
 }
 var file_api_v1_grid_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Grid.Call:input_type -> meridian.v1.CallRequest
@@ -181,58 +187,62 @@ var file_api_v1_grid_proto_depIdxs = []int32{
 	27, // 27: meridian.v1.Grid.SetReplica:input_type -> meridian.v1.SetReplicaRequest
 	28, // 28: meridian.v1.Grid.TrustDisks:input_type -> meridian.v1.TrustDisksRequest
 	29, // 29: meridian.v1.Grid.Rollout:input_type -> meridian.v1.RolloutRequest
-	30, // 30: meridian.v1.Grid.CreateTenant:input_type -> meridian.v1.CreateTenantRequest
-	31, // 31: meridian.v1.Grid.SetTenant:input_type -> meridian.v1.SetTenantRequest
-	32, // 32: meridian.v1.Grid.DeleteTenant:input_type -> meridian.v1.DeleteTenantRequest
-	33, // 33: meridian.v1.Grid.ListTenants:input_type -> meridian.v1.ListTenantsRequest
-	34, // 34: meridian.v1.Grid.SetAudience:input_type -> meridian.v1.SetAudienceRequest
-	35, // 35: meridian.v1.Grid.Usage:input_type -> meridian.v1.UsageRequest
-	36, // 36: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	37, // 37: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	38, // 38: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	39, // 39: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
-	40, // 40: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
-	41, // 41: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
-	42, // 42: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
-	43, // 43: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
-	44, // 44: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
-	45, // 45: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
-	46, // 46: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
-	47, // 47: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
-	48, // 48: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
-	48, // 49: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
-	49, // 50: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
-	50, // 51: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
-	51, // 52: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
-	52, // 53: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
-	53, // 54: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
-	54, // 55: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
-	55, // 56: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
-	56, // 57: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
-	57, // 58: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
-	57, // 59: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
-	58, // 60: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
-	59, // 61: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
-	60, // 62: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
-	61, // 63: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
-	62, // 64: meridian.v1.Grid.SetModuleBudget:output_type -> meridian.v1.SetModuleBudgetResponse
-	63, // 65: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
-	64, // 66: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
-	65, // 67: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
-	66, // 68: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
-	67, // 69: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
-	68, // 70: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
-	68, // 71: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
-	69, // 72: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
-	70, // 73: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
-	71, // 74: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
-	72, // 75: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
-	73, // 76: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	74, // 77: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
-	75, // 78: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	76, // 79: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
-	40, // [40:80] is the sub-list for method output_type
-	0,  // [0:40] is the sub-list for method input_type
+	30, // 30: meridian.v1.Grid.Backup:input_type -> meridian.v1.BackupRequest
+	31, // 31: meridian.v1.Grid.Snapshot:input_type -> meridian.v1.SnapshotRequest
+	32, // 32: meridian.v1.Grid.CreateTenant:input_type -> meridian.v1.CreateTenantRequest
+	33, // 33: meridian.v1.Grid.SetTenant:input_type -> meridian.v1.SetTenantRequest
+	34, // 34: meridian.v1.Grid.DeleteTenant:input_type -> meridian.v1.DeleteTenantRequest
+	35, // 35: meridian.v1.Grid.ListTenants:input_type -> meridian.v1.ListTenantsRequest
+	36, // 36: meridian.v1.Grid.SetAudience:input_type -> meridian.v1.SetAudienceRequest
+	37, // 37: meridian.v1.Grid.Usage:input_type -> meridian.v1.UsageRequest
+	38, // 38: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	39, // 39: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	40, // 40: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	41, // 41: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
+	42, // 42: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
+	43, // 43: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
+	44, // 44: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
+	45, // 45: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
+	46, // 46: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
+	47, // 47: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
+	48, // 48: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
+	49, // 49: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
+	50, // 50: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
+	50, // 51: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
+	51, // 52: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
+	52, // 53: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
+	53, // 54: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
+	54, // 55: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
+	55, // 56: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
+	56, // 57: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
+	57, // 58: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
+	58, // 59: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
+	59, // 60: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
+	59, // 61: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
+	60, // 62: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
+	61, // 63: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
+	62, // 64: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
+	63, // 65: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
+	64, // 66: meridian.v1.Grid.SetModuleBudget:output_type -> meridian.v1.SetModuleBudgetResponse
+	65, // 67: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
+	66, // 68: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
+	67, // 69: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
+	68, // 70: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
+	69, // 71: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
+	70, // 72: meridian.v1.Grid.Backup:output_type -> meridian.v1.BackupResponse
+	71, // 73: meridian.v1.Grid.Snapshot:output_type -> meridian.v1.SnapshotResponse
+	72, // 74: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
+	72, // 75: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
+	73, // 76: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
+	74, // 77: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
+	75, // 78: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
+	76, // 79: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
+	77, // 80: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	78, // 81: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
+	79, // 82: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	80, // 83: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
+	42, // [42:84] is the sub-list for method output_type
+	0,  // [0:42] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -244,6 +254,7 @@ func file_api_v1_grid_proto_init() {
 		return
 	}
 	file_api_v1_access_proto_init()
+	file_api_v1_backups_proto_init()
 	file_api_v1_groups_proto_init()
 	file_api_v1_moves_proto_init()
 	file_api_v1_rollout_proto_init()

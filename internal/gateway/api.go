@@ -58,6 +58,9 @@ func (g *Gateway) api() (string, http.Handler) {
 		if b.Role.Allows(token.Deploy) {
 			handler, limit = large, admin.MaxRequestBytes
 		}
+		if r.URL.Path == apiv1connect.GridSnapshotProcedure {
+			r.Header.Del("Accept-Encoding") // compressing a backup would take the cores that calls need
+		}
 		out := g.respond(w, b)
 		in := g.newAPIRequest(r, out, limit)
 		defer in.letGo()

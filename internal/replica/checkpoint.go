@@ -208,6 +208,7 @@ func (a *applier) cut() {
 			a.share(trace, identical)
 		}
 		a.saved, a.sharing = index, false
+		a.backups.onSaved(index)
 		a.lend(nil)
 		a.stock()
 		a.report(nil, nil)

@@ -54,7 +54,10 @@ func (c *Config) openLog(space *diskspace.Space, early wal.EarlyReader) (*wal.Lo
 
 // Format makes the disk of a founding member of a new group. Nothing else does: a replica that finds its
 // disk empty has lost it, and must learn from its peers what it held.
-func Format(cfg Config) error {
+func Format(cfg Config) error { return FormatAt(cfg, machine.FirstIndex) }
+
+// FormatAt is Format for a group that begins with the state at an index, which Restore has written.
+func FormatAt(cfg Config, index uint64) error {
 	log, err := cfg.openLog(nil, wal.EarlyReader{})
 	if err != nil {
 		return err
@@ -62,7 +65,7 @@ func Format(cfg Config) error {
 	if log.Last() != 0 || log.Damaged() {
 		return errors.Join(fmt.Errorf("%s already holds a replica's data", cfg.Dir), log.Close())
 	}
-	return errors.Join(consensus.Found(log, machine.FirstIndex), log.Close())
+	return errors.Join(consensus.Found(log, index), log.Close())
 }
 
 // openState opens the store. If that is damaged it erases the arriving copies that are, and if the damage is

@@ -84,7 +84,7 @@ func (r *Replica) onAsk(from sender, content []byte) {
 	if from.Group != grid.Gateways && !proto.Equal(q, lookUp) {
 		return
 	}
-	if needsConfirming(q) && r.leader == nil {
+	if (needsConfirming(q) || q.GetSnapshot().GetStep() == apiv1.SnapshotRequest_STEP_CUT) && r.leader == nil {
 		r.tellLeadership(from)
 	}
 	r.ask(q, func(report *control.Report) {
@@ -100,6 +100,8 @@ func (r *Replica) Ask(q *control.Question, done func(*control.Report)) {
 func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
 	if needsConfirming(q) {
 		r.confirm(q, done)
+	} else if q.GetSnapshot() != nil {
+		r.onSnapshotRequest(q.GetSnapshot(), done)
 	} else if q.ProveDisks {
 		r.probes.prove(func() { r.publishHealth(); r.answer(q, done) })
 	} else {

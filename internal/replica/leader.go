@@ -387,6 +387,7 @@ func (l *leader) gatherObservations() *control.Observations {
 	if l.storeBehind {
 		f.StoreBehind = true
 	}
+	f.Cut = l.streamSender.cut
 	f.NoGateway = !l.r.hearsGateway()
 	if len(l.overtime) > 0 {
 		f.Overtime = l.overtime

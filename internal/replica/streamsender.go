@@ -24,6 +24,7 @@ type streamSender struct {
 	l     *leader
 	r     *Replica
 	begun bool
+	cut   uint64 // the last that it has heard of. Every frame and every entry carries it: see machine/cuts.go
 	links [grid.Registry + 1]*link
 	all   []*link
 
@@ -83,6 +84,7 @@ func (c *streamSender) link(group grid.GroupID) *link {
 func (c *streamSender) begin(streams []stream.Update) {
 	c.begun, c.links, c.all, c.dirty, c.unlogged = true, [grid.Registry + 1]*link{}, nil, nil, nil
 	for _, u := range streams {
+		c.hearOfCut(u.Cut)
 		if u.Closed {
 			continue
 		}
@@ -95,6 +97,7 @@ func (c *streamSender) begin(streams []stream.Update) {
 // update takes what an entry did to the streams.
 func (c *streamSender) update(index uint64, updates []stream.Update) {
 	for _, u := range updates {
+		c.hearOfCut(u.Cut)
 		if u.Closed {
 			c.forget(u.Peer)
 			continue
@@ -227,6 +230,7 @@ func (c *streamSender) sendFrame(k *link, h stream.Header) {
 		}
 	}
 	h.Term, h.Acked, h.Pass, h.First, h.Urgent = c.r.known.Term, k.received, k.pass, k.sent+1, k.urgent
+	h.Cut = c.cut
 	frame := h.Append(append(make([]byte, 0, 64+size), byte(grid.FrameSlices)))
 	if k.sent == k.acked {
 		k.waitedAt = c.r.world.Elapsed()
@@ -250,6 +254,7 @@ func (c *streamSender) onSlices(from grid.NodeID, content []byte) {
 	if r.Err() != nil || !c.begun {
 		return // the sender will poll
 	}
+	c.hearOfCut(h.Cut)
 	k := c.link(from.Group)
 	newLeader := c.learn(k, from, grid.Leadership{Term: h.Term, Index: from.Index, Known: true})
 	c.takeAck(k, h.Acked)

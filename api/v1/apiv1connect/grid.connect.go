@@ -93,6 +93,10 @@ const (
 	GridTrustDisksProcedure = "/meridian.v1.Grid/TrustDisks"
 	// GridRolloutProcedure is the fully-qualified name of the Grid's Rollout RPC.
 	GridRolloutProcedure = "/meridian.v1.Grid/Rollout"
+	// GridBackupProcedure is the fully-qualified name of the Grid's Backup RPC.
+	GridBackupProcedure = "/meridian.v1.Grid/Backup"
+	// GridSnapshotProcedure is the fully-qualified name of the Grid's Snapshot RPC.
+	GridSnapshotProcedure = "/meridian.v1.Grid/Snapshot"
 	// GridCreateTenantProcedure is the fully-qualified name of the Grid's CreateTenant RPC.
 	GridCreateTenantProcedure = "/meridian.v1.Grid/CreateTenant"
 	// GridSetTenantProcedure is the fully-qualified name of the Grid's SetTenant RPC.
@@ -181,6 +185,10 @@ type GridClient interface {
 	// Rollout says which build each node runs, or takes one step toward another: see `meridian rollout`. Role: operate.
 	// Nodes run a program only on the signature of the grid's authority.
 	Rollout(context.Context, *connect.Request[v1.RolloutRequest]) (*connect.Response[v1.RolloutResponse], error)
+	// Backup begins a backup, or records that one is finished: see `meridian backup`. Role: operate.
+	Backup(context.Context, *connect.Request[v1.BackupRequest]) (*connect.Response[v1.BackupResponse], error)
+	// Snapshot pins and reads a group's whole state for a backup. Role: operate.
+	Snapshot(context.Context, *connect.Request[v1.SnapshotRequest]) (*connect.Response[v1.SnapshotResponse], error)
 	// CreateTenant gives a prefix of addresses to a new tenant, unless a service has such an address. Role: operate.
 	CreateTenant(context.Context, *connect.Request[v1.CreateTenantRequest]) (*connect.Response[v1.Tenant], error)
 	// SetTenant changes the settings that the request names. Role: operate, or for its origins the tenant's deploy.
@@ -394,6 +402,18 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(gridMethods.ByName("Rollout")),
 			connect.WithClientOptions(opts...),
 		),
+		backup: connect.NewClient[v1.BackupRequest, v1.BackupResponse](
+			httpClient,
+			baseURL+GridBackupProcedure,
+			connect.WithSchema(gridMethods.ByName("Backup")),
+			connect.WithClientOptions(opts...),
+		),
+		snapshot: connect.NewClient[v1.SnapshotRequest, v1.SnapshotResponse](
+			httpClient,
+			baseURL+GridSnapshotProcedure,
+			connect.WithSchema(gridMethods.ByName("Snapshot")),
+			connect.WithClientOptions(opts...),
+		),
 		createTenant: connect.NewClient[v1.CreateTenantRequest, v1.Tenant](
 			httpClient,
 			baseURL+GridCreateTenantProcedure,
@@ -489,6 +509,8 @@ type gridClient struct {
 	setReplica      *connect.Client[v1.SetReplicaRequest, v1.SetReplicaResponse]
 	trustDisks      *connect.Client[v1.TrustDisksRequest, v1.TrustDisksResponse]
 	rollout         *connect.Client[v1.RolloutRequest, v1.RolloutResponse]
+	backup          *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	snapshot        *connect.Client[v1.SnapshotRequest, v1.SnapshotResponse]
 	createTenant    *connect.Client[v1.CreateTenantRequest, v1.Tenant]
 	setTenant       *connect.Client[v1.SetTenantRequest, v1.Tenant]
 	deleteTenant    *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
@@ -651,6 +673,16 @@ func (c *gridClient) Rollout(ctx context.Context, req *connect.Request[v1.Rollou
 	return c.rollout.CallUnary(ctx, req)
 }
 
+// Backup calls meridian.v1.Grid.Backup.
+func (c *gridClient) Backup(ctx context.Context, req *connect.Request[v1.BackupRequest]) (*connect.Response[v1.BackupResponse], error) {
+	return c.backup.CallUnary(ctx, req)
+}
+
+// Snapshot calls meridian.v1.Grid.Snapshot.
+func (c *gridClient) Snapshot(ctx context.Context, req *connect.Request[v1.SnapshotRequest]) (*connect.Response[v1.SnapshotResponse], error) {
+	return c.snapshot.CallUnary(ctx, req)
+}
+
 // CreateTenant calls meridian.v1.Grid.CreateTenant.
 func (c *gridClient) CreateTenant(ctx context.Context, req *connect.Request[v1.CreateTenantRequest]) (*connect.Response[v1.Tenant], error) {
 	return c.createTenant.CallUnary(ctx, req)
@@ -767,6 +799,10 @@ type GridHandler interface {
 	// Rollout says which build each node runs, or takes one step toward another: see `meridian rollout`. Role: operate.
 	// Nodes run a program only on the signature of the grid's authority.
 	Rollout(context.Context, *connect.Request[v1.RolloutRequest]) (*connect.Response[v1.RolloutResponse], error)
+	// Backup begins a backup, or records that one is finished: see `meridian backup`. Role: operate.
+	Backup(context.Context, *connect.Request[v1.BackupRequest]) (*connect.Response[v1.BackupResponse], error)
+	// Snapshot pins and reads a group's whole state for a backup. Role: operate.
+	Snapshot(context.Context, *connect.Request[v1.SnapshotRequest]) (*connect.Response[v1.SnapshotResponse], error)
 	// CreateTenant gives a prefix of addresses to a new tenant, unless a service has such an address. Role: operate.
 	CreateTenant(context.Context, *connect.Request[v1.CreateTenantRequest]) (*connect.Response[v1.Tenant], error)
 	// SetTenant changes the settings that the request names. Role: operate, or for its origins the tenant's deploy.
@@ -976,6 +1012,18 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(gridMethods.ByName("Rollout")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gridBackupHandler := connect.NewUnaryHandler(
+		GridBackupProcedure,
+		svc.Backup,
+		connect.WithSchema(gridMethods.ByName("Backup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridSnapshotHandler := connect.NewUnaryHandler(
+		GridSnapshotProcedure,
+		svc.Snapshot,
+		connect.WithSchema(gridMethods.ByName("Snapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gridCreateTenantHandler := connect.NewUnaryHandler(
 		GridCreateTenantProcedure,
 		svc.CreateTenant,
@@ -1098,6 +1146,10 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridTrustDisksHandler.ServeHTTP(w, r)
 		case GridRolloutProcedure:
 			gridRolloutHandler.ServeHTTP(w, r)
+		case GridBackupProcedure:
+			gridBackupHandler.ServeHTTP(w, r)
+		case GridSnapshotProcedure:
+			gridSnapshotHandler.ServeHTTP(w, r)
 		case GridCreateTenantProcedure:
 			gridCreateTenantHandler.ServeHTTP(w, r)
 		case GridSetTenantProcedure:
@@ -1245,6 +1297,14 @@ func (UnimplementedGridHandler) TrustDisks(context.Context, *connect.Request[v1.
 
 func (UnimplementedGridHandler) Rollout(context.Context, *connect.Request[v1.RolloutRequest]) (*connect.Response[v1.RolloutResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Rollout is not implemented"))
+}
+
+func (UnimplementedGridHandler) Backup(context.Context, *connect.Request[v1.BackupRequest]) (*connect.Response[v1.BackupResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Backup is not implemented"))
+}
+
+func (UnimplementedGridHandler) Snapshot(context.Context, *connect.Request[v1.SnapshotRequest]) (*connect.Response[v1.SnapshotResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Snapshot is not implemented"))
 }
 
 func (UnimplementedGridHandler) CreateTenant(context.Context, *connect.Request[v1.CreateTenantRequest]) (*connect.Response[v1.Tenant], error) {

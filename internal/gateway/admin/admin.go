@@ -72,6 +72,8 @@ var Roles = map[string]token.Role{
 	apiv1connect.GridSetReplicaProcedure:      token.Operate,
 	apiv1connect.GridTrustDisksProcedure:      token.Operate,
 	apiv1connect.GridRolloutProcedure:         token.Operate,
+	apiv1connect.GridBackupProcedure:          token.Operate,
+	apiv1connect.GridSnapshotProcedure:        token.Operate,
 	apiv1connect.GridCreateTenantProcedure:    token.Operate,
 	apiv1connect.GridSetTenantProcedure:       token.Operate,
 	apiv1connect.GridDeleteTenantProcedure:    token.Operate,

@@ -16,6 +16,7 @@ var simulated = strings.Fields("gateway/router replica replica/consensus replica
 // fixed lists their numeric constants, and their functions with a duration or a size written out, by the reason
 // why no seed needs to change them.
 var fixed = map[string]string{
+	"backups': a space's name, a check of a request, or a hint": `machine.cutSpace replica.maxBackupPageBytes replica.splitBytes`,
 	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		host.eraLength host.outcomeKeyBytes host.savedFormat host.shelfKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
 		host.shed host.spilledCall host.spilledOutcome host.spillSpace replica.firstSteadyTime`,

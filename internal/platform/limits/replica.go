@@ -187,6 +187,13 @@ type Replica struct {
 	// outlast WitnessTimeout.
 	InquiryTTL Duration `default:"10s" draw:"5s.."`
 
+	// Backups.
+
+	// MaxBackups is how many backups a replica serves at once.
+	MaxBackups Count `default:"4" draw:"2.."`
+	// BackupLease is how long it keeps a snapshot for a backup that has stopped asking.
+	BackupLease Duration `default:"1m" draw:"20s.."`
+
 	// Exports.
 
 	// ExportPageBytes is the size of a page. It leaves room in the body of the call that imports the page.

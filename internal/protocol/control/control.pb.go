@@ -9,6 +9,7 @@ package control
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	v1 "meridian/api/v1"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -2692,6 +2693,8 @@ func (x *Progress) GetSlowed() bool {
 // replica acts on the same.
 type Observations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last cut that the leader has heard of: see machine/cuts.go.
+	Cut uint64 `protobuf:"varint,340,opt,name=cut,proto3" json:"cut,omitempty"`
 	// Groups whose leaders have answered just now.
 	Reachable []uint32 `protobuf:"varint,1,rep,packed,name=reachable,proto3" json:"reachable,omitempty"`
 	// Modules that all live replicas, and a majority, have compiled.
@@ -2762,6 +2765,13 @@ func (x *Observations) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Observations.ProtoReflect.Descriptor instead.
 func (*Observations) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Observations) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
 }
 
 func (x *Observations) GetReachable() []uint32 {
@@ -3752,6 +3762,7 @@ type Question struct {
 	//	*Question_Health
 	//	*Question_Load
 	//	*Question_Export
+	//	*Question_Snapshot
 	//	*Question_TrustDisks
 	//	*Question_Registry
 	//	*Question_Timeline
@@ -3840,6 +3851,15 @@ func (x *Question) GetExport() *ExportQuestion {
 	return nil
 }
 
+func (x *Question) GetSnapshot() *v1.SnapshotRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_Snapshot); ok {
+			return x.Snapshot
+		}
+	}
+	return nil
+}
+
 func (x *Question) GetTrustDisks() *Lives {
 	if x != nil {
 		if x, ok := x.Kind.(*Question_TrustDisks); ok {
@@ -3920,6 +3940,10 @@ type Question_Export struct {
 	Export *ExportQuestion `protobuf:"bytes,4,opt,name=export,proto3,oneof"`
 }
 
+type Question_Snapshot struct {
+	Snapshot *v1.SnapshotRequest `protobuf:"bytes,340,opt,name=snapshot,proto3,oneof"`
+}
+
 type Question_TrustDisks struct {
 	// The operator vouches for the disks on which these lives began. A replica that isn't among them answers with an error.
 	TrustDisks *Lives `protobuf:"bytes,7,opt,name=trust_disks,json=trustDisks,proto3,oneof"`
@@ -3950,6 +3974,8 @@ func (*Question_Health) isQuestion_Kind() {}
 func (*Question_Load) isQuestion_Kind() {}
 
 func (*Question_Export) isQuestion_Kind() {}
+
+func (*Question_Snapshot) isQuestion_Kind() {}
 
 func (*Question_TrustDisks) isQuestion_Kind() {}
 
@@ -4528,6 +4554,7 @@ type Report struct {
 	Health        *Health                `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
 	Load          *Load                  `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
 	Export        *ExportPage            `protobuf:"bytes,5,opt,name=export,proto3" json:"export,omitempty"`
+	Snapshot      *v1.SnapshotResponse   `protobuf:"bytes,340,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Registry      []byte                 `protobuf:"bytes,6,opt,name=registry,proto3" json:"registry,omitempty"`
 	Retired       []uint32               `protobuf:"varint,8,rep,packed,name=retired,proto3" json:"retired,omitempty"`
 	Condemned     []uint32               `protobuf:"varint,9,rep,packed,name=condemned,proto3" json:"condemned,omitempty"` // with retired: those that are about to be, or were
@@ -4599,6 +4626,13 @@ func (x *Report) GetLoad() *Load {
 func (x *Report) GetExport() *ExportPage {
 	if x != nil {
 		return x.Export
+	}
+	return nil
+}
+
+func (x *Report) GetSnapshot() *v1.SnapshotResponse {
+	if x != nil {
+		return x.Snapshot
 	}
 	return nil
 }
@@ -5969,7 +6003,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\"\xd0\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\"\xd0\n" +
 	"\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
@@ -6150,8 +6184,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\xf3\x05\n" +
-	"\fObservations\x12\x1c\n" +
+	"\x06STAGED\x10\xac\x02\"\x86\x06\n" +
+	"\fObservations\x12\x11\n" +
+	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x1e\n" +
 	"\n" +
@@ -6273,12 +6308,13 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\x93\x04\n" +
+	"fallBehind\"\xd0\x04\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
 	"\x04load\x18\x03 \x01(\v2\x1e.meridian.control.LoadQuestionH\x00R\x04load\x12:\n" +
-	"\x06export\x18\x04 \x01(\v2 .meridian.control.ExportQuestionH\x00R\x06export\x12:\n" +
+	"\x06export\x18\x04 \x01(\v2 .meridian.control.ExportQuestionH\x00R\x06export\x12;\n" +
+	"\bsnapshot\x18\xd4\x02 \x01(\v2\x1c.meridian.v1.SnapshotRequestH\x00R\bsnapshot\x12:\n" +
 	"\vtrust_disks\x18\a \x01(\v2\x17.meridian.control.LivesH\x00R\n" +
 	"trustDisks\x12\x1c\n" +
 	"\bregistry\x18\x06 \x01(\fH\x00R\bregistry\x12@\n" +
@@ -6329,13 +6365,14 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
-	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xb7\x03\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xf3\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
 	"\x06health\x18\x03 \x01(\v2\x18.meridian.control.HealthR\x06health\x12*\n" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
-	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
+	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12:\n" +
+	"\bsnapshot\x18\xd4\x02 \x01(\v2\x1d.meridian.v1.SnapshotResponseR\bsnapshot\x12\x1a\n" +
 	"\bregistry\x18\x06 \x01(\fR\bregistry\x12\x18\n" +
 	"\aretired\x18\b \x03(\rR\aretired\x12\x1c\n" +
 	"\tcondemned\x18\t \x03(\rR\tcondemned\x12\x16\n" +
@@ -6508,75 +6545,77 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_internal_protocol_control_control_proto_goTypes = []any{
-	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
-	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
-	(Canvass_Step)(0),         // 2: meridian.control.Canvass.Step
-	(Refused_Cause)(0),        // 3: meridian.control.Refused.Cause
-	(BlockedService_Cause)(0), // 4: meridian.control.BlockedService.Cause
-	(*Message)(nil),           // 5: meridian.control.Message
-	(*Rows)(nil),              // 6: meridian.control.Rows
-	(*Row)(nil),               // 7: meridian.control.Row
-	(*Access)(nil),            // 8: meridian.control.Access
-	(*Quota)(nil),             // 9: meridian.control.Quota
-	(*QuotaUse)(nil),          // 10: meridian.control.QuotaUse
-	(*TenantRecord)(nil),      // 11: meridian.control.TenantRecord
-	(*Retire)(nil),            // 12: meridian.control.Retire
-	(*Flush)(nil),             // 13: meridian.control.Flush
-	(*Module)(nil),            // 14: meridian.control.Module
-	(*ModuleReady)(nil),       // 15: meridian.control.ModuleReady
-	(*DropModule)(nil),        // 16: meridian.control.DropModule
-	(*ModuleGone)(nil),        // 17: meridian.control.ModuleGone
-	(*Begin)(nil),             // 18: meridian.control.Begin
-	(*Begun)(nil),             // 19: meridian.control.Begun
-	(*Expect)(nil),            // 20: meridian.control.Expect
-	(*Pace)(nil),              // 21: meridian.control.Pace
-	(*Ready)(nil),             // 22: meridian.control.Ready
-	(*Mirror)(nil),            // 23: meridian.control.Mirror
-	(*Changes)(nil),           // 24: meridian.control.Changes
-	(*Held)(nil),              // 25: meridian.control.Held
-	(*Seal)(nil),              // 26: meridian.control.Seal
-	(*Frozen)(nil),            // 27: meridian.control.Frozen
-	(*Prepared)(nil),          // 28: meridian.control.Prepared
-	(*Left)(nil),              // 29: meridian.control.Left
-	(*Settled)(nil),           // 30: meridian.control.Settled
-	(*Release)(nil),           // 31: meridian.control.Release
-	(*Abort)(nil),             // 32: meridian.control.Abort
-	(*Failed)(nil),            // 33: meridian.control.Failed
-	(*Progress)(nil),          // 34: meridian.control.Progress
-	(*Observations)(nil),      // 35: meridian.control.Observations
-	(*Overtime)(nil),          // 36: meridian.control.Overtime
-	(*DiskCredit)(nil),        // 37: meridian.control.DiskCredit
-	(*Standing)(nil),          // 38: meridian.control.Standing
-	(*Canvass)(nil),           // 39: meridian.control.Canvass
-	(*Delay)(nil),             // 40: meridian.control.Delay
-	(*Ping)(nil),              // 41: meridian.control.Ping
-	(*SlowReplica)(nil),       // 42: meridian.control.SlowReplica
-	(*Squeeze)(nil),           // 43: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),       // 44: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 45: meridian.control.Question
-	(*UsageQuestion)(nil),     // 46: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),       // 47: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),      // 48: meridian.control.ServiceUsage
-	(*Lives)(nil),             // 49: meridian.control.Lives
-	(*TimelineQuestion)(nil),  // 50: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 51: meridian.control.Timeline
-	(*Addresses)(nil),         // 52: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 53: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 54: meridian.control.ExportQuestion
-	(*Report)(nil),            // 55: meridian.control.Report
-	(*Health)(nil),            // 56: meridian.control.Health
-	(*Clock)(nil),             // 57: meridian.control.Clock
-	(*GatewayClock)(nil),      // 58: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 59: meridian.control.Backlog
-	(*Load)(nil),              // 60: meridian.control.Load
-	(*ModuleLoad)(nil),        // 61: meridian.control.ModuleLoad
-	(*LongWait)(nil),          // 62: meridian.control.LongWait
-	(*Pool)(nil),              // 63: meridian.control.Pool
-	(*Refused)(nil),           // 64: meridian.control.Refused
-	(*CalendarLead)(nil),      // 65: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 66: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 67: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 68: meridian.control.ExportPage
+	(Ready_Stage)(0),            // 0: meridian.control.Ready.Stage
+	(Progress_Stage)(0),         // 1: meridian.control.Progress.Stage
+	(Canvass_Step)(0),           // 2: meridian.control.Canvass.Step
+	(Refused_Cause)(0),          // 3: meridian.control.Refused.Cause
+	(BlockedService_Cause)(0),   // 4: meridian.control.BlockedService.Cause
+	(*Message)(nil),             // 5: meridian.control.Message
+	(*Rows)(nil),                // 6: meridian.control.Rows
+	(*Row)(nil),                 // 7: meridian.control.Row
+	(*Access)(nil),              // 8: meridian.control.Access
+	(*Quota)(nil),               // 9: meridian.control.Quota
+	(*QuotaUse)(nil),            // 10: meridian.control.QuotaUse
+	(*TenantRecord)(nil),        // 11: meridian.control.TenantRecord
+	(*Retire)(nil),              // 12: meridian.control.Retire
+	(*Flush)(nil),               // 13: meridian.control.Flush
+	(*Module)(nil),              // 14: meridian.control.Module
+	(*ModuleReady)(nil),         // 15: meridian.control.ModuleReady
+	(*DropModule)(nil),          // 16: meridian.control.DropModule
+	(*ModuleGone)(nil),          // 17: meridian.control.ModuleGone
+	(*Begin)(nil),               // 18: meridian.control.Begin
+	(*Begun)(nil),               // 19: meridian.control.Begun
+	(*Expect)(nil),              // 20: meridian.control.Expect
+	(*Pace)(nil),                // 21: meridian.control.Pace
+	(*Ready)(nil),               // 22: meridian.control.Ready
+	(*Mirror)(nil),              // 23: meridian.control.Mirror
+	(*Changes)(nil),             // 24: meridian.control.Changes
+	(*Held)(nil),                // 25: meridian.control.Held
+	(*Seal)(nil),                // 26: meridian.control.Seal
+	(*Frozen)(nil),              // 27: meridian.control.Frozen
+	(*Prepared)(nil),            // 28: meridian.control.Prepared
+	(*Left)(nil),                // 29: meridian.control.Left
+	(*Settled)(nil),             // 30: meridian.control.Settled
+	(*Release)(nil),             // 31: meridian.control.Release
+	(*Abort)(nil),               // 32: meridian.control.Abort
+	(*Failed)(nil),              // 33: meridian.control.Failed
+	(*Progress)(nil),            // 34: meridian.control.Progress
+	(*Observations)(nil),        // 35: meridian.control.Observations
+	(*Overtime)(nil),            // 36: meridian.control.Overtime
+	(*DiskCredit)(nil),          // 37: meridian.control.DiskCredit
+	(*Standing)(nil),            // 38: meridian.control.Standing
+	(*Canvass)(nil),             // 39: meridian.control.Canvass
+	(*Delay)(nil),               // 40: meridian.control.Delay
+	(*Ping)(nil),                // 41: meridian.control.Ping
+	(*SlowReplica)(nil),         // 42: meridian.control.SlowReplica
+	(*Squeeze)(nil),             // 43: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),         // 44: meridian.control.SpaceAdvice
+	(*Question)(nil),            // 45: meridian.control.Question
+	(*UsageQuestion)(nil),       // 46: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),         // 47: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),        // 48: meridian.control.ServiceUsage
+	(*Lives)(nil),               // 49: meridian.control.Lives
+	(*TimelineQuestion)(nil),    // 50: meridian.control.TimelineQuestion
+	(*Timeline)(nil),            // 51: meridian.control.Timeline
+	(*Addresses)(nil),           // 52: meridian.control.Addresses
+	(*LoadQuestion)(nil),        // 53: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),      // 54: meridian.control.ExportQuestion
+	(*Report)(nil),              // 55: meridian.control.Report
+	(*Health)(nil),              // 56: meridian.control.Health
+	(*Clock)(nil),               // 57: meridian.control.Clock
+	(*GatewayClock)(nil),        // 58: meridian.control.GatewayClock
+	(*Backlog)(nil),             // 59: meridian.control.Backlog
+	(*Load)(nil),                // 60: meridian.control.Load
+	(*ModuleLoad)(nil),          // 61: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 62: meridian.control.LongWait
+	(*Pool)(nil),                // 63: meridian.control.Pool
+	(*Refused)(nil),             // 64: meridian.control.Refused
+	(*CalendarLead)(nil),        // 65: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 66: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 67: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 68: meridian.control.ExportPage
+	(*v1.SnapshotRequest)(nil),  // 69: meridian.v1.SnapshotRequest
+	(*v1.SnapshotResponse)(nil), // 70: meridian.v1.SnapshotResponse
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	6,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -6628,40 +6667,42 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	52, // 46: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
 	53, // 47: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
 	54, // 48: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	49, // 49: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	50, // 50: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	46, // 51: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	48, // 52: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	6,  // 53: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	56, // 54: meridian.control.Report.health:type_name -> meridian.control.Health
-	60, // 55: meridian.control.Report.load:type_name -> meridian.control.Load
-	68, // 56: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	51, // 57: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	47, // 58: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	59, // 59: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	57, // 60: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	58, // 61: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	62, // 62: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	42, // 63: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	42, // 64: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	62, // 65: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	57, // 66: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	67, // 67: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	66, // 68: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	65, // 69: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	63, // 70: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	63, // 71: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	63, // 72: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	64, // 73: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	62, // 74: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	61, // 75: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	3,  // 76: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	4,  // 77: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	69, // 49: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	49, // 50: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	50, // 51: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	46, // 52: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	48, // 53: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	6,  // 54: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	56, // 55: meridian.control.Report.health:type_name -> meridian.control.Health
+	60, // 56: meridian.control.Report.load:type_name -> meridian.control.Load
+	68, // 57: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	70, // 58: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	51, // 59: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	47, // 60: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	59, // 61: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	57, // 62: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	58, // 63: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	62, // 64: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	42, // 65: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	42, // 66: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	62, // 67: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	57, // 68: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	67, // 69: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	66, // 70: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	65, // 71: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	63, // 72: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	63, // 73: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	63, // 74: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	64, // 75: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	62, // 76: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	61, // 77: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	3,  // 78: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	4,  // 79: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -6704,6 +6745,7 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
 		(*Question_Export)(nil),
+		(*Question_Snapshot)(nil),
 		(*Question_TrustDisks)(nil),
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),

@@ -113,7 +113,7 @@ func (w *shard) onClientCall(s *service, message []byte) int64 {
 	case c.Number <= known.ran:
 		w.answerAgain(s, id, &c, message)
 	case s.mayBeForgotten(&c):
-		if c.FirstSent > 0 && !s.standIn && !w.outOfStep(c.FirstSent) {
+		if c.FirstSent > 0 && !s.standIn && !w.env.BeforeRestore(c.FirstSent) && !w.outOfStep(c.FirstSent) {
 			w.refuseForEra(s, &c, grid.Expired)
 			break
 		}

@@ -71,6 +71,9 @@ func (s *service) expire(c *grid.ClientCall) {
 
 // mayBeForgotten reports whether a call may have run or expired, and left no record.
 func (s *service) mayBeForgotten(c *grid.ClientCall) bool {
+	if s.shard.env.BeforeRestore(c.FirstSent) {
+		return true
+	}
 	if !s.forgot(sessionID(c.Session), c.FirstSent) {
 		return false
 	}

@@ -78,8 +78,9 @@ type Env struct {
 	// Event, if set, is told the name of each rare thing that happens. The simulation counts them.
 	Event func(name string)
 
-	wall    wallTime
-	leading bool
+	wall     wallTime
+	restored restoration
+	leading  bool
 	// Large answers have frames of their own. A link that is full drops large frames first, and the small answers of
 	// other services must not be lost with them.
 	answers, largeAnswers []Frame
@@ -198,6 +199,7 @@ func (m *Machine) load(index uint64, state []byte, load Loader) (err error) {
 			return fmt.Errorf("%w: checkpoint: %w", store.ErrDamaged, r.Err())
 		}
 	}
+	m.env.loadCuts()
 	m.logic, err = load(&m.env, state)
 	return err
 }
@@ -304,6 +306,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 	}
 	e.Now, e.Blank = max(e.Now, entry.Stamp), entry.Stamp == 0
 	e.wall.advance(e.Now, entry.Observations, &e.Limits.Machine.SettlingTime)
+	e.passCut(entry.Observations.GetCut())
 	e.Streams.Begin(e.Now)
 	for in := range entry.eachInput {
 		m.input(in)

@@ -99,6 +99,8 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 		return nil, r.revokeToken(c, kind.RevokeToken)
 	case *request.Command_Rollout:
 		return r.rollout(c, kind.Rollout)
+	case *request.Command_Backup:
+		return r.backup(c, kind.Backup)
 	case *request.Command_CreateTenant:
 		return r.createTenant(c, kind.CreateTenant)
 	case *request.Command_SetTenant:

@@ -114,7 +114,7 @@ func (r *Registry) listServices(q *apiv1.ListServicesRequest, in scope) *apiv1.L
 func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
 	now := max(r.env.Now, r.env.SteadyAt(grid.Time(q.Now)))
 	s := &request.Survey{
-		Version: r.state.Version, Groups: r.directory().Groups,
+		Version: r.state.Version, Groups: r.directory().Groups, Backups: r.state.Backups,
 		Autopilot: r.describeAutopilot(now), AutopilotMayOrder: r.autopilotMayOrder(now) == nil,
 	}
 	for _, g := range r.state.Groups {

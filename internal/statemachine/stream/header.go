@@ -6,6 +6,7 @@ import "meridian/internal/protocol/wire"
 // between them. The sender's slices follow it, each behind its length.
 type Header struct {
 	Term uint64 // in which the sender leads
+	Cut  uint64 // the last that the sender has passed or heard of: see machine/cuts.go
 
 	// Of the stream from the sender:
 	First  uint64 // the number of the frame's first slice, or of the next to be sent if it has none
@@ -24,11 +25,11 @@ type Header struct {
 
 // Append encodes h.
 func (h *Header) Append(b []byte) []byte {
-	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, h.Term), h.First), h.Pass), h.Urgent), h.Poll)
+	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, h.Term), h.Cut), h.First), h.Pass), h.Urgent), h.Poll)
 	return wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, h.Ahead), h.Acked), h.Want), h.WantPass)
 }
 
 // ReadHeader is the inverse of Header.Append.
 func ReadHeader(r *wire.Reader) Header {
-	return Header{r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bytes(), r.Uint(), r.Uint(), r.Uint()}
+	return Header{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bytes(), r.Uint(), r.Uint(), r.Uint()}
 }

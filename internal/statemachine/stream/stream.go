@@ -35,6 +35,7 @@ type Update struct {
 	Received uint64  // we have taken this many of the peer's
 	Urgent   bool    // the slices should not wait for more to share their frame
 	Closed   bool    // the peer has left the grid, and both streams have ended
+	Cut      uint64  // see Set
 }
 
 type ends struct {
@@ -58,6 +59,9 @@ func (e *ends) backlog() int { return e.bytes + e.senders.bytes }
 
 // A Set is all the streams of one group.
 type Set struct {
+	// Cut is the last cut that the group has passed, which its frames must carry: see machine/cuts.go.
+	Cut uint64
+
 	limits  *limits.Machine
 	peers   [grid.Registry + 1]*ends
 	touched []*ends
@@ -195,17 +199,17 @@ func (s *Set) End() []Update {
 	updates := make([]Update, len(s.touched))
 	for i, e := range s.touched {
 		s.closeSlice(e)
-		updates[i] = e.update(e.fresh)
+		updates[i] = e.update(e.fresh, s.Cut)
 		e.fresh, e.touched, e.urgent = 0, false, false
 	}
 	s.touched, s.alone = s.touched[:0], nil
 	return updates
 }
 
-func (e *ends) update(newest int) Update {
+func (e *ends) update(newest int, cut uint64) Update {
 	return Update{
 		Peer: e.peer, Slices: slices.Clone(e.unacked[len(e.unacked)-newest:]), Waiting: e.senders.bytes,
-		Acked: e.acked, Received: e.received, Urgent: e.urgent, Closed: e.closed,
+		Acked: e.acked, Received: e.received, Urgent: e.urgent, Closed: e.closed, Cut: cut,
 	}
 }
 
@@ -214,7 +218,7 @@ func (s *Set) All() []Update {
 	var all []Update
 	for _, e := range s.peers {
 		if e != nil {
-			all = append(all, e.update(len(e.unacked)))
+			all = append(all, e.update(len(e.unacked), s.Cut))
 		}
 	}
 	return all

@@ -15,6 +15,8 @@ import (
 type deadlines struct {
 	of     map[callID]grid.Time // in wall time, for each call that has one
 	latest grid.Time            // the latest wall time that any group has had
+	// unknown is set in a restored grid, whose services give their calls numbers that others have had in the old one.
+	unknown bool
 }
 
 // A timing is something that a handler has done with a call, in an entry that the replica may yet abandon.
@@ -59,7 +61,7 @@ func (m *member) Missed(caller string, number uint64) {
 // checkDeadlines is called at the end of an entry, with its wall time.
 func (m *member) checkDeadlines(wall grid.Time) {
 	timings, s := m.timings, m.s
-	if m.timings = timings[:0]; !m.running() || m.raves() {
+	if m.timings = timings[:0]; !m.running() || m.raves() || s.deadlines.unknown {
 		return
 	}
 	s.deadlines.latest = max(s.deadlines.latest, wall)

@@ -7,7 +7,6 @@ import (
 
 	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/replica"
 	"meridian/internal/testing/sim/simdisk"
 	"meridian/internal/testing/sim/simworld"
 	"meridian/internal/upgrade"
@@ -127,7 +126,7 @@ func (s *simulation) found(id grid.GroupID) *group {
 	for i := range s.setup.replicas {
 		m := &member{s: s, group: g, id: grid.NodeID{Group: id, Index: uint16(i)}, disk: simdisk.New(), tuning: s.setup.tuning()}
 		m.installed.build = g.founded
-		if err := replica.Format(m.config()); err != nil {
+		if err := s.format(m); err != nil {
 			s.fail("formatting %v: %w", m.id, err)
 		}
 		g.members = append(g.members, m)

@@ -13,6 +13,8 @@
 //  4. The grid must come to rest: every call answered, move ended, stream drained and old copy freed.
 //  5. The services' diaries are read through a gateway, and held against what the callers saw.
 //
+// Every third seed takes backups during the first part. It ends by restoring the last, and checking that grid too: see backups.go.
+//
 // A wide seed first has one or two troubles that last: see wide.go. A rollout seed also changes builds: see rollouts.go.
 //
 // Faults stay within what a group tolerates, and no further: see group.tolerates.
@@ -87,12 +89,18 @@ func (s *simulation) runSetup() Result {
 			s.misleadFetchers()
 		}
 		s.planRollouts(s.setup.rollouts.count, s.setup.duration/2)
+		if s.seed%3 == 2 && s.setup.wide == nil && s.setup.rollouts.count == 0 {
+			s.backups = s.newBackups()
+		}
 		s.unleash(s.setup.duration)
 		s.prolongFaults()
 		if s.setup.losses {
 			s.outliveLosses()
 		}
 		s.conclude()
+		if s.backups != nil && s.backups.last != nil {
+			s.backups.checkRestore((*simulation).callAll)
+		}
 	})
 }
 
@@ -120,6 +128,8 @@ type simulation struct {
 	operator operator
 	watch    watch
 	triggers []*trigger
+	backups  *backups // nil unless the run takes some
+	origin   *backups // nil unless the grid is restored from the last of those
 
 	builds        map[string]build             // by program
 	ordered       build                        // the last

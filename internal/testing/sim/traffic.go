@@ -120,5 +120,9 @@ func (s *simulation) unleash(d time.Duration) {
 		s.layTrigger(d)
 	}
 	s.layAmbushes(s.setup.ambushes, d)
-	s.pass(d)
+	if s.backups != nil {
+		s.backups.takeDuring(d)
+	} else {
+		s.pass(d)
+	}
 }

@@ -35,6 +35,7 @@ type State struct {
 	DirectoryVersion uint64                 `protobuf:"varint,7,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	Autopilot        *Autopilot             `protobuf:"bytes,8,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
 	Rollout          *request.RolloutState  `protobuf:"bytes,100,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Backups          *v1.BackupStatus       `protobuf:"bytes,340,opt,name=backups,proto3" json:"backups,omitempty"`
 	OrderedAsOf      uint64                 `protobuf:"varint,60,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"` // of the latest order that has spoken for every service: see overtaking.go
 	LastMove         uint64                 `protobuf:"varint,9,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
 	LastOrder        uint64                 `protobuf:"varint,10,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
@@ -148,6 +149,13 @@ func (x *State) GetAutopilot() *Autopilot {
 func (x *State) GetRollout() *request.RolloutState {
 	if x != nil {
 		return x.Rollout
+	}
+	return nil
+}
+
+func (x *State) GetBackups() *v1.BackupStatus {
+	if x != nil {
+		return x.Backups
 	}
 	return nil
 }
@@ -1586,7 +1594,7 @@ var File_internal_statemachine_registry_record_record_proto protoreflect.FileDes
 
 const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xf3\a\n" +
+	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xa9\b\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1596,7 +1604,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\breplicas\x18\x06 \x03(\v2\x14.meridian.v1.ReplicaR\breplicas\x12+\n" +
 	"\x11directory_version\x18\a \x01(\x04R\x10directoryVersion\x128\n" +
 	"\tautopilot\x18\b \x01(\v2\x1a.meridian.record.AutopilotR\tautopilot\x128\n" +
-	"\arollout\x18d \x01(\v2\x1e.meridian.request.RolloutStateR\arollout\x12\"\n" +
+	"\arollout\x18d \x01(\v2\x1e.meridian.request.RolloutStateR\arollout\x124\n" +
+	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12\"\n" +
 	"\rordered_as_of\x18< \x01(\x04R\vorderedAsOf\x12\x1b\n" +
 	"\tlast_move\x18\t \x01(\x04R\blastMove\x12\x1d\n" +
 	"\n" +
@@ -1786,42 +1795,44 @@ var file_internal_statemachine_registry_record_record_proto_goTypes = []any{
 	nil,                          // 15: meridian.record.Tenant.BytesEntry
 	(*v1.Replica)(nil),           // 16: meridian.v1.Replica
 	(*request.RolloutState)(nil), // 17: meridian.request.RolloutState
-	(*v1.Audience)(nil),          // 18: meridian.v1.Audience
-	(*v1.Tenant)(nil),            // 19: meridian.v1.Tenant
-	(*v1.Move)(nil),              // 20: meridian.v1.Move
-	(*v1.Explanation)(nil),       // 21: meridian.v1.Explanation
-	(*v1.Refusal)(nil),           // 22: meridian.v1.Refusal
-	(*request.Command)(nil),      // 23: meridian.request.Command
-	(*request.Response)(nil),     // 24: meridian.request.Response
-	(*v1.Autopilot)(nil),         // 25: meridian.v1.Autopilot
+	(*v1.BackupStatus)(nil),      // 18: meridian.v1.BackupStatus
+	(*v1.Audience)(nil),          // 19: meridian.v1.Audience
+	(*v1.Tenant)(nil),            // 20: meridian.v1.Tenant
+	(*v1.Move)(nil),              // 21: meridian.v1.Move
+	(*v1.Explanation)(nil),       // 22: meridian.v1.Explanation
+	(*v1.Refusal)(nil),           // 23: meridian.v1.Refusal
+	(*request.Command)(nil),      // 24: meridian.request.Command
+	(*request.Response)(nil),     // 25: meridian.request.Response
+	(*v1.Autopilot)(nil),         // 26: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_record_record_proto_depIdxs = []int32{
 	1,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
 	16, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
 	13, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
 	17, // 3: meridian.record.State.rollout:type_name -> meridian.request.RolloutState
-	11, // 4: meridian.record.State.request_memos:type_name -> meridian.record.MemoQueue
-	11, // 5: meridian.record.State.key_memos:type_name -> meridian.record.MemoQueue
-	2,  // 6: meridian.record.Group.modules:type_name -> meridian.record.Delivery
-	18, // 7: meridian.record.Service.audience:type_name -> meridian.v1.Audience
-	19, // 8: meridian.record.Tenant.view:type_name -> meridian.v1.Tenant
-	15, // 9: meridian.record.Tenant.bytes:type_name -> meridian.record.Tenant.BytesEntry
-	20, // 10: meridian.record.Move.view:type_name -> meridian.v1.Move
-	21, // 11: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
-	22, // 12: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
-	9,  // 13: meridian.record.Pending.askers:type_name -> meridian.record.Asker
-	23, // 14: meridian.record.Pending.command:type_name -> meridian.request.Command
-	24, // 15: meridian.record.Pending.response:type_name -> meridian.request.Response
-	10, // 16: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	24, // 17: meridian.record.Memo.response:type_name -> meridian.request.Response
-	8,  // 18: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
-	25, // 19: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	14, // 20: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 4: meridian.record.State.backups:type_name -> meridian.v1.BackupStatus
+	11, // 5: meridian.record.State.request_memos:type_name -> meridian.record.MemoQueue
+	11, // 6: meridian.record.State.key_memos:type_name -> meridian.record.MemoQueue
+	2,  // 7: meridian.record.Group.modules:type_name -> meridian.record.Delivery
+	19, // 8: meridian.record.Service.audience:type_name -> meridian.v1.Audience
+	20, // 9: meridian.record.Tenant.view:type_name -> meridian.v1.Tenant
+	15, // 10: meridian.record.Tenant.bytes:type_name -> meridian.record.Tenant.BytesEntry
+	21, // 11: meridian.record.Move.view:type_name -> meridian.v1.Move
+	22, // 12: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
+	23, // 13: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
+	9,  // 14: meridian.record.Pending.askers:type_name -> meridian.record.Asker
+	24, // 15: meridian.record.Pending.command:type_name -> meridian.request.Command
+	25, // 16: meridian.record.Pending.response:type_name -> meridian.request.Response
+	10, // 17: meridian.record.Pending.marks:type_name -> meridian.record.Mark
+	25, // 18: meridian.record.Memo.response:type_name -> meridian.request.Response
+	8,  // 19: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
+	26, // 20: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	14, // 21: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_record_record_proto_init() }

@@ -106,6 +106,7 @@ type Command struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Rollout
+	//	*Command_Backup
 	//	*Command_Where
 	//	*Command_Deploy
 	//	*Command_Upgrade
@@ -246,6 +247,15 @@ func (x *Command) GetRollout() *RolloutStep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Rollout); ok {
 			return x.Rollout
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBackup() *v1.BackupRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Backup); ok {
+			return x.Backup
 		}
 	}
 	return nil
@@ -475,6 +485,10 @@ type Command_Rollout struct {
 	Rollout *RolloutStep `protobuf:"bytes,100,opt,name=rollout,proto3,oneof"` // RolloutState
 }
 
+type Command_Backup struct {
+	Backup *v1.BackupRequest `protobuf:"bytes,340,opt,name=backup,proto3,oneof"` // v1.BackupResponse
+}
+
 type Command_Where struct {
 	Where *v1.WhereRequest `protobuf:"bytes,3,opt,name=where,proto3,oneof"` // v1.WhereResponse
 }
@@ -572,6 +586,8 @@ type Command_SetAudience struct {
 }
 
 func (*Command_Rollout) isCommand_Kind() {}
+
+func (*Command_Backup) isCommand_Kind() {}
 
 func (*Command_Where) isCommand_Kind() {}
 
@@ -1435,6 +1451,7 @@ func (x *SurveyQuery) GetNow() int64 {
 // A Survey is what the registry knows that status and plans need.
 type Survey struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
+	Backups           *v1.BackupStatus       `protobuf:"bytes,340,opt,name=backups,proto3" json:"backups,omitempty"`
 	Version           uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Groups            []*v1.Group            `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	MovesQueued       uint32                 `protobuf:"varint,3,opt,name=moves_queued,json=movesQueued,proto3" json:"moves_queued,omitempty"`
@@ -1479,6 +1496,13 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
 	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Survey) GetBackups() *v1.BackupStatus {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
 }
 
 func (x *Survey) GetVersion() uint64 {
@@ -1791,7 +1815,7 @@ var File_internal_statemachine_registry_request_request_proto protoreflect.FileD
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xec\r\n" +
+	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xa3\x0e\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -1803,7 +1827,8 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x12,\n" +
 	"\x0fchecked_version\x18  \x01(\x04H\x01R\x0echeckedVersion\x88\x01\x01\x12\x13\n" +
 	"\x05as_of\x18! \x01(\x04R\x04asOf\x129\n" +
-	"\arollout\x18d \x01(\v2\x1d.meridian.request.RolloutStepH\x00R\arollout\x121\n" +
+	"\arollout\x18d \x01(\v2\x1d.meridian.request.RolloutStepH\x00R\arollout\x125\n" +
+	"\x06backup\x18\xd4\x02 \x01(\v2\x1a.meridian.v1.BackupRequestH\x00R\x06backup\x121\n" +
 	"\x05where\x18\x03 \x01(\v2\x19.meridian.v1.WhereRequestH\x00R\x05where\x124\n" +
 	"\x06deploy\x18\x04 \x01(\v2\x1a.meridian.v1.DeployRequestH\x00R\x06deploy\x127\n" +
 	"\aupgrade\x18\x05 \x01(\v2\x1b.meridian.v1.UpgradeRequestH\x00R\aupgrade\x124\n" +
@@ -1889,8 +1914,9 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x0ftenants_version\x18\x02 \x01(\x04R\x0etenantsVersion\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\xcc\x03\n" +
-	"\x06Survey\x12\x18\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\x82\x04\n" +
+	"\x06Survey\x124\n" +
+	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06groups\x18\x02 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x12!\n" +
 	"\fmoves_queued\x18\x03 \x01(\rR\vmovesQueued\x12#\n" +
@@ -1964,86 +1990,90 @@ var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(*StuckMoves)(nil),                // 13: meridian.request.StuckMoves
 	(*Moving)(nil),                    // 14: meridian.request.Moving
 	(*Response)(nil),                  // 15: meridian.request.Response
-	(*v1.WhereRequest)(nil),           // 16: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),          // 17: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),         // 18: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),          // 19: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),          // 20: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),           // 21: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),             // 22: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil),    // 23: meridian.v1.SetAutopilotRequest
-	(*v1.SetModuleBudgetRequest)(nil), // 24: meridian.v1.SetModuleBudgetRequest
-	(*v1.AddGroupRequest)(nil),        // 25: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),           // 26: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),     // 27: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),      // 28: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),                  // 29: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),     // 30: meridian.v1.RevokeTokenRequest
-	(*v1.CreateTenantRequest)(nil),    // 31: meridian.v1.CreateTenantRequest
-	(*v1.SetTenantRequest)(nil),       // 32: meridian.v1.SetTenantRequest
-	(*v1.DeleteTenantRequest)(nil),    // 33: meridian.v1.DeleteTenantRequest
-	(*v1.SetAudienceRequest)(nil),     // 34: meridian.v1.SetAudienceRequest
-	(*v1.OrderRequest)(nil),           // 35: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),            // 36: meridian.v1.Explanation
-	(*upgrade.Order)(nil),             // 37: meridian.upgrade.Order
-	(*v1.ListServicesRequest)(nil),    // 38: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),       // 39: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),       // 40: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),      // 41: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),           // 42: meridian.v1.AuditRequest
-	(*v1.ListTenantsRequest)(nil),     // 43: meridian.v1.ListTenantsRequest
-	(*v1.Group)(nil),                  // 44: meridian.v1.Group
-	(*v1.Autopilot)(nil),              // 45: meridian.v1.Autopilot
+	(*v1.BackupRequest)(nil),          // 16: meridian.v1.BackupRequest
+	(*v1.WhereRequest)(nil),           // 17: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),          // 18: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),         // 19: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),          // 20: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),          // 21: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),           // 22: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),             // 23: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil),    // 24: meridian.v1.SetAutopilotRequest
+	(*v1.SetModuleBudgetRequest)(nil), // 25: meridian.v1.SetModuleBudgetRequest
+	(*v1.AddGroupRequest)(nil),        // 26: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),           // 27: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),     // 28: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),      // 29: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),                  // 30: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),     // 31: meridian.v1.RevokeTokenRequest
+	(*v1.CreateTenantRequest)(nil),    // 32: meridian.v1.CreateTenantRequest
+	(*v1.SetTenantRequest)(nil),       // 33: meridian.v1.SetTenantRequest
+	(*v1.DeleteTenantRequest)(nil),    // 34: meridian.v1.DeleteTenantRequest
+	(*v1.SetAudienceRequest)(nil),     // 35: meridian.v1.SetAudienceRequest
+	(*v1.OrderRequest)(nil),           // 36: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),            // 37: meridian.v1.Explanation
+	(*upgrade.Order)(nil),             // 38: meridian.upgrade.Order
+	(*v1.ListServicesRequest)(nil),    // 39: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),       // 40: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),       // 41: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),      // 42: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),           // 43: meridian.v1.AuditRequest
+	(*v1.ListTenantsRequest)(nil),     // 44: meridian.v1.ListTenantsRequest
+	(*v1.BackupStatus)(nil),           // 45: meridian.v1.BackupStatus
+	(*v1.Group)(nil),                  // 46: meridian.v1.Group
+	(*v1.Autopilot)(nil),              // 47: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_request_request_proto_depIdxs = []int32{
 	6,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
-	16, // 1: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
-	17, // 2: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
-	18, // 3: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
-	19, // 4: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
-	2,  // 5: meridian.request.Command.order:type_name -> meridian.request.Order
-	20, // 6: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
-	21, // 7: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
-	22, // 8: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
-	23, // 9: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	24, // 10: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
-	25, // 11: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	26, // 12: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	27, // 13: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	28, // 14: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	29, // 15: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	30, // 16: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
-	8,  // 17: meridian.request.Command.note:type_name -> meridian.request.Note
-	4,  // 18: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
-	31, // 19: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
-	32, // 20: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
-	33, // 21: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
-	34, // 22: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
-	35, // 23: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
-	3,  // 24: meridian.request.Order.sizes:type_name -> meridian.request.Size
-	5,  // 25: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	36, // 26: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	37, // 27: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
-	37, // 28: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
-	37, // 29: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
-	38, // 30: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	39, // 31: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
-	2,  // 32: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	40, // 33: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	41, // 34: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	42, // 35: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
-	11, // 36: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	43, // 37: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
-	44, // 38: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	45, // 39: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	14, // 40: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	13, // 41: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	0,  // 42: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	16, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
+	17, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
+	18, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
+	19, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
+	20, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
+	2,  // 6: meridian.request.Command.order:type_name -> meridian.request.Order
+	21, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
+	22, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
+	23, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
+	24, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
+	25, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
+	26, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	27, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	28, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	29, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	30, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	31, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	8,  // 18: meridian.request.Command.note:type_name -> meridian.request.Note
+	4,  // 19: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
+	32, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
+	33, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
+	34, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
+	35, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
+	36, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	3,  // 25: meridian.request.Order.sizes:type_name -> meridian.request.Size
+	5,  // 26: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
+	37, // 27: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	38, // 28: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
+	38, // 29: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
+	38, // 30: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
+	39, // 31: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	40, // 32: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	2,  // 33: meridian.request.Query.dry_run:type_name -> meridian.request.Order
+	41, // 34: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	42, // 35: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	43, // 36: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	11, // 37: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
+	44, // 38: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
+	45, // 39: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
+	46, // 40: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	47, // 41: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	14, // 42: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	13, // 43: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	0,  // 44: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_request_request_proto_init() }
@@ -2053,6 +2083,7 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 	}
 	file_internal_statemachine_registry_request_request_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Rollout)(nil),
+		(*Command_Backup)(nil),
 		(*Command_Where)(nil),
 		(*Command_Deploy)(nil),
 		(*Command_Upgrade)(nil),

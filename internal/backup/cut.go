@@ -1,0 +1,209 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/grid"
+)
+
+const (
+	pollInterval = 25 * time.Millisecond
+	// preparePolls bounds the wait for a replica's checkpoint before the cut, which only spares it a pause at the cut.
+	preparePolls = 200
+	// describePolls bounds the wait for a snapshot. A follower may be far behind, and have much to write.
+	describePolls = 4800
+	renewInterval = 5 * time.Second
+	// cleanupTimeout bounds what a backup does after it has been interrupted.
+	cleanupTimeout = 3 * time.Second
+	// groupsAtOnce is how many groups are asked at once, while nothing large is read.
+	groupsAtOnce = 32
+)
+
+// A cut is the snapshots that replicas hold for one backup.
+type cut struct {
+	grid     Grid
+	number   uint64
+	replicas int
+	workers  int
+	groups   []*cutGroup // the registry last
+}
+
+type cutGroup struct {
+	id       grid.GroupID
+	snapshot *apiv1.GroupSnapshot
+
+	mu      sync.Mutex
+	holders []uint32 // the replicas that have a snapshot, or are to have one. The first is read, and the other is a spare
+}
+
+func newCut(g Grid, begun *apiv1.BackupResponse, o Options) *cut {
+	c := &cut{grid: g, number: begun.Status.LastCut, replicas: int(begun.Replicas), workers: groupsAtOnce}
+	if o.Workers == 1 {
+		c.workers = 1
+	}
+	for _, id := range append(begun.Groups, uint32(grid.Registry)) {
+		c.groups = append(c.groups, &cutGroup{id: grid.GroupID(id)})
+	}
+	return c
+}
+
+func (g *cutGroup) holding() []uint32 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Clone(g.holders)
+}
+
+func (g *cutGroup) setHolders(holders []uint32) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.holders = holders
+}
+
+func (c *cut) ask(ctx context.Context, g *cutGroup, replica uint32, step apiv1.SnapshotRequest_Step) (*apiv1.SnapshotResponse, error) {
+	return c.grid.Snapshot(ctx, &apiv1.SnapshotRequest{Group: uint32(g.id), Replica: replica, Cut: c.number, Step: step})
+}
+
+// make returns when each group has a snapshot. No group may hear of the cut until all have their holders, since it tells the others.
+func (c *cut) make(ctx context.Context) error {
+	for _, step := range []func(context.Context, *cutGroup) error{c.prepare, c.log, c.describe} {
+		if err := each(ctx, c.workers, len(c.groups), func(ctx context.Context, i int) error { return step(ctx, c.groups[i]) }); err != nil {
+			return setback{err}
+		}
+	}
+	return c.check()
+}
+
+// prepare names two followers, but no more than the group can do without. They are the same each time if possible, since
+// only a replica that has been read before can tell what is unchanged without reading it.
+func (c *cut) prepare(ctx context.Context, g *cutGroup) (err error) {
+	wanted := min(2, max(1, grid.Minority(c.replicas)))
+	for turn := 0; turn < 2*c.replicas && len(g.holding()) < wanted; turn++ {
+		replica, lastResort := uint32((int(g.id)+2*c.replicas-1-turn)%c.replicas), turn >= c.replicas
+		if lastResort && len(g.holding()) > 0 {
+			break
+		}
+		var role *apiv1.SnapshotResponse
+		if role, err = c.ask(ctx, g, replica, apiv1.SnapshotRequest_STEP_UNSPECIFIED); err != nil || role.Leads && !lastResort {
+			continue
+		}
+		if _, err = c.ask(ctx, g, replica, apiv1.SnapshotRequest_STEP_PREPARE); err == nil {
+			g.setHolders(append(g.holding(), replica))
+		}
+	}
+	if len(g.holding()) == 0 {
+		return fmt.Errorf("no replica of group %v can take part: %w", g.id, err)
+	}
+	for _, replica := range g.holding() {
+		for range preparePolls {
+			if err := c.grid.Sleep(ctx, pollInterval); err != nil {
+				return err
+			} else if state, _ := c.ask(ctx, g, replica, apiv1.SnapshotRequest_STEP_PREPARE); !state.GetBusy() {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+func (c *cut) log(ctx context.Context, g *cutGroup) error {
+	_, err := c.ask(ctx, g, 0, apiv1.SnapshotRequest_STEP_CUT)
+	return err
+}
+
+// describe waits until the group's first holder has its snapshot, and drops those that fail.
+func (c *cut) describe(ctx context.Context, g *cutGroup) error {
+	for range describePolls {
+		state, err := c.ask(ctx, g, g.holding()[0], apiv1.SnapshotRequest_STEP_DESCRIBE)
+		switch {
+		case err != nil && !c.dropHolder(ctx, g):
+			return err
+		case state.GetSnapshot() == nil:
+		case g.snapshot != nil && g.snapshot.Index != state.Snapshot.Index:
+			return fmt.Errorf("the replicas of group %v have cut at the indices %d and %d", g.id, g.snapshot.Index, state.Snapshot.Index)
+		default:
+			g.snapshot = state.Snapshot
+			return nil
+		}
+		if err := c.grid.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("group %v has not reached the cut in %v", g.id, describePolls*pollInterval)
+}
+
+// dropHolder releases a group's first holder, and reports whether there is another.
+func (c *cut) dropHolder(ctx context.Context, g *cutGroup) bool {
+	holders := g.holding()
+	if len(holders) > 0 {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+		g.setHolders(holders[1:])
+		_, _ = c.ask(ctx, g, holders[0], apiv1.SnapshotRequest_STEP_RELEASE) // or its lease runs out
+	}
+	return len(holders) > 1
+}
+
+func (c *cut) release(ctx context.Context, g *cutGroup) {
+	for c.dropHolder(ctx, g) {
+	}
+}
+
+// hold renews the snapshots' leases until its result is called, which releases them.
+func (c *cut) hold(ctx context.Context) (release func()) {
+	renewing, stop := context.WithCancel(ctx)
+	if c.workers > 1 {
+		go c.renew(renewing)
+	}
+	return func() {
+		stop()
+		_ = each(context.WithoutCancel(ctx), c.workers, len(c.groups), func(ctx context.Context, i int) error {
+			c.release(ctx, c.groups[i])
+			return nil
+		})
+	}
+}
+
+func (c *cut) renew(ctx context.Context) {
+	for c.grid.Sleep(ctx, renewInterval) == nil {
+		_ = each(ctx, c.workers, len(c.groups), func(ctx context.Context, i int) error {
+			for _, replica := range c.groups[i].holding() {
+				_, _ = c.ask(ctx, c.groups[i], replica, apiv1.SnapshotRequest_STEP_PREPARE) // whoever reads it meets any error again
+			}
+			return nil
+		})
+	}
+}
+
+// check makes sure that the snapshots fit together: every slice of every stream is in its sender's, in its receiver's, or in both.
+func (c *cut) check() error {
+	var ids []uint32
+	positions := map[[2]grid.GroupID]*apiv1.StreamPosition{}
+	for _, g := range c.groups {
+		ids = append(ids, uint32(g.id))
+		for _, s := range g.snapshot.Streams {
+			positions[[2]grid.GroupID{g.id, grid.GroupID(s.Peer)}] = s
+		}
+	}
+	if last := len(c.groups) - 1; !slices.Equal(ids[:last], c.groups[last].snapshot.Groups) {
+		return setback{errors.New("a group was added or retired as the backup began")}
+	}
+	for _, from := range c.groups {
+		for _, to := range c.groups {
+			out, received := positions[[2]grid.GroupID{from.id, to.id}], positions[[2]grid.GroupID{to.id, from.id}].GetReceived()
+			if received < out.GetAcknowledged() || received > out.GetSent() {
+				return fmt.Errorf("%w: group %v has received %d slices from group %v, which has sent %d and dropped %d",
+					ErrInconsistent, to.id, received, from.id, out.GetSent(), out.GetAcknowledged())
+			}
+		}
+	}
+	return nil
+}
+
+// ErrInconsistent means that the groups' snapshots don't fit together, which is a bug.
+var ErrInconsistent = errors.New("the cut is not consistent")

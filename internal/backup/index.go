@@ -1,0 +1,184 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"meridian/internal/backup/place"
+	"meridian/internal/storage/store"
+)
+
+// An object names stored data. The last part of its name is the SHA-256 of the data before it was compressed.
+type object struct {
+	Name  string `json:"name"`
+	Bytes int64  `json:"bytes"` // as it is stored
+}
+
+var (
+	encoder = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false)) // the options are valid
+		return e
+	})
+	decoder = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(1<<30))
+		return d
+	})
+)
+
+func writeObject(ctx context.Context, p place.Place, id string, data []byte) (object, error) {
+	packed := encoder().EncodeAll(data, make([]byte, 0, encoder().MaxEncodedSize(len(data))))
+	o := object{path.Join(dataFolder, id, hashOf(data)), int64(len(packed))}
+	return o, p.Put(ctx, o.Name, packed)
+}
+
+func (o object) read(ctx context.Context, p place.Place) ([]byte, error) {
+	packed, err := p.Get(ctx, o.Name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, o.damage("is missing")
+	} else if err != nil {
+		return nil, err
+	}
+	data, err := decoder().DecodeAll(packed, nil)
+	if err != nil || hashOf(data) != path.Base(o.Name) {
+		return nil, o.damage("doesn't match its checksum")
+	}
+	return data, nil
+}
+
+func (o object) damage(what string) error {
+	return fmt.Errorf("the backup is %w: %s %s", ErrDamaged, o.Name, what)
+}
+
+// A stock has the size of each object in a place's data folder, by name.
+type stock map[string]int64
+
+func takeStock(ctx context.Context, p place.Place) (stock, error) {
+	objects, err := p.List(ctx, dataFolder)
+	s := make(stock, len(objects))
+	for _, o := range objects {
+		s[o.Name] = o.Bytes
+	}
+	return s, err
+}
+
+// check finds what can be found without reading the object.
+func (s stock) check(o object) error {
+	bytes, there := s[o.Name]
+	switch _, marked := s[o.Name+damagedSuffix]; {
+	case !there:
+		return o.damage("is missing")
+	case marked || bytes != o.Bytes:
+		return o.damage("doesn't match its checksum")
+	}
+	return nil
+}
+
+// An index describes one group's state at the cut.
+type index struct {
+	LogIndex uint64         `json:"log_index"`
+	Spaces   []serviceSpace `json:"spaces,omitempty"`
+	Chunks   []chunk        `json:"chunks"` // in order
+}
+
+// A serviceSpace is an apiv1.ServiceSpace.
+type serviceSpace struct {
+	Service uint32        `json:"service,omitempty"`
+	Epoch   uint32        `json:"epoch,omitempty"`
+	Move    uint64        `json:"move,omitempty"`
+	Space   store.SpaceID `json:"space,omitempty"`
+}
+
+// A chunk is a page of a restore: all pairs from a key up to the next chunk's.
+type chunk struct {
+	From    []byte `json:"from"`
+	Object  object `json:"object"`
+	Bytes   int    `json:"bytes"`
+	Version []byte `json:"version"` // see store.Snapshot.Version
+	// See store.SumPage.
+	Sums   []total `json:"sums,omitempty"`
+	Claims []total `json:"claims,omitempty"`
+}
+
+// A total is a store.Total.
+type total struct {
+	Space  store.SpaceID `json:"space"`
+	Digest uint64        `json:"digest"`
+}
+
+func totalsOf(all []store.Total) (totals []total) {
+	for _, t := range all {
+		totals = append(totals, total{t.Space, t.Sum.Digest})
+	}
+	return totals
+}
+
+// check holds the chunks against the digest that each service has kept up at every write, so it finds what a disk has lost or changed.
+func (x *index) check() error {
+	sums := map[store.SpaceID]uint64{}
+	for _, c := range x.Chunks {
+		for _, t := range c.Sums {
+			sums[t.Space] += t.Digest
+		}
+	}
+	for _, c := range x.Chunks {
+		for _, t := range c.Claims {
+			if sums[t.Space] != t.Digest {
+				return fmt.Errorf("its space %x adds up to %016x, and should to %016x", t.Space, sums[t.Space], t.Digest)
+			}
+		}
+	}
+	return nil
+}
+
+func readIndex(ctx context.Context, p place.Place, g Group) (*index, error) {
+	text, err := g.Index.read(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	x := new(index)
+	return x, json.Unmarshal(text, x)
+}
+
+// eachObject visits all that a backup needs.
+func eachObject(ctx context.Context, p place.Place, m *Manifest, visit func(object) error) error {
+	for _, g := range m.Groups {
+		if err := visit(g.Index); err != nil {
+			return err
+		}
+		x, err := readIndex(ctx, p, g)
+		if err != nil {
+			return err
+		}
+		for _, c := range x.Chunks {
+			if err := visit(c.Object); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+const defaultWorkers = 4
+
+// each calls do with the numbers below n, so many at once, until one fails. With one worker it starts no goroutine, so a simulation can run it.
+func each(ctx context.Context, workers, n int, do func(ctx context.Context, i int) error) error {
+	all, inner := errgroup.WithContext(ctx)
+	all.SetLimit(workers)
+	for i := 0; i < n && inner.Err() == nil; i++ {
+		if workers > 1 {
+			all.Go(func() error { return do(inner, i) })
+		} else if err := do(inner, i); err != nil {
+			return errors.Join(err, all.Wait())
+		}
+	}
+	return cmp.Or(all.Wait(), ctx.Err())
+}

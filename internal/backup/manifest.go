@@ -1,0 +1,193 @@
+// Package backup copies a consistent cut of a running grid to a place, and reads it back. machine/cuts.go says why the cut is
+// consistent, and replica/backups.go has a replica's part.
+//
+// A place holds:
+//
+//	backups/ID.json        a Manifest. It is written last, so a backup that has one was finished
+//	running/ID.json        the mark of a backup that is being taken: see prune.go
+//	data/ID/HASH           a compressed object that this backup has written: a chunk of a group's pairs, or the index of those
+//	data/ID/HASH.damaged   says that Verify has found the object damaged, so that no later backup builds on it
+//
+// Every manifest names all that its backup needs. It shares the chunks that have not changed with the backup before it.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"meridian/internal/backup/place"
+	"meridian/internal/protocol/grid"
+)
+
+// format is the version of all that this package writes. Every later build must read it.
+const format = 1
+
+const (
+	manifestFolder = "backups"
+	runningFolder  = "running"
+	dataFolder     = "data"
+	damagedSuffix  = ".damaged"
+)
+
+// ErrDamaged means that part of a backup is missing, or is not what was written.
+var ErrDamaged = errors.New("damaged")
+
+// A Manifest describes one backup.
+type Manifest struct {
+	ID       string    `json:"id"`   // it begins with a number that counts the place's backups, so no clock decides which is newest
+	Grid     string    `json:"grid"` // see apiv1.BackupStatus
+	Began    time.Time `json:"began"`
+	Formats  string    `json:"formats"` // of the build whose state it holds
+	Replicas int       `json:"replicas"`
+	Groups   []Group   `json:"groups"` // in order, and so the registry last
+	Retired  []uint32  `json:"retired,omitempty"`
+}
+
+// A Group is one group's part of a backup.
+type Group struct {
+	Group      grid.GroupID `json:"group"`
+	Services   int          `json:"services"`
+	Bytes      int64        `json:"bytes"`       // of its pairs
+	AddedBytes int64        `json:"added_bytes"` // that this backup has added to the place for it
+	Index      object       `json:"index"`
+}
+
+// Total adds up the groups.
+func (m *Manifest) Total() (total Group) {
+	for _, g := range m.Groups {
+		total.Services, total.Bytes, total.AddedBytes = total.Services+g.Services, total.Bytes+g.Bytes, total.AddedBytes+g.AddedBytes
+	}
+	return total
+}
+
+// An envelope is a manifest as it is stored. The checksum is of the manifest without white space.
+type envelope struct {
+	Format   int             `json:"format"`
+	SHA256   string          `json:"sha256"`
+	Manifest json.RawMessage `json:"manifest"`
+}
+
+func hashOf(data []byte) string {
+	sum := sha256.Sum256(data)
+	return hex.EncodeToString(sum[:])
+}
+
+func manifestName(folder, id string) string { return folder + "/" + id + ".json" }
+
+func writeManifest(ctx context.Context, p place.Place, folder string, m *Manifest) error {
+	body, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	text, err := json.MarshalIndent(envelope{format, hashOf(body), body}, "", "  ")
+	if err != nil {
+		return err
+	}
+	return p.Put(ctx, manifestName(folder, m.ID), append(text, '\n'))
+}
+
+func readManifest(ctx context.Context, p place.Place, folder, id string) (*Manifest, error) {
+	text, err := p.Get(ctx, manifestName(folder, id))
+	if err != nil {
+		return nil, err
+	}
+	var e envelope
+	var body bytes.Buffer
+	m := new(Manifest)
+	switch err := json.Unmarshal(text, &e); {
+	case err == nil && e.Format > format:
+		return nil, fmt.Errorf("backup %s has format %d, and this build reads up to %d: use a newer build", id, e.Format, format)
+	case err != nil || e.Format < 1 || json.Compact(&body, e.Manifest) != nil || hashOf(body.Bytes()) != e.SHA256 || json.Unmarshal(e.Manifest, m) != nil:
+		return nil, fmt.Errorf("%s is %w: it doesn't match its checksum", manifestName(folder, id), ErrDamaged)
+	case m.ID != id:
+		return nil, fmt.Errorf("%s is %w: it is the manifest of %q", manifestName(folder, id), ErrDamaged, m.ID)
+	}
+	return m, nil
+}
+
+// listIDs returns the backups that have a manifest in a folder, oldest first. Each object's Name is the ID.
+func listIDs(ctx context.Context, p place.Place, folder string) (ids []place.Object, err error) {
+	objects, err := p.List(ctx, folder)
+	for _, o := range objects {
+		id := strings.TrimSuffix(path.Base(o.Name), ".json")
+		if o.Name == manifestName(folder, id) && idPattern.MatchString(id) {
+			o.Name = id
+			ids = append(ids, o)
+		}
+	}
+	return ids, err
+}
+
+// An Entry is a finished backup. Its Manifest is nil if that is damaged.
+type Entry struct {
+	ID       string    `json:"id"`
+	Manifest *Manifest `json:"manifest,omitempty"`
+	Damage   string    `json:"damage,omitempty"`
+}
+
+// List returns a place's backups, oldest first. It finds objects that are missing or cut short, and those that Verify has found damaged.
+func List(ctx context.Context, p place.Place) ([]Entry, error) {
+	ids, err := listIDs(ctx, p, manifestFolder)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := takeStock(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]Entry, len(ids))
+	err = each(ctx, defaultWorkers, len(ids), func(ctx context.Context, i int) error {
+		m, err := readManifest(ctx, p, manifestFolder, ids[i].Name)
+		if err == nil {
+			err = eachObject(ctx, p, m, stored.check)
+		}
+		if entries[i] = (Entry{ID: ids[i].Name, Manifest: m}); !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if entries[i].Damage = err.Error(); gone(ctx, p, manifestName(manifestFolder, ids[i].Name)) {
+			entries[i] = Entry{}
+		}
+		return nil
+	})
+	return slices.DeleteFunc(entries, func(e Entry) bool { return e.ID == "" }), err
+}
+
+// Find returns the backup with an ID or a number, or for "" the newest. It never takes an older one in place of one that is damaged.
+func Find(ctx context.Context, p place.Place, id string) (*Manifest, error) {
+	ids, err := listIDs(ctx, p, manifestFolder)
+	if err != nil {
+		return nil, err
+	}
+	for _, o := range slices.Backward(ids) {
+		if id == "" || id == o.Name || strings.TrimLeft(id, "0") == fmt.Sprint(numberOf(o.Name)) {
+			return readManifest(ctx, p, manifestFolder, o.Name)
+		}
+	}
+	if len(ids) == 0 {
+		return nil, fmt.Errorf("there is no finished backup in %v", p)
+	}
+	return nil, fmt.Errorf("there is no backup %q in %v", id, p)
+}
+
+var idPattern = regexp.MustCompile(`^\d{8}-\d{8}T\d{6}Z-\w+$`)
+
+func newID(number int, began time.Time, nonce string) string {
+	return fmt.Sprintf("%08d-%s-%.6s", number, began.UTC().Format("20060102T150405Z"), nonce)
+}
+
+func numberOf(id string) int {
+	number, _ := strconv.Atoi(id[:8])
+	return number
+}

@@ -1,0 +1,99 @@
+package place
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// A folder is a Place that only its owner can read. It is made by the first Put.
+type folder string
+
+func (f folder) String() string { return string(f) }
+
+// path keeps a name from a manifest inside the folder.
+func (f folder) path(name string) string { return filepath.Join(string(f), filepath.Clean("/"+name)) }
+
+// Put leaves an object whose name ends in .partial if it is interrupted.
+func (f folder) Put(ctx context.Context, name string, data []byte) error {
+	path := f.path(name)
+	dir := filepath.Dir(path)
+	if err := errors.Join(ctx.Err(), makeDir(dir)); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(dir, filepath.Base(path)+".*.partial")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return syncDir(dir)
+}
+
+// makeDir is os.MkdirAll, made durable.
+func makeDir(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeDir(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(filepath.Dir(dir))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (f folder) Get(ctx context.Context, name string) ([]byte, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return os.ReadFile(f.path(name))
+}
+
+func (f folder) List(_ context.Context, under string) (objects []Object, err error) {
+	err = fs.WalkDir(os.DirFS(string(f)), under, func(name string, entry fs.DirEntry, err error) error {
+		var info fs.FileInfo
+		if err == nil && !entry.IsDir() {
+			if info, err = entry.Info(); err == nil {
+				objects = append(objects, Object{name, info.Size(), info.ModTime()})
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	return inOrder(objects), err
+}
+
+// Delete also removes a subfolder that it has emptied. The top ones stay, since someone may be about to write there.
+func (f folder) Delete(_ context.Context, name string) error {
+	dir := filepath.Dir(f.path(name))
+	switch err := os.Remove(f.path(name)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case strings.Count(name, "/") > 1:
+		_ = os.Remove(dir)
+		return nil
+	}
+	return syncDir(dir) // or a crash could bring back a manifest whose data has gone since
+}

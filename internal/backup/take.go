@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/backup/place"
+)
+
+// A Grid is what a backup needs of the public API.
+type Grid interface {
+	// Backup tries until the registry has answered.
+	Backup(context.Context, *apiv1.BackupRequest) (*apiv1.BackupResponse, error)
+	// Snapshot fails if the replica refuses, or doesn't answer soon.
+	Snapshot(context.Context, *apiv1.SnapshotRequest) (*apiv1.SnapshotResponse, error)
+	// Sleep lets time pass.
+	Sleep(context.Context, time.Duration) error
+}
+
+// Options tune a backup. Zero picks a default.
+type Options struct {
+	Full           bool  // share nothing with earlier backups
+	BytesPerSecond int64 // that are read from each group; by default as many as it can give
+	ChunkBytes     int
+	// Workers is how many groups are read at once, and how many pages of each. With 1, all is done on the caller's goroutine.
+	Workers int
+	// Nonce is random text, which tells this backup from any other.
+	Nonce string
+	// Note is told of each setback.
+	Note func(error)
+}
+
+const (
+	defaultChunkBytes = 1 << 20
+	maxCuts           = 4
+)
+
+// A setback is an error after which another cut may succeed.
+type setback struct{ error }
+
+// Take backs a grid up. The backup has every call that was confirmed before Take was called.
+func Take(ctx context.Context, g Grid, p place.Place, o Options) (*Manifest, error) {
+	o.ChunkBytes, o.Workers = cmp.Or(o.ChunkBytes, defaultChunkBytes), cmp.Or(o.Workers, defaultWorkers)
+	o.Nonce = cmp.Or(o.Nonce, strings.ToLower(rand.Text()))
+	for cuts := 1; ; cuts++ {
+		m, err := take(ctx, g, p, o, fmt.Sprint(cuts, o.Nonce))
+		if _, again := errors.AsType[setback](err); !again || cuts == maxCuts || ctx.Err() != nil {
+			return m, err
+		} else if o.Note != nil {
+			o.Note(err)
+		}
+		if err := g.Sleep(ctx, time.Duration(cuts)*time.Second/4); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string) (*Manifest, error) {
+	last, parent, err := findParent(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	begun, err := g.Backup(ctx, &apiv1.BackupRequest{Step: &apiv1.BackupRequest_Begin{Begin: o.Nonce}})
+	if err != nil {
+		return nil, err
+	} else if parent.ID != "" && parent.Grid != begun.Status.Grid {
+		return nil, fmt.Errorf("%v holds the backups of another grid: choose another place", p)
+	} else if o.Full {
+		parent = new(Manifest)
+	}
+	m := &Manifest{
+		ID: newID(last+1, begun.Now.AsTime(), nonce), Grid: begun.Status.Grid, Began: begun.Now.AsTime(),
+		Formats: begun.Formats, Replicas: int(begun.Replicas), Retired: begun.Retired,
+	}
+	defer unmark(ctx, p, m.ID)
+	if err := mark(ctx, p, m.ID, parent); err != nil {
+		return nil, err
+	}
+	stored, err := takeStock(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+
+	c := newCut(g, begun, o)
+	defer c.hold(ctx)()
+	if err := c.make(ctx); err != nil {
+		return nil, err
+	}
+	m.Groups = make([]Group, len(c.groups))
+	if err := each(ctx, o.Workers, len(c.groups), func(ctx context.Context, i int) (err error) {
+		u := &upload{cut: c, group: c.groups[i], place: p, id: m.ID, options: o}
+		if err = u.buildOn(ctx, parent, stored); err == nil {
+			m.Groups[i], err = u.run(ctx)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+
+	if err := finish(ctx, p, m); err != nil {
+		return nil, err
+	}
+	finished := &apiv1.FinishedBackup{Id: m.ID, Began: timestamppb.New(m.Began)}
+	if _, err := g.Backup(ctx, &apiv1.BackupRequest{Step: &apiv1.BackupRequest_Finish{Finish: finished}}); err != nil {
+		return m, fmt.Errorf("backup %s is whole, but the grid's status may not show it: %w", m.ID, err)
+	}
+	return m, nil
+}
+
+// findParent returns the highest number of any backup, and the newest manifest that can be read, or an empty one.
+func findParent(ctx context.Context, p place.Place) (last int, parent *Manifest, err error) {
+	ids, err := listIDs(ctx, p, manifestFolder)
+	for _, o := range slices.Backward(ids) {
+		last = max(last, numberOf(o.Name))
+		if parent, err := readManifest(ctx, p, manifestFolder, o.Name); !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+			return last, parent, err
+		}
+	}
+	return last, new(Manifest), err
+}

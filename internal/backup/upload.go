@@ -1,0 +1,192 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/backup/place"
+	"meridian/internal/storage/store"
+)
+
+// An upload copies one group's snapshot to the place.
+//
+// It asks for the ranges of the chunks that the last backup had, so a change to one range leaves all others as they were. The replica
+// sends only those that have changed. A range may grow to twice the size of a new chunk, and what lies beyond that becomes new chunks.
+type upload struct {
+	cut     *cut
+	group   *cutGroup
+	place   place.Place
+	id      string // of the backup
+	options Options
+	pace    *rate.Limiter // or nil
+
+	known []chunk // in order. One without an object only marks where a range begins
+
+	mu     sync.Mutex
+	chunks []chunk
+	added  int64
+}
+
+// A span is the keys from one up to another, or for nil to the end.
+type span struct{ from, end []byte }
+
+// buildOn takes the chunks of an earlier backup that are still sound. Small neighbors are joined, or they would pile up.
+func (u *upload) buildOn(ctx context.Context, parent *Manifest, stored stock) error {
+	i := slices.IndexFunc(parent.Groups, func(g Group) bool { return g.Group == u.group.id })
+	if i < 0 {
+		return nil
+	}
+	x, err := readIndex(ctx, u.place, parent.Groups[i])
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, c := range x.Chunks {
+		if n := len(u.known); n > 0 && u.known[n-1].Bytes+c.Bytes < u.options.ChunkBytes/2 {
+			u.known[n-1] = chunk{From: u.known[n-1].From, Bytes: u.known[n-1].Bytes + c.Bytes}
+		} else if stored.check(c.Object) != nil {
+			u.known = append(u.known, chunk{From: c.From, Bytes: c.Bytes})
+		} else {
+			u.known = append(u.known, c)
+		}
+	}
+	return nil
+}
+
+// run reads all from one replica, since part of a state is each replica's own. If that one fails, what it has sent spares the next most of the work.
+func (u *upload) run(ctx context.Context) (Group, error) {
+	defer u.cut.release(ctx, u.group)
+	if limit := u.options.BytesPerSecond; limit > 0 {
+		u.pace = rate.NewLimiter(rate.Limit(limit), 2*u.options.ChunkBytes)
+	}
+	for {
+		x, err := u.readAll(ctx)
+		if err == nil {
+			return u.finish(ctx, x)
+		} else if _, again := errors.AsType[setback](err); !again || !u.cut.dropHolder(ctx, u.group) {
+			return Group{}, err
+		} else if u.options.Note != nil {
+			u.options.Note(err)
+		}
+		if err := u.cut.describe(ctx, u.group); err != nil {
+			return Group{}, setback{err}
+		}
+		u.known = slices.CompactFunc(inOrder(append(u.chunks, u.known...)), func(a, b chunk) bool { return bytes.Equal(a.From, b.From) })
+		u.chunks = nil
+	}
+}
+
+func inOrder(chunks []chunk) []chunk {
+	slices.SortStableFunc(chunks, func(a, b chunk) int { return bytes.Compare(a.From, b.From) })
+	return chunks
+}
+
+func (u *upload) readAll(ctx context.Context) (*index, error) {
+	if len(u.known) == 0 || len(u.known[0].From) > 0 {
+		u.known = slices.Insert(u.known, 0, chunk{})
+	}
+	rests := make([][]span, len(u.known))
+	if err := each(ctx, u.options.Workers, len(u.known), func(ctx context.Context, i int) (err error) {
+		s := span{from: u.known[i].From}
+		if i+1 < len(u.known) {
+			s.end = u.known[i+1].From
+		}
+		if s.from, err = u.read(ctx, s, u.known[i], 2*u.options.ChunkBytes); len(s.from) > 0 {
+			rests[i] = s.split(u.group.snapshot.Splits)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	spans := slices.Concat(rests...)
+	if err := each(ctx, u.options.Workers, len(spans), func(ctx context.Context, i int) (err error) {
+		for s := spans[i]; len(s.from) > 0; {
+			s.from, err = u.read(ctx, s, chunk{}, u.options.ChunkBytes)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	x := &index{LogIndex: u.group.snapshot.Index, Chunks: inOrder(u.chunks)}
+	if err := x.check(); err != nil {
+		return nil, setback{fmt.Errorf("the state of replica %v/%d is wrong: %w", u.group.id, u.group.holding()[0], err)}
+	}
+	return x, nil
+}
+
+func (s span) split(keys [][]byte) (parts []span) {
+	for _, key := range keys {
+		if bytes.Compare(s.from, key) < 0 && (s.end == nil || bytes.Compare(key, s.end) < 0) {
+			parts, s.from = append(parts, span{s.from, key}), key
+		}
+	}
+	return append(parts, s)
+}
+
+// read adds the first chunk of a span. It returns where the rest begins, or nil if there is none or it has failed.
+func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int) (next []byte, err error) {
+	hash, _ := hex.DecodeString(path.Base(known.Object.Name))
+	page, err := u.cut.grid.Snapshot(ctx, &apiv1.SnapshotRequest{
+		Group: uint32(u.group.id), Replica: u.group.holding()[0], Cut: u.cut.number, Step: apiv1.SnapshotRequest_STEP_READ,
+		From: s.from, End: s.end, MaxBytes: uint32(maxBytes), KnownHash: hash, KnownVersion: known.Version,
+	})
+	if err != nil {
+		return nil, setback{err}
+	}
+	c, added := known, int64(0)
+	if !page.Unchanged {
+		if c, err = u.store(ctx, s.from, page.Pairs); err != nil {
+			return nil, err
+		}
+		added = c.Object.Bytes
+	}
+	if c.Version = page.Version; c.Bytes > 0 {
+		u.mu.Lock()
+		u.chunks, u.added = append(u.chunks, c), u.added+added
+		u.mu.Unlock()
+	}
+	if wasRead := !bytes.Equal(page.Version, known.Version); wasRead && u.pace != nil {
+		if err := u.pace.WaitN(ctx, min(c.Bytes, u.pace.Burst())); err != nil {
+			return nil, err
+		}
+	}
+	return page.Next, nil
+}
+
+func (u *upload) store(ctx context.Context, from, pairs []byte) (chunk, error) {
+	sums, claims, err := store.SumPage(pairs)
+	if err != nil || len(pairs) == 0 {
+		return chunk{}, err
+	}
+	o, err := writeObject(ctx, u.place, u.id, pairs)
+	return chunk{From: from, Object: o, Bytes: len(pairs), Sums: totalsOf(sums), Claims: totalsOf(claims)}, err
+}
+
+func (u *upload) finish(ctx context.Context, x *index) (Group, error) {
+	g := Group{Group: u.group.id}
+	for _, s := range u.group.snapshot.Spaces {
+		if x.Spaces = append(x.Spaces, serviceSpace{s.Service, s.Epoch, s.Move, store.SpaceID(s.Space)}); s.Move == 0 {
+			g.Services++
+		}
+	}
+	for _, c := range x.Chunks {
+		g.Bytes += int64(c.Bytes)
+	}
+	text, err := json.Marshal(x)
+	if err == nil {
+		g.Index, err = writeObject(ctx, u.place, u.id, text)
+	}
+	g.AddedBytes = u.added + g.Index.Bytes
+	return g, err
+}

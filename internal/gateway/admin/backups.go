@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/formats"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// Backup begins or records a backup. Package backup takes the steps between.
+func (s *Server) Backup(ctx context.Context, r *connect.Request[apiv1.BackupRequest]) (*connect.Response[apiv1.BackupResponse], error) {
+	response, err := command[apiv1.BackupResponse](ctx, s, &request.Command{Kind: &request.Command_Backup{Backup: r.Msg}})
+	if err == nil { // a gateway reaches only replicas of its own formats
+		response.Msg.Replicas, response.Msg.Formats = uint32(s.cfg.Replicas), formats.Current.String()
+	}
+	return response, err
+}
+
+// Snapshot passes one step on to a replica.
+func (s *Server) Snapshot(ctx context.Context, r *connect.Request[apiv1.SnapshotRequest]) (*connect.Response[apiv1.SnapshotResponse], error) {
+	in := r.Msg
+	if in.Group > uint32(grid.Registry) || in.Replica >= uint32(s.cfg.Replicas) {
+		return nil, invalid("the grid has no replica %d/%d", in.Group, in.Replica)
+	}
+	node := grid.NodeID{Group: grid.GroupID(in.Group), Index: uint16(in.Replica)}
+	q := &control.Question{Kind: &control.Question_Snapshot{Snapshot: in}}
+	if in.Step == apiv1.SnapshotRequest_STEP_CUT {
+		return respond(new(apiv1.SnapshotResponse), s.cut(ctx, node.Group, q))
+	}
+	timeout := queryTimeout
+	if in.Step == apiv1.SnapshotRequest_STEP_UNSPECIFIED || in.Step == apiv1.SnapshotRequest_STEP_RELEASE {
+		timeout = glanceTimeout
+	}
+	report, err := s.askNode(ctx, node, q, timeout)
+	switch {
+	case err != nil:
+		return nil, unavailable("replica %v has not answered", node)
+	case report.Error != "":
+		return nil, errorf(connect.CodeFailedPrecondition, "replica %v: %s", node, report.Error)
+	case report.Snapshot == nil:
+		return connect.NewResponse(new(apiv1.SnapshotResponse)), nil
+	}
+	return connect.NewResponse(report.Snapshot), nil
+}
+
+// cut refuses a number that the registry has not given out. The groups would pass it, and with it the cuts of later backups.
+func (s *Server) cut(ctx context.Context, group grid.GroupID, q *control.Question) error {
+	survey, err := s.survey(ctx, false, queryTimeout)
+	if err != nil {
+		return err
+	} else if cut := q.GetSnapshot().Cut; cut > survey.Backups.GetLastCut() {
+		return invalid("no backup has begun with cut %d", cut)
+	}
+	_, err = s.ask(ctx, group, q, queryTimeout)
+	return err
+}

@@ -1,0 +1,19 @@
+package host
+
+import apiv1 "meridian/api/v1"
+
+// ServiceSpaces says where the services are in the store, so that one can be found in a backup.
+func (h *Host) ServiceSpaces() (spaces []*apiv1.ServiceSpace) {
+	for s := range h.services {
+		if !s.deleted {
+			spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(s.id), Epoch: uint32(h.rows[s.id].Epoch), Space: uint64(s.space)})
+		}
+	}
+	for _, move := range inOrder(h.arrivals) {
+		spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(h.arrivals[move].service.id), Move: uint64(move)})
+	}
+	for _, move := range inOrder(h.oldCopies) {
+		spaces = append(spaces, &apiv1.ServiceSpace{Move: uint64(move), Space: uint64(h.oldCopies[move].space)})
+	}
+	return spaces
+}

@@ -1,0 +1,68 @@
+package registry
+
+import (
+	"cmp"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// backup numbers a cut, or records a backup. A cut is numbered only after its backup has begun, so it comes after every call
+// that had been confirmed by then.
+func (r *Registry) backup(c *request.Command, q *apiv1.BackupRequest) (*apiv1.BackupResponse, error) {
+	finished, maxAge := q.GetFinish(), q.MaxAge.AsDuration()
+	switch {
+	case len(q.GetBegin()) > maxNameBytes || len(finished.GetId()) > maxNameBytes:
+		return nil, invalid("the name of a grid or a backup has at most %d bytes", maxNameBytes)
+	case maxAge < 0 || finished != nil && !finished.Began.IsValid():
+		return nil, invalid("a backup has a valid time, and its greatest age is not negative")
+	case q.GetBegin() != "" && r.state.Rollout.GetHoldsMoves():
+		return nil, conflict("a rollout is under way: take the backup when it has ended")
+	}
+	r.state.Backups = cmp.Or(r.state.Backups, new(apiv1.BackupStatus))
+	s := r.state.Backups
+	if q.MaxAge != nil && maxAge != s.MaxAge.AsDuration() {
+		if s.MaxAge, s.WatchedSince = q.MaxAge, cmp.Or(s.WatchedSince, r.now()); maxAge == 0 {
+			s.MaxAge, s.WatchedSince = nil, nil
+		}
+		r.audit(c, 0, "watch-backups", "at most %v old", maxAge)
+	}
+	if q.GetBegin() != "" {
+		s.Grid, s.LastCut = cmp.Or(s.Grid, q.GetBegin()), s.LastCut+1
+		r.audit(c, 0, "begin-backup", "cut %d", s.LastCut)
+	} else if finished != nil {
+		s.Last = finished
+		r.audit(c, 0, "finish-backup", "%s", finished.Id)
+	}
+	response := &apiv1.BackupResponse{Status: s, Now: r.now()}
+	response.Groups, response.Retired = r.Membership()
+	return response, nil
+}
+
+// Membership returns the groups that are part of the grid, and those that have been.
+func (r *Registry) Membership() (groups, retired []uint32) {
+	for _, g := range r.state.Groups {
+		if g.Retired {
+			retired = append(retired, g.Id)
+		} else {
+			groups = append(groups, g.Id)
+		}
+	}
+	return groups, retired
+}
+
+// Restored forgets what was true only of the old grid's machines and keys: see machine.Restored.
+func (r *Registry) Restored() {
+	r.state.Replicas, r.state.Rollout = nil, nil
+	r.state.DirectoryVersion++
+	var tokens []string
+	for t := range each[apiv1.Token](r.shelf, key(tokenKeys), nil) {
+		tokens = append(tokens, t.Id)
+	}
+	for _, id := range tokens {
+		r.shelf.delete(named(tokenKeys, id))
+		r.shelf.delete(named(revokedKeys, id))
+	}
+	r.state.Tokens = 0
+	r.audit(new(request.Command), 0, "restore", "the grid was restored to this moment, and all its tokens ended")
+}
