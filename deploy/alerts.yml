@@ -174,3 +174,11 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.instance }} isn't hearing from the registry"
           description: "It may still accept tokens that have been revoked since."
+
+      - alert: MeridianBackupOverdue
+        expr: max(meridian_grid_backup_overdue) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The last backup is too old"
+          description: "`meridian status` says how old. Read the log of `meridian backup`, or start it again."

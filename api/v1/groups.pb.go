@@ -275,6 +275,7 @@ type StatusResponse struct {
 	Refusing       []string               `protobuf:"bytes,41,rep,name=refusing,proto3" json:"refusing,omitempty"`                                    // the lines of all groups
 	RegistrySilent bool                   `protobuf:"varint,42,opt,name=registry_silent,json=registrySilent,proto3" json:"registry_silent,omitempty"` // it has not answered in time, so the moves and the autopilot are unknown, and the services may be miscounted
 	Rollout        string                 `protobuf:"bytes,100,opt,name=rollout,proto3" json:"rollout,omitempty"`                                     // describes the one that is under way, if any
+	Backups        *BackupStatus          `protobuf:"bytes,340,opt,name=backups,proto3" json:"backups,omitempty"`                                     // unset if none was ever begun
 	Zones          []*ZoneStatus          `protobuf:"bytes,360,rep,name=zones,proto3" json:"zones,omitempty"`                                         // by name: those of the replicas that have answered
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -385,6 +386,13 @@ func (x *StatusResponse) GetRollout() string {
 		return x.Rollout
 	}
 	return ""
+}
+
+func (x *StatusResponse) GetBackups() *BackupStatus {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
 }
 
 func (x *StatusResponse) GetZones() []*ZoneStatus {
@@ -2198,11 +2206,11 @@ var File_api_v1_groups_proto protoreflect.FileDescriptor
 
 const file_api_v1_groups_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/v1/groups.proto\x12\vmeridian.v1\x1a\x12api/v1/moves.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"_\n" +
+	"\x13api/v1/groups.proto\x12\vmeridian.v1\x1a\x14api/v1/backups.proto\x1a\x12api/v1/moves.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"_\n" +
 	"\rStatusRequest\x12,\n" +
 	"\x03now\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12 \n" +
 	"\vprove_disks\x18\xe8\x02 \x01(\bR\n" +
-	"proveDisks\"\xb9\x03\n" +
+	"proveDisks\"\xef\x03\n" +
 	"\x0eStatusResponse\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.meridian.v1.GroupStatusR\x06groups\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -2214,7 +2222,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\tcondition\x18( \x01(\x0e2\x16.meridian.v1.ConditionR\tcondition\x12\x1a\n" +
 	"\brefusing\x18) \x03(\tR\brefusing\x12'\n" +
 	"\x0fregistry_silent\x18* \x01(\bR\x0eregistrySilent\x12\x18\n" +
-	"\arollout\x18d \x01(\tR\arollout\x12.\n" +
+	"\arollout\x18d \x01(\tR\arollout\x124\n" +
+	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12.\n" +
 	"\x05zones\x18\xe8\x02 \x03(\v2\x17.meridian.v1.ZoneStatusR\x05zones\"m\n" +
 	"\n" +
 	"ZoneStatus\x12\x12\n" +
@@ -2443,42 +2452,44 @@ var file_api_v1_groups_proto_goTypes = []any{
 	(*SetModuleBudgetResponse)(nil), // 30: meridian.v1.SetModuleBudgetResponse
 	nil,                             // 31: meridian.v1.Refusals.ByCauseEntry
 	(*timestamppb.Timestamp)(nil),   // 32: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 33: google.protobuf.Duration
-	(*PlanResponse)(nil),            // 34: meridian.v1.PlanResponse
+	(*BackupStatus)(nil),            // 33: meridian.v1.BackupStatus
+	(*durationpb.Duration)(nil),     // 34: google.protobuf.Duration
+	(*PlanResponse)(nil),            // 35: meridian.v1.PlanResponse
 }
 var file_api_v1_groups_proto_depIdxs = []int32{
 	32, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
 	6,  // 1: meridian.v1.StatusResponse.groups:type_name -> meridian.v1.GroupStatus
 	0,  // 2: meridian.v1.StatusResponse.condition:type_name -> meridian.v1.Condition
-	5,  // 3: meridian.v1.StatusResponse.zones:type_name -> meridian.v1.ZoneStatus
-	0,  // 4: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
-	7,  // 5: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	8,  // 6: meridian.v1.GroupStatus.load:type_name -> meridian.v1.GroupLoad
-	11, // 7: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
-	1,  // 8: meridian.v1.GroupStatus.problems:type_name -> meridian.v1.Problem
-	9,  // 9: meridian.v1.GroupLoad.waiting_memory:type_name -> meridian.v1.Usage
-	9,  // 10: meridian.v1.GroupLoad.record_memory:type_name -> meridian.v1.Usage
-	9,  // 11: meridian.v1.GroupLoad.unanswered_calls:type_name -> meridian.v1.Usage
-	33, // 12: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
-	10, // 13: meridian.v1.GroupLoad.refused:type_name -> meridian.v1.Refusals
-	9,  // 14: meridian.v1.GroupLoad.module_memory:type_name -> meridian.v1.Usage
-	31, // 15: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry
-	33, // 16: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
-	2,  // 17: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
-	14, // 18: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
-	9,  // 19: meridian.v1.ServiceLoad.waiting_memory:type_name -> meridian.v1.Usage
-	9,  // 20: meridian.v1.ServiceLoad.record_memory:type_name -> meridian.v1.Usage
-	33, // 21: meridian.v1.ServiceLoad.wait:type_name -> google.protobuf.Duration
-	10, // 22: meridian.v1.ServiceLoad.refused:type_name -> meridian.v1.Refusals
-	17, // 23: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
-	18, // 24: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
-	34, // 25: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
-	18, // 26: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	33, // 3: meridian.v1.StatusResponse.backups:type_name -> meridian.v1.BackupStatus
+	5,  // 4: meridian.v1.StatusResponse.zones:type_name -> meridian.v1.ZoneStatus
+	0,  // 5: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
+	7,  // 6: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	8,  // 7: meridian.v1.GroupStatus.load:type_name -> meridian.v1.GroupLoad
+	11, // 8: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
+	1,  // 9: meridian.v1.GroupStatus.problems:type_name -> meridian.v1.Problem
+	9,  // 10: meridian.v1.GroupLoad.waiting_memory:type_name -> meridian.v1.Usage
+	9,  // 11: meridian.v1.GroupLoad.record_memory:type_name -> meridian.v1.Usage
+	9,  // 12: meridian.v1.GroupLoad.unanswered_calls:type_name -> meridian.v1.Usage
+	34, // 13: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
+	10, // 14: meridian.v1.GroupLoad.refused:type_name -> meridian.v1.Refusals
+	9,  // 15: meridian.v1.GroupLoad.module_memory:type_name -> meridian.v1.Usage
+	31, // 16: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry
+	34, // 17: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
+	2,  // 18: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
+	14, // 19: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
+	9,  // 20: meridian.v1.ServiceLoad.waiting_memory:type_name -> meridian.v1.Usage
+	9,  // 21: meridian.v1.ServiceLoad.record_memory:type_name -> meridian.v1.Usage
+	34, // 22: meridian.v1.ServiceLoad.wait:type_name -> google.protobuf.Duration
+	10, // 23: meridian.v1.ServiceLoad.refused:type_name -> meridian.v1.Refusals
+	17, // 24: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
+	18, // 25: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
+	35, // 26: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
+	18, // 27: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_groups_proto_init() }
@@ -2486,6 +2497,7 @@ func file_api_v1_groups_proto_init() {
 	if File_api_v1_groups_proto != nil {
 		return
 	}
+	file_api_v1_backups_proto_init()
 	file_api_v1_moves_proto_init()
 	file_api_v1_groups_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_v1_groups_proto_msgTypes[9].OneofWrappers = []any{}

@@ -72,6 +72,19 @@ func (m *Manifest) Total() (total Group) {
 	return total
 }
 
+// GroupNumbers returns how many numbers the grid had given its groups. Those of retired ones stay taken.
+func (m *Manifest) GroupNumbers() (n int) {
+	for _, g := range m.Groups {
+		if g.Group != grid.Registry {
+			n = int(g.Group) + 1
+		}
+	}
+	for _, g := range m.Retired {
+		n = max(n, int(g)+1)
+	}
+	return n
+}
+
 // An envelope is a manifest as it is stored. The checksum is of the manifest without white space.
 type envelope struct {
 	Format   int             `json:"format"`
@@ -161,7 +174,10 @@ func List(ctx context.Context, p place.Place) ([]Entry, error) {
 		}
 		return nil
 	})
-	return slices.DeleteFunc(entries, func(e Entry) bool { return e.ID == "" }), err
+	if err == nil && slices.Contains(entries, Entry{}) { // whatever has pruned that may have added others
+		return List(ctx, p)
+	}
+	return entries, err
 }
 
 // Find returns the backup with an ID or a number, or for "" the newest. It never takes an older one in place of one that is damaged.
@@ -171,14 +187,24 @@ func Find(ctx context.Context, p place.Place, id string) (*Manifest, error) {
 		return nil, err
 	}
 	for _, o := range slices.Backward(ids) {
-		if id == "" || id == o.Name || strings.TrimLeft(id, "0") == fmt.Sprint(numberOf(o.Name)) {
+		if Matches(o.Name, id) {
 			return readManifest(ctx, p, manifestFolder, o.Name)
 		}
 	}
-	if len(ids) == 0 {
-		return nil, fmt.Errorf("there is no finished backup in %v", p)
+	return nil, NotFound(p, id)
+}
+
+// Matches reports whether an operator's choice names a backup: by its ID, or its number. An empty choice names all.
+func Matches(id, choice string) bool {
+	return choice == "" || choice == id || strings.TrimLeft(choice, "0") == strconv.Itoa(numberOf(id))
+}
+
+// NotFound is the error for a choice that names no backup.
+func NotFound(p place.Place, choice string) error {
+	if choice == "" {
+		return fmt.Errorf("there is no finished backup in %v", p)
 	}
-	return nil, fmt.Errorf("there is no backup %q in %v", id, p)
+	return fmt.Errorf("there is no finished backup %q in %v", choice, p)
 }
 
 var idPattern = regexp.MustCompile(`^\d{8}-\d{8}T\d{6}Z-\w+$`)

@@ -78,7 +78,7 @@ func Prune(ctx context.Context, p place.Place, keep int, now time.Time) (done Pr
 	if err != nil {
 		return done, err
 	} else if len(entries) == 0 {
-		return done, fmt.Errorf("there is no finished backup in %v", p)
+		return done, NotFound(p, "")
 	}
 	for _, e := range slices.Backward(entries) {
 		if keep > 0 {

@@ -25,8 +25,9 @@ import (
 
 const announceTimeout = 30 * time.Second
 
-func provisionCommand() *cobra.Command {
-	var spec provision.Spec
+func provisionCommand() *cobra.Command { return provisionCommandFor(new(provision.Spec)) }
+
+func provisionCommandFor(spec *provision.Spec) *cobra.Command {
 	var hosts hostFlags
 	cmd := &cobra.Command{
 		Use:   "provision",
@@ -54,7 +55,7 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 				return err
 			}
 			defer unlock()
-			plan, err := provision.Create(gridDir(cmd), spec)
+			plan, err := provision.Create(gridDir(cmd), *spec)
 			if err != nil {
 				return adviseOnZones(err)
 			}

@@ -48,6 +48,9 @@ func sections() []section {
 			rolloutCommand(), restartCommand(), canStopCommand(), replaceCommand(), addGroupCommand(),
 			drainCommand(), retireCommand(), trustDisksCommand(), tenantCommand(), tokenCommand(), auditCommand(),
 		}},
+		{"Back up:", []*cobra.Command{
+			backupCommand(), restoreCommand(),
+		}},
 		{"Measure and test:", []*cobra.Command{
 			benchCommand(), simCommand(),
 		}},

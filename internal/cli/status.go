@@ -125,6 +125,7 @@ func writeGrid(w io.Writer, s *apiv1.StatusResponse) {
 	if s.Rollout != "" {
 		writeLines(w, "Rollout", []string{s.Rollout})
 	}
+	writeLines(w, "Backups", backupLines(s.Backups))
 	writeLines(w, "Zones", zoneLines(s.Zones))
 	writeLines(w, "Waiting", s.Stuck)
 	writeLines(w, "Refused", s.Refusing)

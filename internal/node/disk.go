@@ -39,13 +39,13 @@ func Found(folder topology.Folder, config *topology.Config) error {
 	if err := marks.claim(); err != nil {
 		return err
 	}
-	if err := replica.Format(replicaConfig(folder, config)); err != nil {
+	if err := format(folder, config); err != nil {
 		return err
 	}
 	if err := marks.write(marks.folders()...); err != nil {
 		return err
 	}
-	return topology.RemoveFile(permit)
+	return errors.Join(topology.RemoveFile(permit), os.RemoveAll(folder.Path(restoredFolder)))
 }
 
 // spendPermit makes sure that a replica which takes part in its group can't be founded afterwards.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 
@@ -39,7 +40,7 @@ func (s *Server) Snapshot(ctx context.Context, r *connect.Request[apiv1.Snapshot
 	report, err := s.askNode(ctx, node, q, timeout)
 	switch {
 	case err != nil:
-		return nil, unavailable("replica %v has not answered", node)
+		return nil, errorf(connect.CodeFailedPrecondition, "replica %v has not answered", node)
 	case report.Error != "":
 		return nil, errorf(connect.CodeFailedPrecondition, "replica %v: %s", node, report.Error)
 	case report.Snapshot == nil:
@@ -56,6 +57,8 @@ func (s *Server) cut(ctx context.Context, group grid.GroupID, q *control.Questio
 	} else if cut := q.GetSnapshot().Cut; cut > survey.Backups.GetLastCut() {
 		return invalid("no backup has begun with cut %d", cut)
 	}
-	_, err = s.ask(ctx, group, q, queryTimeout)
-	return err
+	if _, err = s.ask(ctx, group, q, queryTimeout); err != nil {
+		return connect.NewError(connect.CodeFailedPrecondition, errors.Unwrap(err)) // its backup needs another cut
+	}
+	return nil
 }

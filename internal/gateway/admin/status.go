@@ -88,6 +88,7 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 	}
 	status := health.Judge(observed, survey)
 	status.Rollout = <-rollout
+	status.Backups = health.JudgeBackups(survey.GetBackups(), s.cfg.Router.Now())
 	return connect.NewResponse(s.censorStatus(ctx, status)), nil
 }
 

@@ -43,7 +43,8 @@ type Options struct {
 	Replicas int // in each group and in the registry; default 7
 	Gateways int // default 1
 
-	OldDisks *int // see provision.Spec
+	OldDisks *int                        // see provision.Spec
+	Furnish  func(*provision.Plan) error `json:"-"` // likewise. With it, Dir must not hold a grid
 	// Zones and LeaderZone are LocalZones and LeaderZone in provision.Zoning.
 	Zones      int
 	LeaderZone string

@@ -102,7 +102,7 @@ func awaitRest(ctx context.Context, nodes []*Node) error {
 
 func (g *Grid) provision() (err error) {
 	o := g.options
-	if provision.Exists(o.Dir) {
+	if provision.Exists(o.Dir) && o.Furnish == nil {
 		if g.plan, err = provision.Open(o.Dir); err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func (g *Grid) provision() (err error) {
 	}
 	host, port := chooseAddress()
 	g.plan, err = provision.Create(o.Dir, provision.Spec{
-		Groups: cmp.Or(o.Groups, 3), Replicas: cmp.Or(o.Replicas, 7), OldDisks: o.OldDisks,
+		Groups: cmp.Or(o.Groups, 3), Replicas: cmp.Or(o.Replicas, 7), OldDisks: o.OldDisks, Furnish: o.Furnish,
 		Hosts: []string{host}, Gateways: slices.Repeat([]string{host}, cmp.Or(o.Gateways, 1)),
 		Settings: provision.Settings{
 			Port: port, PublicPort: firstPort, AdminHost: host,

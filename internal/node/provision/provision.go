@@ -87,6 +87,8 @@ type Spec struct {
 	// grid. It is off because each host then needs the authority's keys. Turn it on for benchmarks alone. See
 	// journal/playing-on-many-hosts.md.
 	NoFolders bool
+	// Furnish, if set, adds to the nodes' folders. There is no grid unless it succeeds.
+	Furnish func(*Plan) error
 	Settings
 }
 
@@ -150,6 +152,11 @@ func Create(dir string, s Spec) (*Plan, error) {
 	}
 	if !s.NoFolders {
 		if err := p.WriteFolders(p.Grid.Members); err != nil {
+			return nil, err
+		}
+	}
+	if s.Furnish != nil {
+		if err := s.Furnish(p); err != nil {
 			return nil, err
 		}
 	}

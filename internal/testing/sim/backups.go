@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	apiv1 "meridian/api/v1"
@@ -25,10 +22,13 @@ import (
 // backups is the operator's `meridian backup`, with the real code of package backup. It is a backup.Grid.
 type backups struct {
 	s     *simulation
-	place memoryPlace
+	place *place.Memory
 	until time.Duration // after which it asks the grid nothing more
 	tries int
 	last  *takenBackup
+
+	onRead    func(*member) // may be nil
+	restoreOn build
 }
 
 // A takenBackup is a finished one, with what had been confirmed when it began.
@@ -37,7 +37,7 @@ type takenBackup struct {
 	outcomes, services, moves int
 }
 
-func (s *simulation) newBackups() *backups { return &backups{s: s, place: memoryPlace{}} }
+func (s *simulation) newBackups() *backups { return &backups{s: s, place: new(place.Memory)} }
 
 // takeDuring lets time pass, and takes backups meanwhile. Faults may keep any of them from finishing.
 func (b *backups) takeDuring(d time.Duration) {
@@ -100,6 +100,9 @@ func (b *backups) Snapshot(ctx context.Context, q *apiv1.SnapshotRequest) (*apiv
 		if leader := g.leader(); toLeader && leader != nil {
 			m = leader
 		}
+		if b.onRead != nil && q.Step == apiv1.SnapshotRequest_STEP_READ {
+			b.onRead(m)
+		}
 		report := m.ask(&control.Question{Kind: &control.Question_Snapshot{Snapshot: q}})
 		if toLeader { // so that the other groups often hear of the cut from this one
 			_ = b.Sleep(ctx, b.s.Between(time.Millisecond, 100*time.Millisecond))
@@ -149,6 +152,7 @@ func (s *simulation) format(m *member) error {
 		return replica.Format(m.config())
 	}
 	g := b.last.Groups[slices.IndexFunc(b.last.Groups, func(g backup.Group) bool { return g.Group == m.id.Group })]
+	m.installed.build = b.restoreOn
 	index, err := backup.Restore(context.Background(), b.place, b.last.Manifest, g, m.config(), s.TrueTime())
 	if err != nil {
 		return err
@@ -210,35 +214,4 @@ func (s *simulation) resolves(c *service) (known bool) {
 		return unless(report.GetRows() != nil, "the registry resolves no address")
 	})
 	return known
-}
-
-// A memoryPlace is a place.Place. It may be read from several goroutines.
-type memoryPlace map[string][]byte
-
-func (memoryPlace) String() string { return "memory" }
-
-func (p memoryPlace) Put(_ context.Context, name string, data []byte) error {
-	p[name] = data
-	return nil
-}
-
-func (p memoryPlace) Get(_ context.Context, name string) ([]byte, error) {
-	if data, ok := p[name]; ok {
-		return data, nil
-	}
-	return nil, fs.ErrNotExist
-}
-
-func (p memoryPlace) List(_ context.Context, folder string) (objects []place.Object, _ error) {
-	for _, name := range slices.Sorted(maps.Keys(p)) {
-		if strings.HasPrefix(name, folder+"/") {
-			objects = append(objects, place.Object{Name: name, Bytes: int64(len(p[name]))})
-		}
-	}
-	return objects, nil
-}
-
-func (p memoryPlace) Delete(_ context.Context, name string) error {
-	delete(p, name)
-	return nil
 }

@@ -106,6 +106,7 @@ func (s *simulation) boot() {
 	}
 	for i := range s.setup.gateways {
 		g := &gateway{id: grid.NodeID{Group: grid.Gateways, Index: uint16(i)}}
+		g.installed.build = s.registry.members[0].installed.build
 		s.gateways = append(s.gateways, g)
 		s.startGateway(g)
 	}

@@ -1,6 +1,11 @@
 package main
 
 var mutants = []mutant{
+	{"frames-carry-no-cut", []edit{{
+		"internal/replica/streamsender.go",
+		"	c.hearOfCut(h.Cut)\n",
+		"",
+	}}},
 	{"skip-fsync", []edit{{
 		"internal/storage/wal/disk.go",
 		"	if err := d.writeDurably(d.tail, buf[:b.size], b.offset); err != nil {",

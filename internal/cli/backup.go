@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/backup"
+	"meridian/internal/backup/place"
+)
+
+const (
+	defaultBackupRate = 256 << 20
+	// backupRetry is the longest that a schedule waits after a backup has failed.
+	backupRetry = time.Minute
+	// backupGrace is added to two intervals of a schedule, for the age at which the last backup is overdue.
+	backupGrace = 10 * time.Minute
+)
+
+// A backupJob is what the flags of the backup command ask for.
+type backupJob struct {
+	backup.Options
+	every, maxAge time.Duration
+	keep          int
+}
+
+func backupCommand() *cobra.Command {
+	job := backupJob{Options: backup.Options{BytesPerSecond: defaultBackupRate}}
+	cmd := &cobra.Command{
+		Use:   "backup PLACE",
+		Short: "Copy the whole running grid, as of one moment, to a folder or to S3",
+		Long: `Backup copies data, code, timers, sessions, calls on their way, moves and tenants, while
+the grid runs. Every call that was confirmed before it began is in it. It stores only what
+has changed since the last backup in PLACE. Every group must be up.
+
+PLACE is a folder on this machine, or s3://BUCKET/PREFIX. For S3, set AWS_ENDPOINT_URL,
+AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. A backup holds every tenant's data, and is
+not encrypted. docs/backups.md has the rest.`,
+		Example: `  meridian backup /backups/grid
+  meridian backup s3://backups/grid --every 1h --keep 48
+  meridian backup list /backups/grid`,
+		Args: arguments("PLACE"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			f := cmd.Flags()
+			if f.Changed("every") && job.every < time.Second || f.Changed("keep") && job.keep < 1 || job.maxAge < 0 {
+				return misuse(cmd, errors.New("--every is at least 1s, --keep at least 1, and --max-age not negative"))
+			}
+			to, err := place.Open(args[0])
+			if err != nil {
+				return err
+			}
+			return online(func(ctx context.Context, r *remote, _ []string) error { return job.run(ctx, r, to) })(cmd, args)
+		},
+	}
+	f := cmd.Flags()
+	f.DurationVar(&job.every, "every", 0, "keep running, and take a backup this often")
+	f.IntVar(&job.keep, "keep", 0, "after each backup, prune all but so many")
+	f.DurationVar(&job.maxAge, "max-age", 0, "have status warn when the last backup is older; 0 ends that (default with --every: twice that, and 10m)")
+	// Gains a backup that no damage to earlier ones can reach. Off, since it stores everything again. Turn it on now and then if the
+	// place is never verified. See journal/backups.md.
+	f.BoolVar(&job.Full, "full", false, "share nothing with earlier backups")
+	f.Var((*sizeFlag)(&job.BytesPerSecond), "rate", "bytes a second to read from each group; 0 for no limit")
+	cmd.AddCommand(backupListCommand(), backupVerifyCommand(), backupPruneCommand())
+	return cmd
+}
+
+func (j backupJob) run(ctx context.Context, r *remote, to place.Place) error {
+	g := backedUp{remote: r}
+	if r.cmd.Flags().Changed("max-age") {
+		g.maxAge = durationpb.New(j.maxAge)
+	} else if j.every > 0 {
+		g.maxAge = durationpb.New(2*j.every + backupGrace)
+	}
+	j.Note = func(err error) { r.note("Trying again: %v", err) }
+	for {
+		began, wait := time.Now(), j.every
+		if err := j.once(ctx, g, to); j.every == 0 {
+			return err
+		} else if err != nil && ctx.Err() == nil {
+			r.note("The backup has failed, and will be tried again: %v", err)
+			began, wait = time.Now(), min(wait, backupRetry)
+		}
+		if pause(ctx, wait-time.Since(began)) != nil {
+			return nil
+		}
+	}
+}
+
+func (j backupJob) once(ctx context.Context, g backedUp, to place.Place) error {
+	began := time.Now()
+	m, err := backup.Take(ctx, g, to, j.Options)
+	if m == nil && ctx.Err() != nil {
+		return advise(errors.New("the backup was interrupted"), `"meridian backup prune" frees what it has written.`)
+	} else if err != nil {
+		return err
+	}
+	total := m.Total()
+	err = report(g.cmd, summarize(backup.Entry{ID: m.ID, Manifest: m}), "Backup %s has %s and %s. It added %s to %s, in %s.",
+		m.ID, counted(total.Services, "service"), sizeText(total.Bytes), sizeText(total.AddedBytes), printable(to.String()), durationText(time.Since(began)))
+	if err != nil || j.keep == 0 {
+		return err
+	}
+	pruned, err := backup.Prune(ctx, to, j.keep, time.Now())
+	if err != nil {
+		return fmt.Errorf("backup %s is whole, but pruning has failed: %w", m.ID, err)
+	}
+	g.note("%s", prunedText(pruned))
+	return nil
+}
+
+// backedUp is a backup.Grid.
+type backedUp struct {
+	*remote
+	maxAge *durationpb.Duration // or nil
+}
+
+func (g backedUp) Backup(ctx context.Context, q *apiv1.BackupRequest) (*apiv1.BackupResponse, error) {
+	q.MaxAge = g.maxAge
+	return ask(ctx, g.remote, g.api.Backup, q)
+}
+
+// Snapshot rides out the loss of a gateway, but not that of a replica: the backup has another.
+func (g backedUp) Snapshot(ctx context.Context, q *apiv1.SnapshotRequest) (*apiv1.SnapshotResponse, error) {
+	return ask(ctx, g.remote, g.api.Snapshot, q)
+}
+
+func (backedUp) Sleep(ctx context.Context, d time.Duration) error { return pause(ctx, d) }
+
+// backupLines are for status.
+func backupLines(s *apiv1.BackupStatus) (lines []string) {
+	if last := s.GetLast(); last != nil {
+		lines = append(lines, printable(fmt.Sprintf("the last, %s, began %s ago", last.Id, durationText(max(0, time.Since(last.Began.AsTime()))))))
+	}
+	if s.GetOverdue() {
+		lines = append(lines, fmt.Sprintf("OVERDUE: there should be one that is at most %v old", s.MaxAge.AsDuration()))
+	}
+	return lines
+}

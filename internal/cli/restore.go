@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"meridian/internal/backup"
+	"meridian/internal/backup/place"
+	"meridian/internal/node"
+	"meridian/internal/node/localgrid"
+	"meridian/internal/node/provision"
+)
+
+func restoreCommand() *cobra.Command {
+	var id string
+	var spec provision.Spec
+	var local localgrid.Options
+	elsewhere := provisionCommandFor(&spec)
+	cmd := &cobra.Command{
+		Use:   "restore PLACE",
+		Short: "Make a new grid from a backup, with every service at its own address",
+		Long: `Restore makes a grid in --dir, which must not hold one. It has every call that was confirmed
+before the backup began, once. Timers, moves and calls between services go on from there.
+
+Without hosts, it starts the grid on this machine. With them, it writes the nodes' folders
+as "meridian provision" does, with their data in them.
+
+The grid has new keys, so every client needs a new token. Stop the old grid first.`,
+		Example: `  meridian restore /backups/grid --dir restored
+  meridian restore s3://backups/grid --id 12 --dir grid --hosts-file hosts --gateway-hosts gw1,gw2`,
+		Args: arguments("PLACE"),
+		RunE: onPlace(func(cmd *cobra.Command, from place.Place) error {
+			f := cmd.Flags()
+			onHosts := f.Changed("hosts") || f.Changed("hosts-file")
+			if err := checkRestoreFlags(cmd, elsewhere, onHosts); err != nil {
+				return misuse(cmd, err)
+			} else if provision.Exists(gridDir(cmd)) {
+				return advise(fmt.Errorf("%s already holds a grid, and a restore never overwrites one", gridDir(cmd)),
+					`Name an empty folder with --dir. If that grid is a restored one, "meridian up" starts it.`)
+			}
+			m, err := backup.Find(cmd.Context(), from, id)
+			if err != nil {
+				return adviseOnDamage(err)
+			}
+			if spec.Groups = m.GroupNumbers(); !f.Changed("replicas") {
+				spec.Replicas = m.Replicas
+			}
+			spec.Furnish = func(plan *provision.Plan) error {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Restoring %s and %s from backup %s, which began at %s.\n",
+					counted(m.Total().Services, "service"), sizeText(m.Total().Bytes), m.ID, timeText(m.Began))
+				return node.Restore(cmd.Context(), plan, from, m)
+			}
+			if onHosts {
+				return adviseOnDamage(elsewhere.RunE(cmd, nil))
+			}
+			local.Dir, local.Groups, local.Replicas, local.OldDisks, local.Furnish = gridDir(cmd), spec.Groups, spec.Replicas, spec.OldDisks, spec.Furnish
+			if local.Port, local.Partly = gatewayPort, true; f.Changed("port") {
+				local.Port = spec.Port
+			}
+			if !f.Changed("timeout") { // the wait for the nodes includes the copying
+				cobra.CheckErr(f.Set("timeout", (localTimeout + time.Duration(m.Total().Bytes/slowestRestore)*time.Second).String()))
+			}
+			return adviseOnDamage(up(cmd, local))
+		}),
+	}
+	f := cmd.Flags()
+	addBackupIDFlag(cmd, &id)
+	f.IntVar(&local.Gateways, "gateways", 1, "gateways of a grid on this machine")
+	f.BoolVar(&local.Detach, "detach", true, "leave a grid on this machine running, and return")
+	elsewhere.Flags().VisitAll(func(flag *pflag.Flag) {
+		if flag.Name != "groups" {
+			f.AddFlag(flag)
+		}
+	})
+	f.Lookup("replicas").DefValue = "as many as it had"
+	f.Lookup("port").Usage += ". On this machine: the gateway's, as for up"
+	return cmd
+}
+
+// slowestRestore is in bytes a second.
+const slowestRestore = 1 << 20
+
+// checkRestoreFlags refuses a flag that would have no effect.
+func checkRestoreFlags(cmd, elsewhere *cobra.Command, onHosts bool) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		switch n, _ := cmd.Flags().GetInt(flag.Name); {
+		case (flag.Name == "replicas" || flag.Name == "gateways") && n < 1:
+			err = fmt.Errorf("--%s must be at least 1", flag.Name)
+		case flag.Name == "endpoint":
+			err = errors.New("a restore makes a new grid in --dir, and takes no --endpoint")
+		case onHosts && (flag.Name == "gateways" || flag.Name == "detach"):
+			err = fmt.Errorf("--%s is for a grid on this machine, and you have named hosts", flag.Name)
+		case !onHosts && elsewhere.Flags().Lookup(flag.Name) != nil && !slices.Contains([]string{"replicas", "old-disks", "port"}, flag.Name):
+			err = fmt.Errorf("--%s needs --hosts or --hosts-file", flag.Name)
+		}
+	})
+	return err
+}
+
+func adviseOnDamage(err error) error {
+	if errors.Is(err, backup.ErrDamaged) {
+		return advise(err, `"meridian backup verify" shows which backups are whole. Name one with --id.`)
+	}
+	return err
+}

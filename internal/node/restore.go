@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"meridian/internal/backup"
+	"meridian/internal/backup/place"
+	"meridian/internal/identity/topology"
+	"meridian/internal/node/provision"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/replica"
+)
+
+// A restored grid is a new one, with keys of its own, whose replicas are founded on their groups' states. Until then each has
+// that state in its node's folder, so that it travels with the folder. The founder's permit then holds the state's log index.
+const restoredFolder = "restored"
+
+// Restore gives the folders of a new plan the states of a backup. It is a provision.Spec's Furnish.
+func Restore(ctx context.Context, plan *provision.Plan, from place.Place, m *backup.Manifest) error {
+	at := grid.Time(time.Now().UnixNano())
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(4)
+	for _, g := range m.Groups {
+		all.Go(func() error { return restoreGroup(ctx, plan, from, m, g, at) })
+	}
+	err := all.Wait()
+	for _, member := range plan.Grid.Members {
+		if folder := plan.Folder(member.ID()); err != nil {
+			_ = os.RemoveAll(folder.Path(restoredFolder)) // the rest is as any interrupted provisioning leaves it
+		} else if len(m.Retired) > 0 {
+			err = noteRetired(folder, member.Node.Group, m.Retired)
+		}
+	}
+	return err
+}
+
+func noteRetired(folder topology.Folder, own grid.GroupID, retired []uint32) error {
+	if slices.Contains(retired, uint32(own)) {
+		return topology.WriteFile(folder.Path(topology.RetiredFile), nil)
+	}
+	return topology.WriteSealed(folder.Path(topology.RetiredGroupsFile), retired)
+}
+
+func restoreGroup(ctx context.Context, plan *provision.Plan, from place.Place, m *backup.Manifest, g backup.Group, at grid.Time) error {
+	members := plan.Grid.Group(g.Group)
+	first := plan.Folder(members[0].ID())
+	config := replicaConfig(first, plan.Config(members[0]))
+	config.FS, config.Dir = vfs.Default, first.Path(restoredFolder)
+	index, err := backup.Restore(ctx, from, m, g, config, at)
+	for i := 0; i < len(members) && err == nil; i++ {
+		folder := plan.Folder(members[i].ID())
+		if err = topology.WriteSealed(folder.Path(topology.FounderFile), index); err == nil && i > 0 {
+			err = cloneState(config.Dir, folder.Path(restoredFolder), true)
+		}
+	}
+	return err
+}
+
+// cloneState gives one folder the state that is in another, all or nothing. Tables never change, so they may be shared.
+func cloneState(from, to string, share bool) error {
+	from, to = filepath.Join(from, replica.StateFolder), filepath.Join(to, replica.StateFolder)
+	partial := to + ".partial"
+	files, err := os.ReadDir(from)
+	if err = errors.Join(err, os.MkdirAll(partial, 0o700)); err != nil {
+		return err
+	}
+	for _, file := range files {
+		clone := vfs.Copy
+		if share && strings.HasSuffix(file.Name(), ".sst") {
+			clone = vfs.LinkOrCopy
+		}
+		if err := clone(vfs.Default, filepath.Join(from, file.Name()), filepath.Join(partial, file.Name())); err != nil {
+			return errors.Join(err, os.RemoveAll(partial))
+		}
+	}
+	return errors.Join(syncFolder(partial), os.Rename(partial, to), syncFolder(filepath.Dir(to)))
+}
+
+func syncFolder(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// format makes a founder's disk, on its restored state if its permit names one.
+func format(folder topology.Folder, config *topology.Config) error {
+	cfg, permit := replicaConfig(folder, config), folder.Path(topology.FounderFile)
+	if info, err := os.Stat(permit); err == nil && info.Size() == 0 && !exists(folder.Path(restoredFolder)) {
+		return replica.Format(cfg)
+	}
+	var index uint64
+	if err := topology.ReadSealed(permit, &index); err != nil {
+		return err
+	}
+	// Data inside the folder has yet to be copied to its host. Anywhere else a replica needs files that no peer's damage can reach.
+	if err := cloneState(folder.Path(restoredFolder), cfg.Dir, filepath.IsLocal(config.Data)); err != nil {
+		return fmt.Errorf("copying the restored state, which belongs in the node's folder: %w", err)
+	}
+	return replica.FormatAt(cfg, index)
+}

@@ -1,0 +1,248 @@
+//go:build slow
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian/client"
+	"meridian/internal/node/localgrid/gridtest"
+)
+
+var banks = []string{"north", "east", "south", "west"}
+
+const openingBalance = 1_000_000
+
+// An economy has banks send each other money, and a client count, until it is stopped.
+type economy struct {
+	counted atomic.Int64 // the highest total that the counter has confirmed
+	sent    atomic.Int64 // transfers
+	stop    func()
+}
+
+func (u user) openBanks(groups int) {
+	for i, bank := range banks {
+		u.run("deploy examples/bank --address %s --group %d", bank, i%groups)
+		u.pipe("call "+bank+" deposit -", fmt.Sprint("ana ", openingBalance))
+	}
+	u.run("deploy hoard --address visits --group 0")
+}
+
+func (u user) startEconomy(groups int) *economy {
+	ctx, cancel := context.WithCancel(u.Context())
+	var running sync.WaitGroup
+	c, e := u.dialGrid(), &economy{stop: func() { cancel(); running.Wait() }}
+	u.Cleanup(e.stop)
+	repeat := func(do func()) {
+		running.Go(func() {
+			for ctx.Err() == nil {
+				do()
+			}
+		})
+	}
+	anyBank := func() string { return banks[rand.IntN(len(banks))] }
+	for range 8 {
+		repeat(func() {
+			if _, err := c.Call(ctx, anyBank(), "transfer", fmt.Appendf(nil, "ana %d %s ana", 1+rand.IntN(99), anyBank())); err == nil {
+				e.sent.Add(1)
+			}
+		})
+	}
+	repeat(func() {
+		if reply, err := c.Call(ctx, "visits", "add", []byte("1")); err == nil {
+			total, _ := strconv.ParseInt(string(reply.Body), 10, 64)
+			e.counted.Store(total)
+		}
+	})
+	repeat(func() { u.try(nil, fmt.Sprintf("move %s --to %d", anyBank(), rand.IntN(groups))) })
+	repeat(func() { u.try(nil, fmt.Sprintf("move visits --to %d", rand.IntN(groups))) })
+	u.waitUntil("money flows", func() bool { return e.sent.Load() > 20 && e.counted.Load() > 0 })
+	return e
+}
+
+func (u user) number(c *client.Client, address, method string) int64 {
+	u.Helper()
+	reply, err := c.Call(u.Context(), address, method, nil)
+	u.must(err)
+	n, err := strconv.ParseInt(string(reply.Body), 10, 64)
+	u.must(err)
+	return n
+}
+
+// checkMoney waits for the moves to end and for the money on its way to arrive. None may arrive after that.
+func (u user) checkMoney() {
+	u.Helper()
+	c := u.dialGrid()
+	addsUp := func() bool {
+		var sum int64
+		for _, bank := range banks {
+			sum += u.number(c, bank, "total")
+		}
+		if want := int64(len(banks) * openingBalance); sum > want {
+			u.Fatalf("the banks have %d, and began with %d", sum, want)
+		}
+		return sum == int64(len(banks)*openingBalance)
+	}
+	u.shows("status", "0 moves running, 0 queued")
+	u.waitUntil("the money adds up", addsUp)
+	u.waitUntil("the grid is healthy", u.healthy)
+	addsUp()
+}
+
+type backupSummary struct {
+	ID         string
+	Bytes      int64
+	AddedBytes int64 `json:"added_bytes"`
+	Damage     string
+}
+
+func TestABackupOfABusyGridIsRestoredWhole(t *testing.T) {
+	t.Parallel()
+	u, place := newUser(t), filepath.Join(t.TempDir(), "backups")
+	u.must(os.CopyFS(filepath.Join(u.home, "alarms"), os.DirFS("testdata/alarms")))
+	u.run("up --detach --groups 3 --replicas 3 --port 0")
+	u.openBanks(3)
+	u.run("tenant create acme")
+	u.run("deploy alarms --address acme:alarms")
+	token := u.run("token create ana --tenant acme --role deploy")
+	u.run("call visits fill a")
+	u.run("call acme:alarms set 300")
+
+	e := u.startEconomy(3)
+	var confirmed []int64
+	for round := range 3 {
+		victims := []string{fmt.Sprintf("%d/%d", round, round), fmt.Sprint("registry/", round)}
+		var striking sync.WaitGroup
+		striking.Go(func() {
+			time.Sleep(rand.N(200 * time.Millisecond))
+			if err := fault(u.gridDir(), "kill", victims...); err != nil {
+				t.Error(err)
+			}
+		})
+		confirmed = append(confirmed, e.counted.Load())
+		u.run("backup %s", place)
+		striking.Wait()
+		u.fault("restart", victims...)
+		u.waitUntil("the grid is healthy", u.healthy)
+	}
+	e.stop()
+	lost := []string{"Meridian-Call", fmt.Sprintf("after-the-backup/1/%d", time.Now().UnixMilli())}
+	if response, body := u.post("/v1/call/visits/add", "1000000", lost...); response.StatusCode != http.StatusOK {
+		t.Fatal(body)
+	}
+	u.fails("backup "+place+" --token "+token, "operate")
+	u.fails("restore "+place, "already holds a grid")
+	oldToken := u.manifest().Token
+	u.run("down")
+
+	for i, least := range confirmed {
+		r := newUser(t)
+		r.must(os.MkdirAll(r.gridDir(), 0o700))
+		r.must(os.Symlink(filepath.Join(u.gridDir(), "cache"), filepath.Join(r.gridDir(), "cache")))
+		r.run("restore %s --id %d --port 0", place, i+1)
+		r.checkMoney()
+		if _, body := r.post("/v1/call/visits/add", "1000000", lost...); !strings.Contains(body, "expired") {
+			t.Errorf("the resend of a call that the backup lacks was told: %s", body)
+		}
+		if total := r.number(r.dialGrid(), "visits", "get"); total < least || total > e.counted.Load()+1 {
+			t.Errorf("the counter has %d; %d had been confirmed before the backup, and %d at the end", total, least, e.counted.Load())
+		}
+		r.prints("call visits count a", "64")
+		r.shows("call acme:alarms report", "300 fired, 0 again")
+		r.mentions("tenant list", "acme")
+		r.fails("status --token "+oldToken, "token")
+		r.run("down")
+	}
+}
+
+func TestBackupsInAFolder(t *testing.T) {
+	t.Parallel()
+	u, place := newUser(t), filepath.Join(t.TempDir(), "backups")
+	u.keepBackups(place)
+
+	u.step("damage is found, and not passed on", func(u user) {
+		files, _ := filepath.Glob(filepath.Join(place, "data/00000001-*/*"))
+		for _, file := range files {
+			data, err := os.ReadFile(file)
+			u.must(err)
+			data[len(data)/2] ^= 1
+			u.must(os.WriteFile(file, data, 0o600))
+		}
+		r := newUser(u.T)
+		r.fails("restore "+place, "damaged", "--id")
+		u.fails("backup verify "+place, "not every backup is whole")
+		u.mentions("backup list "+place, "DAMAGED")
+		u.mentions("backup verify "+place+" --id "+decoded[backupSummary](u, "backup %s", place).ID, "whole")
+		r.run("restore %s --port 0 --replicas 1", place)
+		r.prints("call visits count 7", "64")
+	})
+	u.step("status says when a backup is overdue", func(u user) {
+		u.run("backup %s --max-age 1s", place)
+		u.shows("status", "OVERDUE")
+		u.run("backup %s --max-age 0", place)
+		if status := u.run("status"); strings.Contains(status, "OVERDUE") {
+			u.Error(status)
+		}
+	})
+	u.step("a schedule", func(u user) {
+		ctx, stop := context.WithCancel(u.Context())
+		schedule := exec.CommandContext(ctx, gridtest.Binary(u), "backup", "scheduled", "--every", "1s", "--keep", "2")
+		schedule.Dir = u.home
+		u.must(schedule.Start())
+		defer schedule.Wait()
+		defer stop()
+		u.waitUntil("the first backup has been pruned", func() bool {
+			all := decoded[struct{ Backups []backupSummary }](u, "backup list scheduled").Backups
+			return len(all) == 2 && !strings.HasPrefix(all[0].ID, "00000001")
+		})
+	})
+	u.step("another grid is refused", func(u user) {
+		other := newUser(u.T)
+		other.run("up --detach --groups 1 --replicas 1 --port 0")
+		other.fails("backup "+place, "another grid")
+	})
+}
+
+// keepBackups does what works alike in any place. Its grid has a retired group.
+func (u user) keepBackups(place string) {
+	u.fails("restore "+place, "no finished backup")
+	u.run("up --detach --groups 3 --replicas 3 --port 0")
+	u.run("drain 1")
+	u.run("retire 1")
+	u.run("deploy hoard --address visits --group 0")
+	c := u.dialGrid()
+	for i := range 64 {
+		_, err := c.Call(u.Context(), "visits", "fill", fmt.Append(nil, i))
+		u.must(err)
+	}
+	first := decoded[backupSummary](u, "backup %s", place)
+	u.run("call visits add 5")
+	second := decoded[backupSummary](u, "backup %s", place)
+	if first.AddedBytes < 16<<20 || second.Bytes < 16<<20 || second.AddedBytes > first.AddedBytes/3 {
+		u.Errorf("the first backup is %+v, and the second %+v", first, second)
+	}
+	u.mentions("backup list "+place, first.ID, second.ID)
+	u.mentions("status", second.ID)
+	u.mentions("backup prune "+place+" --keep 1", "Removed 1 backup, kept 1")
+	u.mentions("backup verify "+place, second.ID, "whole")
+
+	r := newUser(u.T)
+	r.mentions("restore "+place+" --port 0", "2 groups of 3")
+	r.prints("call visits get", "5")
+	r.run("move visits --to 2")
+	r.prints("call visits count 63", "64")
+	r.mentions("add-group", "3")
+	r.run("down")
+}

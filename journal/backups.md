@@ -1,0 +1,51 @@
+# Backups
+
+## The problem
+
+There was no backup. `export` refused 202 of 222 services for their timers, and an import needs a new address. Copies of single services also don't fit together: money
+that is on its way between two banks is in neither export, or in both.
+
+## The cut
+
+A sender's checkpoint holds its unacknowledged slices. So one checkpoint of each group is a state that the grid could have had if, on every stream,
+the sender's acknowledged ≤ the receiver's received ≤ the sender's sent.
+
+| option | |
+|---|---|
+| Pause the grid | Simple, but every caller waits for the slowest group |
+| A marker inside each stream (Chandy and Lamport) | Wrong here. Acknowledgements travel outside the slices, so a later one could erase a call from both checkpoints |
+| **The cut's number on every frame** (Lai and Yang) | Chosen. One varint in a frame and in an entry, and no new message |
+
+A number that is too high on a frame is harmless: the receiver only cuts sooner. So a leader sends the highest that it has *heard of*, and needn't wait for its own log.
+The command still checks the inequality for every pair. The mutant `frames-carry-no-cut` takes the rule out.
+
+Only two named followers checkpoint at the cut, and one in a group of three. The catch-up's shared image would pause all six.
+They are first asked for an ordinary checkpoint, so that none is being written when the cut comes.
+
+## What is stored
+
+The first plan was to link Pebble's files, and upload those whose hashes are new. It was not built, for these reasons:
+
+| | Pebble's files | ranges of pairs |
+|---|---|---|
+| after a compaction, or with another replica | all is uploaded again | is read again, and not uploaded |
+| copies of arriving services, which may hold their source's future | must be erased at a restore | are left out |
+| a disk that has changed a pair | needs a check of every block | the services' digests don't add up |
+| one service, for a revival | needs the group's whole image | a few chunks |
+| unchanged data | costs nothing | would have to be read and hashed |
+
+The last row was the price. It is avoided by a range's *version*: the names of the tables that have a key or a deletion in it. That takes one seek in each overlapping table.
+The tables' bounds alone would not do, since a checkpoint's table spans every service that has run.
+
+Ranges keep the last backup's bounds, so no rolling hash is needed to find them again.
+
+## Lost calls
+
+A call that ran after the backup must not run again when its client resends it. Adding its stamp to each service's `forgotten` would change services that are frozen, whose seals then
+don't match. So each group keeps one time, that of the restore, for the five minutes after which such calls are too old anyway. A group that is added in those minutes lacks it.
+A lost call to a service that has moved there could then run, for the first time in the restored grid.
+
+## Pruning without locks
+
+A lock that expires lets a paused backup go on after its chunks have gone. Here a backup uses only its parent's chunks and its own, and writes a mark before it checks
+that the parent is still there. The tests run a prune between every two steps of a backup, and the reverse. They found that a list could come back empty beside another prune.
