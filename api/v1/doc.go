@@ -19,6 +19,20 @@ func (p Phase) Ended() bool { return p == Phase_PHASE_DONE || p == Phase_PHASE_A
 // Word returns the phase as operators say it: "copying", for example.
 func (p Phase) Word() string { return strings.ToLower(strings.TrimPrefix(p.String(), "PHASE_")) }
 
+// AtRest reports whether a move will get no further by itself: it has ended, or it is staged and ready.
+func (m *Move) AtRest() bool { return m.GetPhase().Ended() || m.GetReady() }
+
+// Word is Phase.Word, but "staging" for a staged move that is being copied, and "staged" once it is ready.
+func (m *Move) Word() string {
+	switch {
+	case m.GetReady():
+		return "staged"
+	case m.GetStaged() && m.Phase == Phase_PHASE_COPYING:
+		return "staging"
+	}
+	return m.GetPhase().Word()
+}
+
 // Fullness returns the part of the limit that is held. It can be above 1.
 func (u *Usage) Fullness() float64 { return float64(u.GetHeld()) / float64(max(1, u.GetLimit())) }
 

@@ -110,8 +110,14 @@ type Move struct {
 	Sequence       uint64                 `protobuf:"varint,18,opt,name=sequence,proto3" json:"sequence,omitempty"`                    // of its latest change: see ListMovesRequest.changed_since
 	// The slowest call to or from the service, from the move's start until 5 s after its end, if one took 15 ms or more.
 	// It is recorded within seconds of that time, is given only to a request by ids, and doesn't count as a change.
-	LongestWait   *Explanation `protobuf:"bytes,19,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`
-	Slowed        bool         `protobuf:"varint,50,opt,name=slowed,proto3" json:"slowed,omitempty"` // the service wrote faster than its writes could be sent, and has had to wait
+	LongestWait *Explanation `protobuf:"bytes,19,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`
+	Slowed      bool         `protobuf:"varint,50,opt,name=slowed,proto3" json:"slowed,omitempty"`  // the service wrote faster than its writes could be sent, and has had to wait
+	Staged      bool         `protobuf:"varint,320,opt,name=staged,proto3" json:"staged,omitempty"` // it stays in the phase copying, until a later order finishes it
+	Ready       bool         `protobuf:"varint,321,opt,name=ready,proto3" json:"ready,omitempty"`   // it is staged, and its copy has been verified and is kept fresh
+	ByAutopilot bool         `protobuf:"varint,322,opt,name=by_autopilot,json=byAutopilot,proto3" json:"by_autopilot,omitempty"`
+	// Once an order finishes a staged move, that is its order. These are the one that staged it, and the time of the later one.
+	StagedOrder   uint64                 `protobuf:"varint,323,opt,name=staged_order,json=stagedOrder,proto3" json:"staged_order,omitempty"`
+	OrderedAt     *timestamppb.Timestamp `protobuf:"bytes,324,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +283,41 @@ func (x *Move) GetSlowed() bool {
 		return x.Slowed
 	}
 	return false
+}
+
+func (x *Move) GetStaged() bool {
+	if x != nil {
+		return x.Staged
+	}
+	return false
+}
+
+func (x *Move) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *Move) GetByAutopilot() bool {
+	if x != nil {
+		return x.ByAutopilot
+	}
+	return false
+}
+
+func (x *Move) GetStagedOrder() uint64 {
+	if x != nil {
+		return x.StagedOrder
+	}
+	return 0
+}
+
+func (x *Move) GetOrderedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OrderedAt
+	}
+	return nil
 }
 
 type Step struct {
@@ -562,7 +603,10 @@ type OrderRequest struct {
 	// services out: an order shuts out older ones, which may still be on their way, only for the services that it names.
 	AcceptInPlace bool `protobuf:"varint,7,opt,name=accept_in_place,json=acceptInPlace,proto3" json:"accept_in_place,omitempty"`
 	// All other services are to stay where they are, so this order shuts out every older one. It may then have no moves.
-	KeepOthers    bool `protobuf:"varint,8,opt,name=keep_others,json=keepOthers,proto3" json:"keep_others,omitempty"`
+	KeepOthers bool `protobuf:"varint,8,opt,name=keep_others,json=keepOthers,proto3" json:"keep_others,omitempty"`
+	// Only copy each service, verify the copy, and keep it fresh. A later order of the same move without this finishes it,
+	// in about a second at any size. Any other order for the service drops the copy, as do an upgrade, a delete and Cancel.
+	Stage         bool `protobuf:"varint,320,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,10 +697,17 @@ func (x *OrderRequest) GetKeepOthers() bool {
 	return false
 }
 
+func (x *OrderRequest) GetStage() bool {
+	if x != nil {
+		return x.Stage
+	}
+	return false
+}
+
 // An order's moves are accepted or refused one by one.
 type OrderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"` // 0 for a dry run, or if all was refused
+	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"` // 0 for a dry run, or if all was refused or staged already
 	Moves         []*Move                `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`  // those accepted; in a dry run they have no id
 	Refusals      []*Refusal             `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	Forecast      *Forecast              `protobuf:"bytes,4,opt,name=forecast,proto3" json:"forecast,omitempty"`  // for a dry run
@@ -804,6 +855,7 @@ type Forecast struct {
 	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Time          *durationpb.Duration   `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	Groups        []*GroupForecast       `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Warnings      []string               `protobuf:"bytes,320,rep,name=warnings,proto3" json:"warnings,omitempty"` // one for each way in which a destination would be overloaded
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +907,13 @@ func (x *Forecast) GetTime() *durationpb.Duration {
 func (x *Forecast) GetGroups() []*GroupForecast {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *Forecast) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -1651,6 +1710,7 @@ type Autopilot struct {
 	BytesSpent    int64                  `protobuf:"varint,8,opt,name=bytes_spent,json=bytesSpent,proto3" json:"bytes_spent,omitempty"`
 	LastOrder     uint64                 `protobuf:"varint,9,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	LastOrderAt   *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=last_order_at,json=lastOrderAt,proto3" json:"last_order_at,omitempty"`
+	StagedBytes   *int64                 `protobuf:"varint,320,opt,name=staged_bytes,json=stagedBytes,proto3,oneof" json:"staged_bytes,omitempty"` // the most that it keeps staged for one warm group
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1755,6 +1815,13 @@ func (x *Autopilot) GetLastOrderAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Autopilot) GetStagedBytes() int64 {
+	if x != nil && x.StagedBytes != nil {
+		return *x.StagedBytes
+	}
+	return 0
+}
+
 type GetAutopilotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1799,6 +1866,7 @@ type SetAutopilotRequest struct {
 	BytesPerHour  *int64                 `protobuf:"varint,4,opt,name=bytes_per_hour,json=bytesPerHour,proto3,oneof" json:"bytes_per_hour,omitempty"`
 	CoolDown      *durationpb.Duration   `protobuf:"bytes,5,opt,name=cool_down,json=coolDown,proto3" json:"cool_down,omitempty"`
 	Rest          *durationpb.Duration   `protobuf:"bytes,6,opt,name=rest,proto3" json:"rest,omitempty"`
+	StagedBytes   *int64                 `protobuf:"varint,320,opt,name=staged_bytes,json=stagedBytes,proto3,oneof" json:"staged_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1873,6 +1941,13 @@ func (x *SetAutopilotRequest) GetRest() *durationpb.Duration {
 		return x.Rest
 	}
 	return nil
+}
+
+func (x *SetAutopilotRequest) GetStagedBytes() int64 {
+	if x != nil && x.StagedBytes != nil {
+		return *x.StagedBytes
+	}
+	return 0
 }
 
 // A gateway remembers the waits of a service's calls if they come at about 30 a second or more, and for 30 s
@@ -2169,7 +2244,7 @@ var File_api_v1_moves_proto protoreflect.FileDescriptor
 
 const file_api_v1_moves_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/moves.proto\x12\vmeridian.v1\x1a\x13api/v1/stalls.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8b\x05\n" +
+	"\x12api/v1/moves.proto\x12\vmeridian.v1\x1a\x13api/v1/stalls.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbf\x06\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x18\n" +
@@ -2192,7 +2267,13 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\areceipt\x18\x11 \x01(\v2\x14.meridian.v1.ReceiptR\areceipt\x12\x1a\n" +
 	"\bsequence\x18\x12 \x01(\x04R\bsequence\x12;\n" +
 	"\flongest_wait\x18\x13 \x01(\v2\x18.meridian.v1.ExplanationR\vlongestWait\x12\x16\n" +
-	"\x06slowed\x182 \x01(\bR\x06slowedJ\x04\b\x10\x10\x11\"\\\n" +
+	"\x06slowed\x182 \x01(\bR\x06slowed\x12\x17\n" +
+	"\x06staged\x18\xc0\x02 \x01(\bR\x06staged\x12\x15\n" +
+	"\x05ready\x18\xc1\x02 \x01(\bR\x05ready\x12\"\n" +
+	"\fby_autopilot\x18\xc2\x02 \x01(\bR\vbyAutopilot\x12\"\n" +
+	"\fstaged_order\x18\xc3\x02 \x01(\x04R\vstagedOrder\x12:\n" +
+	"\n" +
+	"ordered_at\x18\xc4\x02 \x01(\v2\x1a.google.protobuf.TimestampR\torderedAtJ\x04\b\x10\x10\x11\"\\\n" +
 	"\x04Step\x12(\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x12.meridian.v1.PhaseR\x05phase\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xb1\x02\n" +
@@ -2211,7 +2292,7 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"\"\n" +
 	"\x04Swap\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01b\"\x97\x02\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\xae\x02\n" +
 	"\fOrderRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.meridian.v1.PlacementR\x05moves\x12'\n" +
@@ -2221,7 +2302,8 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x04goal\x18\x06 \x01(\tR\x04goal\x12&\n" +
 	"\x0faccept_in_place\x18\a \x01(\bR\racceptInPlace\x12\x1f\n" +
 	"\vkeep_others\x18\b \x01(\bR\n" +
-	"keepOthers\"\xeb\x01\n" +
+	"keepOthers\x12\x15\n" +
+	"\x05stage\x18\xc0\x02 \x01(\bR\x05stage\"\xeb\x01\n" +
 	"\rOrderResponse\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12'\n" +
 	"\x05moves\x18\x02 \x03(\v2\x11.meridian.v1.MoveR\x05moves\x120\n" +
@@ -2232,11 +2314,12 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\aRefusal\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\x04R\x04move\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x83\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xa0\x01\n" +
 	"\bForecast\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12-\n" +
 	"\x04time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04time\x122\n" +
-	"\x06groups\x18\x03 \x03(\v2\x1a.meridian.v1.GroupForecastR\x06groups\"\xf9\x01\n" +
+	"\x06groups\x18\x03 \x03(\v2\x1a.meridian.v1.GroupForecastR\x06groups\x12\x1b\n" +
+	"\bwarnings\x18\xc0\x02 \x03(\tR\bwarnings\"\xf9\x01\n" +
 	"\rGroupForecast\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vbusy_before\x18\x02 \x01(\x01R\n" +
@@ -2304,7 +2387,7 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"PinRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
 	"\x06pinned\x18\x02 \x01(\bR\x06pinned\"\r\n" +
-	"\vPinResponse\"\x81\x03\n" +
+	"\vPinResponse\"\xbb\x03\n" +
 	"\tAutopilot\x12\x0e\n" +
 	"\x02on\x18\x01 \x01(\bR\x02on\x12\x10\n" +
 	"\x03hot\x18\x02 \x01(\x01R\x03hot\x12$\n" +
@@ -2319,19 +2402,23 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\n" +
 	"last_order\x18\t \x01(\x04R\tlastOrder\x12>\n" +
 	"\rlast_order_at\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\vlastOrderAt\"\x15\n" +
-	"\x13GetAutopilotRequest\"\xb3\x02\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\vlastOrderAt\x12'\n" +
+	"\fstaged_bytes\x18\xc0\x02 \x01(\x03H\x00R\vstagedBytes\x88\x01\x01B\x0f\n" +
+	"\r_staged_bytes\"\x15\n" +
+	"\x13GetAutopilotRequest\"\xed\x02\n" +
 	"\x13SetAutopilotRequest\x12\x13\n" +
 	"\x02on\x18\x01 \x01(\bH\x00R\x02on\x88\x01\x01\x12\x15\n" +
 	"\x03hot\x18\x02 \x01(\x01H\x01R\x03hot\x88\x01\x01\x12)\n" +
 	"\x0emoves_per_hour\x18\x03 \x01(\rH\x02R\fmovesPerHour\x88\x01\x01\x12)\n" +
 	"\x0ebytes_per_hour\x18\x04 \x01(\x03H\x03R\fbytesPerHour\x88\x01\x01\x126\n" +
 	"\tcool_down\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bcoolDown\x12-\n" +
-	"\x04rest\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x04restB\x05\n" +
+	"\x04rest\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x04rest\x12'\n" +
+	"\fstaged_bytes\x18\xc0\x02 \x01(\x03H\x04R\vstagedBytes\x88\x01\x01B\x05\n" +
 	"\x03_onB\x06\n" +
 	"\x04_hotB\x11\n" +
 	"\x0f_moves_per_hourB\x11\n" +
-	"\x0f_bytes_per_hour\"W\n" +
+	"\x0f_bytes_per_hourB\x0f\n" +
+	"\r_staged_bytes\"W\n" +
 	"\fWaitsRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
 	"\x04last\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04last\"n\n" +
@@ -2408,42 +2495,43 @@ var file_api_v1_moves_proto_depIdxs = []int32{
 	30, // 2: meridian.v1.Move.time_left:type_name -> google.protobuf.Duration
 	3,  // 3: meridian.v1.Move.receipt:type_name -> meridian.v1.Receipt
 	31, // 4: meridian.v1.Move.longest_wait:type_name -> meridian.v1.Explanation
-	0,  // 5: meridian.v1.Step.phase:type_name -> meridian.v1.Phase
-	32, // 6: meridian.v1.Step.at:type_name -> google.protobuf.Timestamp
-	30, // 7: meridian.v1.Receipt.freeze:type_name -> google.protobuf.Duration
-	30, // 8: meridian.v1.Receipt.mirror:type_name -> google.protobuf.Duration
-	4,  // 9: meridian.v1.OrderRequest.moves:type_name -> meridian.v1.Placement
-	5,  // 10: meridian.v1.OrderRequest.swaps:type_name -> meridian.v1.Swap
-	1,  // 11: meridian.v1.OrderResponse.moves:type_name -> meridian.v1.Move
-	8,  // 12: meridian.v1.OrderResponse.refusals:type_name -> meridian.v1.Refusal
-	9,  // 13: meridian.v1.OrderResponse.forecast:type_name -> meridian.v1.Forecast
-	30, // 14: meridian.v1.Forecast.time:type_name -> google.protobuf.Duration
-	10, // 15: meridian.v1.Forecast.groups:type_name -> meridian.v1.GroupForecast
-	30, // 16: meridian.v1.ListMovesRequest.wait:type_name -> google.protobuf.Duration
-	1,  // 17: meridian.v1.ListMovesResponse.moves:type_name -> meridian.v1.Move
-	1,  // 18: meridian.v1.CancelResponse.moves:type_name -> meridian.v1.Move
-	8,  // 19: meridian.v1.CancelResponse.refusals:type_name -> meridian.v1.Refusal
-	1,  // 20: meridian.v1.SteerResponse.moves:type_name -> meridian.v1.Move
-	8,  // 21: meridian.v1.SteerResponse.refusals:type_name -> meridian.v1.Refusal
-	28, // 22: meridian.v1.PlanRequest.busiest:type_name -> meridian.v1.PlanRequest.Busiest
-	29, // 23: meridian.v1.PlanRequest.rebalance:type_name -> meridian.v1.PlanRequest.Rebalance
-	4,  // 24: meridian.v1.PlanResponse.moves:type_name -> meridian.v1.Placement
-	9,  // 25: meridian.v1.PlanResponse.forecast:type_name -> meridian.v1.Forecast
-	30, // 26: meridian.v1.Autopilot.cool_down:type_name -> google.protobuf.Duration
-	30, // 27: meridian.v1.Autopilot.rest:type_name -> google.protobuf.Duration
-	32, // 28: meridian.v1.Autopilot.last_order_at:type_name -> google.protobuf.Timestamp
-	30, // 29: meridian.v1.SetAutopilotRequest.cool_down:type_name -> google.protobuf.Duration
-	30, // 30: meridian.v1.SetAutopilotRequest.rest:type_name -> google.protobuf.Duration
-	30, // 31: meridian.v1.WaitsRequest.last:type_name -> google.protobuf.Duration
-	27, // 32: meridian.v1.WaitsResponse.spells:type_name -> meridian.v1.Spell
-	30, // 33: meridian.v1.WaitsResponse.length:type_name -> google.protobuf.Duration
-	32, // 34: meridian.v1.Spell.at:type_name -> google.protobuf.Timestamp
-	30, // 35: meridian.v1.Spell.longest:type_name -> google.protobuf.Duration
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	32, // 5: meridian.v1.Move.ordered_at:type_name -> google.protobuf.Timestamp
+	0,  // 6: meridian.v1.Step.phase:type_name -> meridian.v1.Phase
+	32, // 7: meridian.v1.Step.at:type_name -> google.protobuf.Timestamp
+	30, // 8: meridian.v1.Receipt.freeze:type_name -> google.protobuf.Duration
+	30, // 9: meridian.v1.Receipt.mirror:type_name -> google.protobuf.Duration
+	4,  // 10: meridian.v1.OrderRequest.moves:type_name -> meridian.v1.Placement
+	5,  // 11: meridian.v1.OrderRequest.swaps:type_name -> meridian.v1.Swap
+	1,  // 12: meridian.v1.OrderResponse.moves:type_name -> meridian.v1.Move
+	8,  // 13: meridian.v1.OrderResponse.refusals:type_name -> meridian.v1.Refusal
+	9,  // 14: meridian.v1.OrderResponse.forecast:type_name -> meridian.v1.Forecast
+	30, // 15: meridian.v1.Forecast.time:type_name -> google.protobuf.Duration
+	10, // 16: meridian.v1.Forecast.groups:type_name -> meridian.v1.GroupForecast
+	30, // 17: meridian.v1.ListMovesRequest.wait:type_name -> google.protobuf.Duration
+	1,  // 18: meridian.v1.ListMovesResponse.moves:type_name -> meridian.v1.Move
+	1,  // 19: meridian.v1.CancelResponse.moves:type_name -> meridian.v1.Move
+	8,  // 20: meridian.v1.CancelResponse.refusals:type_name -> meridian.v1.Refusal
+	1,  // 21: meridian.v1.SteerResponse.moves:type_name -> meridian.v1.Move
+	8,  // 22: meridian.v1.SteerResponse.refusals:type_name -> meridian.v1.Refusal
+	28, // 23: meridian.v1.PlanRequest.busiest:type_name -> meridian.v1.PlanRequest.Busiest
+	29, // 24: meridian.v1.PlanRequest.rebalance:type_name -> meridian.v1.PlanRequest.Rebalance
+	4,  // 25: meridian.v1.PlanResponse.moves:type_name -> meridian.v1.Placement
+	9,  // 26: meridian.v1.PlanResponse.forecast:type_name -> meridian.v1.Forecast
+	30, // 27: meridian.v1.Autopilot.cool_down:type_name -> google.protobuf.Duration
+	30, // 28: meridian.v1.Autopilot.rest:type_name -> google.protobuf.Duration
+	32, // 29: meridian.v1.Autopilot.last_order_at:type_name -> google.protobuf.Timestamp
+	30, // 30: meridian.v1.SetAutopilotRequest.cool_down:type_name -> google.protobuf.Duration
+	30, // 31: meridian.v1.SetAutopilotRequest.rest:type_name -> google.protobuf.Duration
+	30, // 32: meridian.v1.WaitsRequest.last:type_name -> google.protobuf.Duration
+	27, // 33: meridian.v1.WaitsResponse.spells:type_name -> meridian.v1.Spell
+	30, // 34: meridian.v1.WaitsResponse.length:type_name -> google.protobuf.Duration
+	32, // 35: meridian.v1.Spell.at:type_name -> google.protobuf.Timestamp
+	30, // 36: meridian.v1.Spell.longest:type_name -> google.protobuf.Duration
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_moves_proto_init() }
@@ -2459,6 +2547,7 @@ func file_api_v1_moves_proto_init() {
 		(*PlanRequest_Rebalance_)(nil),
 		(*PlanRequest_Drain)(nil),
 	}
+	file_api_v1_moves_proto_msgTypes[21].OneofWrappers = []any{}
 	file_api_v1_moves_proto_msgTypes[23].OneofWrappers = []any{}
 	file_api_v1_moves_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}

@@ -31,7 +31,8 @@ type Service struct {
 	Module        []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"` // SHA-256 of its code
 	Pinned        bool                   `protobuf:"varint,6,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	Deleted       bool                   `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"`         // the move that it is in, if any
+	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"` // the move that it is in, if any, unless that is staged
+	StagedMove    uint64                 `protobuf:"varint,320,opt,name=staged_move,json=stagedMove,proto3" json:"staged_move,omitempty"`
 	Tenant        string                 `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`      // empty if it has none
 	Audience      *Audience              `protobuf:"bytes,10,opt,name=audience,proto3" json:"audience,omitempty"` // unset if it is private
 	Owner         string                 `protobuf:"bytes,11,opt,name=owner,proto3" json:"owner,omitempty"`       // the subject that may change it. Only its exports and imports are told that
@@ -121,6 +122,13 @@ func (x *Service) GetDeleted() bool {
 func (x *Service) GetMove() uint64 {
 	if x != nil {
 		return x.Move
+	}
+	return 0
+}
+
+func (x *Service) GetStagedMove() uint64 {
+	if x != nil {
+		return x.StagedMove
 	}
 	return 0
 }
@@ -1542,7 +1550,7 @@ var File_api_v1_services_proto protoreflect.FileDescriptor
 
 const file_api_v1_services_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/services.proto\x12\vmeridian.v1\x1a\x14api/v1/tenants.proto\"\x9e\x02\n" +
+	"\x15api/v1/services.proto\x12\vmeridian.v1\x1a\x14api/v1/tenants.proto\"\xc0\x02\n" +
 	"\aService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +
@@ -1551,7 +1559,9 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x06module\x18\x05 \x01(\fR\x06module\x12\x16\n" +
 	"\x06pinned\x18\x06 \x01(\bR\x06pinned\x12\x18\n" +
 	"\adeleted\x18\a \x01(\bR\adeleted\x12\x12\n" +
-	"\x04move\x18\b \x01(\x04R\x04move\x12\x16\n" +
+	"\x04move\x18\b \x01(\x04R\x04move\x12 \n" +
+	"\vstaged_move\x18\xc0\x02 \x01(\x04R\n" +
+	"stagedMove\x12\x16\n" +
 	"\x06tenant\x18\t \x01(\tR\x06tenant\x121\n" +
 	"\baudience\x18\n" +
 	" \x01(\v2\x15.meridian.v1.AudienceR\baudience\x12\x14\n" +

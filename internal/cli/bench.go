@@ -51,7 +51,7 @@ The grid lives in a new folder under --dir, or else with the temporary files.
 			return deliver(cmd, report, reportFile)
 		},
 	}
-	addRunFlags(cmd, &o.Control, &o.Autopilot, &o.Gateways)
+	addRunFlags(cmd, &o.Mode, &o.Gateways)
 	f := cmd.Flags()
 	f.StringVar(&reportFile, "report", "", "write the report to this file, as JSON")
 	f.StringVar(&o.Cache, "cache", "", "a folder that keeps compiled modules from one run to the next")
@@ -63,17 +63,20 @@ The grid lives in a new folder under --dir, or else with the temporary files.
 }
 
 // addRunFlags adds the flags that say what a run is.
-func addRunFlags(cmd *cobra.Command, control, autopilot *bool, gateways *int) {
+func addRunFlags(cmd *cobra.Command, mode *bench.Mode, gateways *int) {
 	f := cmd.Flags()
 	f.Float64("scale", 1, "multiply all rates by this")
 	f.Uint64("seed", 0, "use this seed instead of the workload's")
 	// Gains the stalls that the machine causes by itself, to hold those of moves against: 14 and 33 ms in two recorded runs.
 	// Off, since it runs the workload a second time. Turn it on for any figure of what a move costs. See
 	// journal/measuring-waits.md.
-	f.BoolVar(control, "control", false, "run again with no moves or faults, and compare the stalls")
+	f.BoolVar(&mode.Control, "control", false, "run again with no moves or faults, and compare the stalls")
 	// Gains a measure of the autopilot, whose figures are at registry.newAutopilot. Off, since it replaces the workload's own
 	// orders. Turn it on after a change to how moves are chosen. See journal/choosing-moves.md.
-	f.BoolVar(autopilot, "autopilot", false, "leave the orders out, and switch the autopilot on")
+	f.BoolVar(&mode.Autopilot, "autopilot", false, "leave the orders out, and switch the autopilot on")
+	// Gains a measure of what is left of a move once it is staged. Off, since the copy then meets no traffic. Turn it on after a
+	// change to how staged moves are kept fresh or finished. See journal/an-autopilot-that-is-ready.md.
+	f.BoolVar(&mode.Staged, "staged", false, "stage each service's first move before the traffic starts")
 	f.IntVar(gateways, "gateways", 0, "how many gateways to start (default: by the load)")
 }
 

@@ -47,7 +47,7 @@ registry and replica. Hosts with no role take the roles that no line names.`,
 			return printRuns(cmd, script.Runs)
 		},
 	}
-	addRunFlags(cmd, &script.Control, &script.Autopilot, &p.Gateways)
+	addRunFlags(cmd, &script.Mode, &p.Gateways)
 	f := cmd.Flags()
 	f.StringVar(&hostsFile, "hosts-file", "", "a file with a host on each line, and its roles if it has any")
 	f.StringVar(&out, "out", "", "the folder to write")

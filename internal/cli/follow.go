@@ -23,11 +23,9 @@ const (
 	linePause  = 2 * time.Second       // between two lines of progress in a pipe
 )
 
-func ended(m *apiv1.Move) bool {
-	return m.Phase == apiv1.Phase_PHASE_DONE || m.Phase == apiv1.Phase_PHASE_ABORTED
-}
+func ended(m *apiv1.Move) bool { return m.Phase.Ended() }
 
-// follow shows the progress of the moves that filter picks, and returns them when all have ended.
+// follow shows the progress of the moves that filter picks, and returns them when all have ended or are staged.
 func follow(ctx context.Context, r *remote, filter *apiv1.ListMovesRequest) ([]*apiv1.Move, error) {
 	show := progressLines(r.errOut)
 	if screen := openScreen(r.errOut); screen != nil {
@@ -45,7 +43,7 @@ func follow(ctx context.Context, r *remote, filter *apiv1.ListMovesRequest) ([]*
 			known[m.Id] = m
 		}
 		moves := slices.SortedFunc(maps.Values(known), func(a, b *apiv1.Move) int { return cmp.Compare(a.Id, b.Id) })
-		if tally(moves).ended == len(moves) {
+		if tally(moves).atRest == len(moves) {
 			return moves, nil
 		}
 		show(moves)
@@ -78,7 +76,7 @@ func progressBars(moves []*apiv1.Move) string {
 	open := unfinished(moves)
 	rows := newTable(&b)
 	for _, m := range open[:min(len(open), barredMoves)] {
-		rows.row(m.Address, routeText(m), fmt.Sprintf("%-9s", word(m.Phase)),
+		rows.row(m.Address, routeText(m), fmt.Sprintf("%-9s", m.Word()),
 			barText(share(copied(m), m.Bytes), 16), sizeText(m.Bytes), moveNotes(m))
 	}
 	rows.flush()
@@ -90,13 +88,13 @@ func progressBars(moves []*apiv1.Move) string {
 
 func share(part, whole int64) float64 { return float64(part) / float64(max(whole, 1)) }
 
-// unfinished returns the moves that have not ended, with the queued ones last.
+// unfinished returns the moves that are getting on, with the queued ones last.
 func unfinished(moves []*apiv1.Move) []*apiv1.Move {
 	var running, queued []*apiv1.Move
 	for _, m := range moves {
 		if m.Phase == apiv1.Phase_PHASE_QUEUED {
 			queued = append(queued, m)
-		} else if !ended(m) {
+		} else if !m.AtRest() {
 			running = append(running, m)
 		}
 	}
@@ -114,7 +112,7 @@ func copied(m *apiv1.Move) int64 {
 // totals sum up some moves.
 type totals struct {
 	phases        map[apiv1.Phase]int
-	ended         int
+	atRest, ready int
 	bytes, copied int64 // of those not aborted
 	moved         int64 // by their receipts
 	freeze        time.Duration
@@ -124,9 +122,13 @@ type totals struct {
 func tally(moves []*apiv1.Move) totals {
 	t := totals{phases: map[apiv1.Phase]int{}}
 	for _, m := range moves {
-		t.phases[m.Phase]++
-		if ended(m) {
-			t.ended++
+		if m.Ready {
+			t.ready++
+		} else {
+			t.phases[m.Phase]++
+		}
+		if m.AtRest() {
+			t.atRest++
 		}
 		if m.Phase != apiv1.Phase_PHASE_ABORTED {
 			t.bytes += m.Bytes
@@ -152,5 +154,6 @@ func (t totals) phasesText() string {
 	for _, p := range slices.Sorted(maps.Keys(t.phases)) {
 		counts = append(counts, fmt.Sprint(t.phases[p], " ", word(p)))
 	}
+	counts.addIf(t.ready > 0, "%d staged", t.ready)
 	return counts.String()
 }

@@ -20,6 +20,7 @@ type ordering struct {
 	dryRun bool
 	save   string
 	noWait bool
+	stage  bool
 	key    string
 	rate   sizeFlag
 }
@@ -54,8 +55,13 @@ they are copied, and their callers see a short delay and nothing else.
 
 The grid drives the moves, so this command may be interrupted: "meridian moves" finds
 them again, and "meridian cancel" stops them. It fails if a move is refused or aborted;
-that service stays where it was.`,
+that service stays where it was.
+
+With --stage the services are only copied. The grid verifies each copy and keeps it fresh,
+so that the same move without --stage takes about a second, whatever the service's size.
+"meridian cancel" drops a staged copy, and so does any other move, an upgrade or a delete.`,
 		Example: `  meridian move visits --to 2
+  meridian move ledger --to 2 --stage
   meridian move --from 0 --busiest 50 --dry-run
   meridian move --from 0 --busiest 50 --save relief.toml
   meridian move --plan relief.toml --rate 20MiB --no-wait
@@ -72,6 +78,8 @@ that service stays where it was.`,
 				return misuse(cmd, errors.New("--from and --busiest go together"))
 			case !named && !picked && to.number != nil:
 				return misuse(cmd, errors.New("--plan and --back say where each service goes: leave out --to"))
+			case back != 0 && o.stage:
+				return misuse(cmd, errors.New("--back takes no --stage: write its plan with --save, and stage that with --plan"))
 			case back != 0 && o.rate != 0:
 				return misuse(cmd, errors.New("--back takes no --rate: add --no-wait, and then use \"meridian pace\""))
 			}
@@ -107,6 +115,9 @@ that service stays where it was.`,
 	cmd.Flags().Uint32Var(&busiest, "busiest", 0, "how many to take")
 	cmd.Flags().StringVar(&planFile, "plan", "", "carry out the plan in this `file`, written by --save or by hand")
 	cmd.Flags().Uint64Var(&back, "back", 0, "move the services of this `order` back to where they were")
+	// Gains a later move that takes about a second at any size. Off, since the copy takes disk, and a share of each checkpoint, until
+	// then. Turn it on for a large service that may have to move in a hurry. See journal/an-autopilot-that-is-ready.md.
+	cmd.Flags().BoolVar(&o.stage, "stage", false, "only copy, and keep the copy fresh until the same move is ordered without this")
 	o.addFlags(cmd)
 	return cmd
 }
@@ -170,6 +181,7 @@ func (o *ordering) send(ctx context.Context, r *remote, request *apiv1.OrderRequ
 		return &apiv1.OrderResponse{}, nil
 	}
 	request.Key, request.DryRun, request.BytesPerSecond = o.orderKey(), o.forecasts(), int64(o.rate)
+	request.Stage = o.stage
 	answer, err := ask(ctx, r, r.api.Order, request)
 	if mayHaveHappened(err) && r.reached.Load() && !request.DryRun {
 		return nil, advise(err, "To give the order again with no risk of moving anything twice, add --key %s", request.Key)
@@ -203,13 +215,24 @@ func (o *ordering) await(ctx context.Context, r *remote, answer *apiv1.OrderResp
 	if o.noWait || len(answer.Moves) == 0 {
 		return nil
 	}
-	moves, err := follow(ctx, r, &apiv1.ListMovesRequest{Order: answer.Order})
+	filter := &apiv1.ListMovesRequest{Order: answer.Order}
+	if o.stage { // what was staged already is of an earlier order
+		filter = &apiv1.ListMovesRequest{Ids: idsOf(answer.Moves)}
+	}
+	moves, err := follow(ctx, r, filter)
 	if err != nil {
 		return advise(err, "The grid goes on with the order. Follow it with \"meridian moves --order %d --wait\",\n"+
-			"or stop it with \"meridian cancel --order %[1]d\".", answer.Order)
+			"or stop it with \"meridian cancel --order %[1]d\".", cmp.Or(answer.Order, answer.Moves[0].Order))
 	}
 	answer.Moves = moves
 	return nil
+}
+
+func idsOf(moves []*apiv1.Move) (ids []uint64) {
+	for _, m := range moves {
+		ids = append(ids, m.Id)
+	}
+	return ids
 }
 
 func writeOutcome(w io.Writer, answer *apiv1.OrderResponse) {
@@ -219,16 +242,21 @@ func writeOutcome(w io.Writer, answer *apiv1.OrderResponse) {
 		}
 		return
 	}
+	order := cmp.Or(answer.Order, answer.Moves[0].Order)
 	writeMoves(w, answer.Moves[:min(len(answer.Moves), listedMoves)])
 	if rest := len(answer.Moves) - listedMoves; rest > 0 {
-		fmt.Fprintf(w, "and %d more: \"meridian moves --order %d\" lists them all.\n", rest, answer.Order)
+		fmt.Fprintf(w, "and %d more: \"meridian moves --order %d\" lists them all.\n", rest, order)
 	}
 	t := tally(answer.Moves)
-	if t.ended < len(answer.Moves) {
-		fmt.Fprintf(w, "Order %d is under way. Follow it with \"meridian moves --order %[1]d --wait\".\n", answer.Order)
+	if t.atRest < len(answer.Moves) {
+		fmt.Fprintf(w, "Order %d is under way. Follow it with \"meridian moves --order %[1]d --wait\".\n", order)
 		return
 	}
-	fmt.Fprintf(w, "Order %d: %s in %s", answer.Order, t.phasesText(), durationText(t.last.Sub(t.first)))
+	if t.ready > 0 {
+		fmt.Fprintf(w, "Order %d: %s, with %s. Give the same order without --stage to finish it, or drop it with \"meridian cancel\".\n", order, t.phasesText(), sizeText(t.bytes))
+		return
+	}
+	fmt.Fprintf(w, "Order %d: %s in %s", order, t.phasesText(), durationText(t.last.Sub(t.first)))
 	if t.phases[apiv1.Phase_PHASE_DONE] > 0 {
 		fmt.Fprintf(w, "; %s moved; the longest freeze was %s", sizeText(t.moved), durationText(t.freeze))
 	}

@@ -22,6 +22,8 @@ func movesCommand() *cobra.Command {
 
   queued      it waits for room, or for the destination to compile the code
   copying     the state is copied, while the service runs
+  staging     the same, for a move that stops at the copy ("move --stage")
+  staged      that copy is verified and kept fresh, until the move is ordered
   following   what has changed meanwhile is sent
   frozen      calls wait, while the last changes are sent
   committed   the destination runs the service: too late to cancel
@@ -55,16 +57,12 @@ func movesCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&filter.Order, "order", 0, "only the moves of this order")
 	cmd.Flags().BoolVar(&filter.Active, "active", false, "only moves that have not ended")
 	cmd.Flags().Uint32Var(&filter.Limit, "limit", 0, "list at most this many (default: the newest 50, or all that a filter picks)")
-	cmd.Flags().BoolVar(&wait, "wait", false, "show progress until these moves have ended, and fail if one was aborted")
+	cmd.Flags().BoolVar(&wait, "wait", false, "show progress until these moves have ended or are staged, and fail if one was aborted")
 	return cmd
 }
 
 func awaitMoves(ctx context.Context, r *remote, list *apiv1.ListMovesResponse, single bool) (err error) {
-	var filter apiv1.ListMovesRequest
-	for _, m := range list.Moves {
-		filter.Ids = append(filter.Ids, m.Id)
-	}
-	if list.Moves, err = follow(ctx, r, &filter); err != nil {
+	if list.Moves, err = follow(ctx, r, &apiv1.ListMovesRequest{Ids: idsOf(list.Moves)}); err != nil {
 		return err
 	}
 	return errors.Join(showMoves(ctx, r, list, single), failures(&apiv1.OrderResponse{Moves: list.Moves}))
@@ -87,7 +85,7 @@ func writeMoves(w io.Writer, moves []*apiv1.Move) {
 	}
 	t := newTable(w, "MOVE", "ORDER", "SERVICE", "GROUPS", "PHASE", "STATE", "")
 	for _, m := range moves {
-		t.row(m.Id, m.Order, m.Address, routeText(m), word(m.Phase), copiedText(m), moveNotes(m))
+		t.row(m.Id, m.Order, m.Address, routeText(m), m.Word(), copiedText(m), moveNotes(m))
 	}
 	t.flush()
 }
@@ -98,7 +96,7 @@ func copiedText(m *apiv1.Move) string {
 	switch {
 	case m.Receipt != nil:
 		return sizeText(m.Receipt.Bytes)
-	case ended(m) || m.Phase == apiv1.Phase_PHASE_QUEUED:
+	case m.AtRest() || m.Phase == apiv1.Phase_PHASE_QUEUED:
 		return sizeText(m.Bytes)
 	}
 	return sizeText(copied(m)) + " of " + sizeText(m.Bytes)
@@ -112,6 +110,7 @@ func moveNotes(m *apiv1.Move) (notes phrases) {
 		notes.addIf(m.Slowed, "it slowed its service")
 		return notes
 	}
+	notes.addIf(m.Staged && m.ByAutopilot, "by the autopilot")
 	notes.addIf(m.Paused, "paused")
 	notes.addIf(m.BytesPerSecond > 0, "%s/s", sizeText(m.BytesPerSecond))
 	notes.addIf(m.TimeLeft != nil, "%s left", durationText(m.TimeLeft.AsDuration()))
@@ -130,6 +129,9 @@ func writeMove(w io.Writer, m *apiv1.Move) {
 		t.row("  "+word(step.Phase), at.Local().Format(time.DateTime+".000"), "+"+durationText(at.Sub(m.Timeline[0].At.AsTime())))
 	}
 	t.flush()
+	if m.OrderedAt != nil {
+		fmt.Fprintf(w, "  Order %d staged it. Order %d, to finish it, came at %s.\n", m.StagedOrder, m.Order, m.OrderedAt.AsTime().Local().Format(time.DateTime+".000"))
+	}
 	if r := m.Receipt; r != nil {
 		fmt.Fprintln(w, "\nReceipt")
 		t = newTable(w)

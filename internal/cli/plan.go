@@ -212,6 +212,9 @@ func writeForecast(w io.Writer, dry *apiv1.OrderResponse) {
 	t.flush()
 	fmt.Fprintf(w, "\n%s would copy %s, in about %s.\n",
 		counted(len(dry.Moves), "move"), sizeText(f.GetBytes()), durationText(f.GetTime().AsDuration()))
+	for _, warning := range f.GetWarnings() {
+		fmt.Fprintf(w, "Warning: %s.\n", warning)
+	}
 }
 
 func change(before, after string) string {

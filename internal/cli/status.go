@@ -121,6 +121,9 @@ func writeGrid(w io.Writer, s *apiv1.StatusResponse) {
 	} else {
 		fmt.Fprintf(w, "\n%s at table version %d; %s running, %d queued; autopilot %s\n",
 			counted(int(s.Services), "service"), s.Version, counted(int(s.MovesRunning), "move"), s.MovesQueued, onOff(s.Autopilot))
+		if s.MovesStaged > 0 {
+			fmt.Fprintf(w, "%s staged, with %s\n", counted(int(s.MovesStaged), "move"), sizeText(s.StagedBytes))
+		}
 	}
 	if s.Rollout != "" {
 		writeLines(w, "Rollout", []string{s.Rollout})

@@ -40,6 +40,7 @@ func (m *gridMetrics) Collect(out chan<- prometheus.Metric) {
 		all.gauge("moves_running", "Moves that have begun and not ended.", float64(status.GetMovesRunning()))
 		all.flag("backup_overdue", "Whether the last backup is older than its schedule allows.", status.Backups.GetOverdue())
 		all.gauge("backup_timestamp_seconds", "When the last finished backup began, or 0.", float64(status.Backups.GetLast().GetBegan().GetSeconds()))
+		all.gauge("moves_staged", "Moves that stop at a copy until they are ordered.", float64(status.GetMovesStaged()))
 	}
 	all.gauge("stuck", "Things that `meridian status` lists as waiting.", float64(len(status.GetStuck())))
 	for _, g := range status.GetGroups() {

@@ -176,9 +176,9 @@ func (x *explainer) move(id uint64) (*apiv1.Move, error) {
 	return list.Msg.Moves[0], nil
 }
 
-// started reports whether a move has got beyond the queue, in which it does nothing to its service.
+// started reports whether a move has got beyond the queue and is more than staged. Until then it does nothing to its service.
 func started(m *apiv1.Move) bool {
-	return len(m.Timeline) > 1 && m.Timeline[1].Phase != apiv1.Phase_PHASE_ABORTED
+	return !m.Staged && len(m.Timeline) > 1 && m.Timeline[1].Phase != apiv1.Phase_PHASE_ABORTED
 }
 
 // periodOf returns the time in which a slow call counts as a move's. For one that hasn't started, that is since its order.
@@ -190,7 +190,7 @@ func (x *explainer) periodOf(m *apiv1.Move) (from, to grid.Time) {
 	if to = grid.Never; m.Phase.Ended() {
 		to = x.onTimeline(m.Timeline[len(m.Timeline)-1].At.AsTime()).Add(afterMove)
 	}
-	return x.onTimeline(first.At.AsTime()), to
+	return x.onTimeline(cmp.Or(m.OrderedAt, first.At).AsTime()), to
 }
 
 // resolve is lookUp for addresses that must all be known.

@@ -11,26 +11,27 @@ import (
 )
 
 // simulated are the packages whose bounds and timeouts belong in this one.
-var simulated = strings.Fields("gateway/router replica replica/consensus replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream")
+var simulated = strings.Fields("gateway/router replica replica/consensus replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream " +
+	"statemachine/registry/moves statemachine/registry/moves/schedule statemachine/registry/placement statemachine/registry/record")
 
 // fixed lists their numeric constants, and their functions with a duration or a size written out, by the reason
 // why no seed needs to change them.
 var fixed = map[string]string{
 	"backups': a space's name, a check of a request, or a hint": `machine.cutSpace replica.maxBackupPageBytes replica.splitBytes`,
 	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
-		host.eraLength host.outcomeKeyBytes host.savedFormat host.shelfKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
+		host.eraLength host.outcomeKeyBytes host.savedFormat host.shelfKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
 		host.shed host.spilledCall host.spilledOutcome host.spillSpace replica.firstSteadyTime`,
-	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds registry.view replica.link replica.onLost replica.due replica.gatherObservations
+	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds moves.View replica.link replica.onLost replica.due replica.gatherObservations
 		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
-	"the size of a buffer":               `host.keptBufferBytes host.keptHitches host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots registry.maxAhead replica.maxStepsAhead replica.probeBytes`,
+	"the size of a buffer":               `host.keptBufferBytes host.keptHitches host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
 	"it shapes only what is reported": `host.maxBlockedReported host.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
-		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.send
+		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.send
 		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.longestRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.stepWork host.calleeWork
 		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
 		host.gapsBefore host.gapsAfter host.maxTrials host.hopsPerGap host.leastToAsk host.momentsPerGap host.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
-		registry.passingRelief registry.addressShare registry.moduleShare registry.budgetShare transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
+		schedule.hotLoad schedule.muchBetter schedule.nextWaveAt moves.nearlyCopied registry.addressShare registry.moduleShare placement.BudgetShare transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
 		replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures replica.keptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.peerBytes host.sessionBytes host.ticketBytes
 		host.timerBytes host.callBytes host.keptReplyBytes replica.readBytes`,
@@ -38,7 +39,7 @@ var fixed = map[string]string{
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,
 	"tenants': a key's layout, the size of a list, or a weight": `host.rowKeyBytes host.ringQueues host.maxLead registry.maxAudience registry.maxOrigins registry.minCores registry.tokenShare`,
 	"a lease's, which only real gateways have":                  `router.renewals`,
-	"the autopilot's, which runs outside the simulation":        `registry.budgetPeriod registry.newAutopilot`,
+	"the autopilot's, which runs outside the simulation":        `registry.budgetPeriod registry.defaultStagedBytes registry.newAutopilot`,
 }
 
 func TestEveryBoundIsALimitOrIsListedAsFixed(t *testing.T) {
@@ -48,7 +49,7 @@ func TestEveryBoundIsALimitOrIsListedAsFixed(t *testing.T) {
 	}
 	for _, pkg := range simulated {
 		paths, _ := filepath.Glob(filepath.Join("../..", pkg, "*.go"))
-		for _, path := range slices.DeleteFunc(paths, func(p string) bool { return strings.HasSuffix(p, "_test.go") }) {
+		for _, path := range slices.DeleteFunc(paths, func(p string) bool { return strings.HasSuffix(p, "_test.go") || strings.HasSuffix(p, ".pb.go") }) {
 			file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
 			if err != nil {
 				t.Fatal(err)

@@ -62,23 +62,16 @@ type Registry struct {
 	// files and a dozen mappings. The simulation's scenarios need a few.
 	MaxGroupModules Count `default:"4000" draw:"16.."`
 
-	// Room for moves at each group, for those that leave and those that arrive together.
+	// Room for moves at each group: see package schedule.
 
 	// SmallMoveBytes is the size up to which a move is small.
-	SmallMoveBytes DiskBytes `default:"16MiB" draw:"1B.."`
-	// SmallMoves is how many small moves run at once.
-	SmallMoves Count `default:"64" draw:"1.."`
-	// SmallMovesBytes is their size together. A small service's writes are mirrored for as long as it is copied, so
-	// more would only make each wait for the others at its source's cost.
-	SmallMovesBytes DiskBytes `default:"64MiB" draw:"1B.."`
-	// MediumMoveBytes is the size up to which any other move is of medium size.
-	MediumMoveBytes DiskBytes `default:"256MiB" draw:"1B.."`
-	// MediumMoves is how many of those run at once.
-	MediumMoves Count `default:"8" draw:"1.."`
-	// MediumMovesBytes is their size together.
-	MediumMovesBytes DiskBytes `default:"512MiB" draw:"1B.."`
-	// LargeMoves is how many larger ones run at once. Two would only share one disk and one link.
-	LargeMoves Count `default:"1" draw:"1..3"`
+	SmallMoveBytes DiskBytes `default:"32MiB" draw:"1B.."`
+	// WaveMoves is how many moves of one class leave a group at once, and how many arrive.
+	WaveMoves Count `default:"512" draw:"1.."`
+	// WaveBytes is their size together, unless there is only one.
+	WaveBytes DiskBytes `default:"256MiB" draw:"1B.."`
+	// StagedBytes is how much may be staged on one group.
+	StagedBytes DiskBytes `default:"64GiB" draw:"1B.."`
 
 	// Streams to groups.
 

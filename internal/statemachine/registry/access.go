@@ -6,6 +6,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -18,12 +19,12 @@ const (
 func (r *Registry) audit(c *request.Command, order uint64, action, format string, args ...any) {
 	r.state.LastAudit++
 	number := r.state.LastAudit
-	r.shelf.put(key(auditKeys, number), &apiv1.AuditRecord{
+	r.records.Put(record.Key(record.AuditKeys, number), &apiv1.AuditRecord{
 		Number: number, At: r.now(), Subject: c.Subject, Tenant: c.Tenant, Token: c.Token, Order: order,
 		Action: action, Detail: fmt.Sprintf("%.1000s", fmt.Sprintf(format, args...)),
 	})
 	if r.limits.MaxAuditRecords.Exceeded(number) {
-		r.shelf.delete(key(auditKeys, number-r.limits.MaxAuditRecords.Get()))
+		r.records.Delete(record.Key(record.AuditKeys, number-r.limits.MaxAuditRecords.Get()))
 	}
 }
 
@@ -37,11 +38,11 @@ func (r *Registry) listAudit(q *apiv1.AuditRequest) *apiv1.AuditResponse {
 	}
 	response := new(apiv1.AuditResponse)
 	for ; len(response.Records) < limit; number-- {
-		record := new(apiv1.AuditRecord)
-		if !r.shelf.get(key(auditKeys, number), record) {
+		stored := new(apiv1.AuditRecord)
+		if !r.records.Get(record.Key(record.AuditKeys, number), stored) {
 			break
 		}
-		response.Records = append(response.Records, record)
+		response.Records = append(response.Records, stored)
 	}
 	return response
 }
@@ -52,7 +53,7 @@ func (r *Registry) issueToken(c *request.Command, t *apiv1.Token) error {
 	if t.Id == "" || len(t.Id) > maxNameBytes || len(t.Subject) > maxNameBytes {
 		return invalid("a token has an id and a subject of at most %d bytes", maxNameBytes)
 	}
-	if r.shelf.get(named(tokenKeys, t.Id), new(apiv1.Token)) {
+	if r.records.Get(record.NamedKey(record.TokenKeys, t.Id), new(apiv1.Token)) {
 		return request.Refuse(request.Response_EXISTS, "there is a token %q already", t.Id)
 	}
 	if err := r.checkTenantsToken(t); err != nil {
@@ -63,7 +64,7 @@ func (r *Registry) issueToken(c *request.Command, t *apiv1.Token) error {
 		return err
 	}
 	t.IssuedBy, t.Revoked = c.Subject, false
-	r.shelf.put(named(tokenKeys, t.Id), t)
+	r.records.Put(record.NamedKey(record.TokenKeys, t.Id), t)
 	of := ""
 	if t.Tenant != "" {
 		of = ", tenant " + t.Tenant
@@ -80,7 +81,7 @@ func (r *Registry) checkTenantsToken(t *apiv1.Token) error {
 	if _, err := r.liveTenant(t.Tenant); err != nil || t.Parent == "" {
 		return err
 	}
-	if _, revoked := r.shelf.getBytes(named(revokedKeys, t.Parent)); revoked {
+	if _, revoked := r.records.GetBytes(record.NamedKey(record.RevokedKeys, t.Parent)); revoked {
 		return forbidden("the token has been revoked")
 	}
 	return r.vetTokenShare(t.Tenant)
@@ -93,7 +94,7 @@ func (r *Registry) revokeToken(c *request.Command, q *apiv1.RevokeTokenRequest) 
 		return invalid("%.64q is not a token's id", id)
 	}
 	t := &apiv1.Token{Id: id}
-	if !r.shelf.get(named(tokenKeys, id), t) || c.Tenant != "" && t.Tenant != c.Tenant {
+	if !r.records.Get(record.NamedKey(record.TokenKeys, id), t) || c.Tenant != "" && t.Tenant != c.Tenant {
 		if !q.Unlisted || c.Tenant != "" {
 			return notFound("nothing was revoked: no listed token has this id: see meridian token list, or give the token itself")
 		}
@@ -103,8 +104,8 @@ func (r *Registry) revokeToken(c *request.Command, q *apiv1.RevokeTokenRequest) 
 	}
 	for _, t := range r.withDescendants(t) {
 		t.Revoked = true
-		r.shelf.put(named(tokenKeys, t.Id), t)
-		r.shelf.putBytes(named(revokedKeys, t.Id), []byte(t.Id))
+		r.records.Put(record.NamedKey(record.TokenKeys, t.Id), t)
+		r.records.PutBytes(record.NamedKey(record.RevokedKeys, t.Id), []byte(t.Id))
 	}
 	r.audit(c, 0, "revoke-token", "%s", id)
 	return nil
@@ -142,14 +143,14 @@ func (r *Registry) roomForToken(limit uint32) error {
 
 func (r *Registry) forgetTokens(unwanted func(*apiv1.Token) bool) {
 	for _, t := range r.findTokens(unwanted) {
-		r.shelf.delete(named(tokenKeys, t.Id))
-		r.shelf.delete(named(revokedKeys, t.Id))
+		r.records.Delete(record.NamedKey(record.TokenKeys, t.Id))
+		r.records.Delete(record.NamedKey(record.RevokedKeys, t.Id))
 		r.state.Tokens--
 	}
 }
 
 func (r *Registry) findTokens(wanted func(*apiv1.Token) bool) (found []*apiv1.Token) {
-	for t := range each[apiv1.Token](r.shelf, key(tokenKeys), nil) {
+	for t := range record.Each[apiv1.Token](r.records, record.Key(record.TokenKeys), nil) {
 		if wanted(t) {
 			found = append(found, t)
 		}
@@ -167,7 +168,7 @@ func (r *Registry) listTokens(in scope) *apiv1.ListTokensResponse {
 
 func (r *Registry) revocations() *request.Revocations {
 	revoked := &request.Revocations{TenantsVersion: r.state.TenantsVersion}
-	for _, id := range r.shelf.scan(key(revokedKeys), nil) {
+	for _, id := range r.records.Scan(record.Key(record.RevokedKeys), nil) {
 		revoked.Ids = append(revoked.Ids, string(id))
 	}
 	return revoked

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,10 @@ import (
 // settings and their one budget, and has the last word on each of their orders. These times are the
 // group's steady time, and not the registry's own clock, because they have to pass while the registry is idle.
 
-const budgetPeriod = time.Hour
+const (
+	budgetPeriod       = time.Hour
+	defaultStagedBytes = 8 << 30
+)
 
 // The autopilot starts off. On, it cools a hot group with nobody watching: in one run of hot-group it moved 34 services, and
 // cleared the backlog 6 s after the overload began, though the p99 missed the target for relief (docs/performance.md). It is
@@ -44,19 +48,22 @@ func (r *Registry) setAutopilot(c *request.Command, set *apiv1.SetAutopilotReque
 	override(&v.Hot, set.Hot)
 	override(&v.MovesPerHour, set.MovesPerHour)
 	override(&v.BytesPerHour, set.BytesPerHour)
+	v.StagedBytes = cmp.Or(set.StagedBytes, v.StagedBytes)
 	if set.CoolDown != nil {
 		v.CoolDown = set.CoolDown
 	}
 	if set.Rest != nil {
 		v.Rest = set.Rest
 	}
-	if !(v.Hot > 0 && v.Hot <= 1) || v.BytesPerHour < 0 || v.CoolDown.AsDuration() < 0 || v.Rest.AsDuration() < 0 {
+	if !(v.Hot > 0 && v.Hot <= 1) || v.BytesPerHour < 0 || v.GetStagedBytes() < 0 || v.CoolDown.AsDuration() < 0 || v.Rest.AsDuration() < 0 {
 		return nil, invalid("hot is above 0 and at most 1, and no budget or time is negative")
 	}
 	a.View, a.SetAsOf = v, max(a.SetAsOf, c.AsOf)
-	r.audit(c, 0, "autopilot", "on=%t hot=%g moves/h=%d bytes/h=%d cool-down=%v rest=%v",
-		v.On, v.Hot, v.MovesPerHour, v.BytesPerHour, v.CoolDown.AsDuration(), v.Rest.AsDuration())
-	return r.describeAutopilot(r.env.Now), nil
+	r.unstageForAutopilot(nil)
+	v = r.describeAutopilot(r.env.Now)
+	r.audit(c, 0, "autopilot", "on=%t hot=%g moves/h=%d bytes/h=%d cool-down=%v rest=%v staged=%d",
+		v.On, v.Hot, v.MovesPerHour, v.BytesPerHour, v.CoolDown.AsDuration(), v.Rest.AsDuration(), v.GetStagedBytes())
+	return v, nil
 }
 
 func override[T any](setting, given *T) {
@@ -67,6 +74,7 @@ func override[T any](setting, given *T) {
 
 func (r *Registry) describeAutopilot(now grid.Time) *apiv1.Autopilot {
 	v := proto.CloneOf(r.state.Autopilot.View)
+	v.StagedBytes = cmp.Or(v.StagedBytes, new(int64(defaultStagedBytes)))
 	for _, s := range r.state.Autopilot.Spent {
 		if !lapsed(s, now) {
 			v.MovesSpent += s.Moves
@@ -100,7 +108,7 @@ func (r *Registry) vetAutopilot(after uint64, moves []*record.Move) error {
 	if after != v.LastOrder {
 		return conflict("another gateway's autopilot has given order %d since", v.LastOrder)
 	}
-	if uint64(v.MovesSpent)+uint64(cost.Moves) > uint64(v.MovesPerHour) || cost.Bytes > v.BytesPerHour-v.BytesSpent {
+	if uint64(v.MovesSpent)+uint64(cost.Moves) > uint64(v.MovesPerHour) || cost.Bytes > max(v.BytesPerHour-v.BytesSpent, 0) {
 		return conflict("the order is beyond the autopilot's budget")
 	}
 	for _, m := range moves {
@@ -111,23 +119,38 @@ func (r *Registry) vetAutopilot(after uint64, moves []*record.Move) error {
 	return nil
 }
 
+// spending prices moves that are about to be launched. Staging one costs its bytes, and finishing it costs a move.
 func (r *Registry) spending(moves []*record.Move) *record.Spending {
-	s := &record.Spending{At: int64(r.env.Now), Moves: uint32(len(moves))}
+	s := &record.Spending{At: int64(r.env.Now)}
 	for _, m := range moves {
-		s.Bytes += m.View.Bytes
+		if !m.View.Staged {
+			s.Moves++
+		}
+		if r.moves.StagedFor(m) == nil {
+			s.Bytes += m.View.Bytes
+		}
 	}
 	return s
 }
 
-func (r *Registry) chargeAutopilot(order uint64, moves []*record.Move) {
+func (r *Registry) chargeAutopilot(order uint64, cost *record.Spending) {
 	a := r.state.Autopilot
 	a.Spent = slices.DeleteFunc(a.Spent, func(s *record.Spending) bool { return lapsed(s, r.env.Now) })
-	a.Spent = append(a.Spent, r.spending(moves))
-	a.Running, a.View.LastOrder, a.View.LastOrderAt = uint32(len(moves)), order, r.now()
+	a.Spent = append(a.Spent, cost)
+	a.Running, a.View.LastOrder, a.View.LastOrderAt = cost.Moves, order, r.now()
 }
 
-func (r *Registry) autopilotMoveEnded(order uint64) {
-	if a := r.state.Autopilot; order == a.View.LastOrder {
+// unstageForAutopilot drops those of the autopilot's staged copies that it names, or may no longer use.
+func (r *Registry) unstageForAutopilot(named []uint64) {
+	for _, m := range r.moves.Active() {
+		if v := m.View; v.ByAutopilot && (!r.state.Autopilot.View.On || r.services[m.Service-1].Pinned || slices.Contains(named, v.Id)) {
+			r.moves.Unstage(m.Service, "the autopilot no longer needs it")
+		}
+	}
+}
+
+func (r *Registry) autopilotMoveEnded(v *apiv1.Move) {
+	if a := r.state.Autopilot; v.Order == a.View.LastOrder && !v.Staged {
 		a.Running--
 		a.EndedAt = int64(r.env.Now)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -56,12 +57,12 @@ func (r *Registry) Restored() {
 	r.state.Replicas, r.state.Rollout = nil, nil
 	r.state.DirectoryVersion++
 	var tokens []string
-	for t := range each[apiv1.Token](r.shelf, key(tokenKeys), nil) {
+	for t := range record.Each[apiv1.Token](r.records, record.Key(record.TokenKeys), nil) {
 		tokens = append(tokens, t.Id)
 	}
 	for _, id := range tokens {
-		r.shelf.delete(named(tokenKeys, id))
-		r.shelf.delete(named(revokedKeys, id))
+		r.records.Delete(record.NamedKey(record.TokenKeys, id))
+		r.records.Delete(record.NamedKey(record.RevokedKeys, id))
 	}
 	r.state.Tokens = 0
 	r.audit(new(request.Command), 0, "restore", "the grid was restored to this moment, and all its tokens ended")

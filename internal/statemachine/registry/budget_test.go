@@ -6,6 +6,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/placement"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -89,7 +90,7 @@ func TestALateBudgetDoesNotUndoTheNext(t *testing.T) {
 
 func TestTheDefaultsHaveRoomForHundredsOfGoModulesOfOneOwner(t *testing.T) {
 	const size = 2_600_000
-	if defaults.Host.ModuleBudget.Get()/budgetShare < 300*grid.ModuleMemory(size) || defaults.Registry.MaxModuleBytes.Get()/moduleShare < 300*size {
+	if defaults.Host.ModuleBudget.Get()/placement.BudgetShare < 300*grid.ModuleMemory(size) || defaults.Registry.MaxModuleBytes.Get()/moduleShare < 300*size {
 		t.Error("300 don't fit")
 	}
 }

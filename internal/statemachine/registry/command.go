@@ -34,11 +34,11 @@ func (r *Registry) Request(in machine.Request) {
 		return
 	}
 	if waits := c.GetLongestWaits(); waits != nil { // a repeat changes nothing, so it needs no memo
-		r.keepLongestWaits(waits)
+		r.moves.KeepLongestWaits(waits)
 		r.respond(asker, request.NewResponse(nil, nil))
 		return
 	}
-	if memo := new(record.Memo); r.shelf.get(key(memoKeys, in.ID), memo) {
+	if memo := new(record.Memo); r.records.Get(record.Key(record.MemoKeys, in.ID), memo) {
 		r.respond(asker, memo.Response)
 		return
 	}
@@ -121,14 +121,14 @@ func (r *Registry) respond(to *record.Asker, response *request.Response) {
 func (r *Registry) encode(response *request.Response) []byte {
 	return control.Append(nil, &request.Response{
 		Code: response.GetCode(), Reason: response.GetReason(), Body: response.GetBody(),
-		Index: r.env.Index, Moving: r.moves.Len() > 0,
+		Index: r.env.Index, Moving: r.moves.Busy(),
 	})
 }
 
 // conclude responds, and keeps the response for a repeat. Refusals are kept too: a repeat that ran after
 // its first copy had been refused would make that refusal a lie.
 func (r *Registry) conclude(to *record.Asker, response *request.Response) {
-	r.remember(memoKeys, key(memoKeys, to.Id), &record.Memo{Response: response})
+	r.remember(record.MemoKeys, record.Key(record.MemoKeys, to.Id), &record.Memo{Response: response})
 	r.respond(to, response)
 }
 
@@ -136,25 +136,25 @@ func (r *Registry) conclude(to *record.Asker, response *request.Response) {
 // clock that jumped would then let a repeat run twice. Only other keys push a key out: every copy of any command has a memo for its request.
 func (r *Registry) remember(kind uint64, name []byte, memo *record.Memo) {
 	q := r.state.RequestMemos
-	if kind == commandKeys {
+	if kind == record.CommandKeys {
 		q = r.state.KeyMemos
 	}
 	q.Last++
 	q.Memos++
 	q.Bytes += int64(proto.Size(memo))
-	r.shelf.put(name, memo)
-	r.shelf.putBytes(key(memoQueueKeys, kind, q.Last), name)
+	r.records.Put(name, memo)
+	r.records.PutBytes(record.Key(record.MemoQueueKeys, kind, q.Last), name)
 	for r.limits.MaxMemos.Exceeded(q.Memos) || r.limits.MaxMemoBytes.Exceeded(q.Bytes) {
-		place := key(memoQueueKeys, kind, q.Last-q.Memos+1)
-		oldest, ok := r.shelf.getBytes(place)
+		place := record.Key(record.MemoQueueKeys, kind, q.Last-q.Memos+1)
+		oldest, ok := r.records.GetBytes(place)
 		if !ok {
 			return // the store has failed, and says so itself
 		}
-		encoded, _ := r.shelf.getBytes(oldest)
+		encoded, _ := r.records.GetBytes(oldest)
 		q.Memos--
 		q.Bytes -= int64(len(encoded))
-		r.shelf.delete(oldest)
-		r.shelf.delete(place)
+		r.records.Delete(oldest)
+		r.records.Delete(place)
 	}
 }
 
@@ -221,7 +221,7 @@ func (r *Registry) attempt(p *record.Pending) {
 	p.Since = r.state.Clock
 	if wait, ok := errors.AsType[*uncompiled](err); ok {
 		p.Module, p.Compiling = wait.module, wait.groups
-		r.shelf.put(key(pendingKeys, p.Number), p)
+		r.records.Put(record.Key(record.PendingKeys, p.Number), p)
 		return
 	}
 	if upgrade := p.Command.GetUpgrade(); upgrade != nil && err == nil {
@@ -238,7 +238,7 @@ func (r *Registry) attempt(p *record.Pending) {
 func (r *Registry) decide(p *record.Pending, response *request.Response, owners []uint32) {
 	p.Command, p.Module, p.Compiling = nil, nil, nil
 	p.Response, p.Owners = response, owners
-	r.shelf.put(key(pendingKeys, p.Number), p)
+	r.records.Put(record.Key(record.PendingKeys, p.Number), p)
 }
 
 func (r *Registry) changeRows(c *request.Command) (body proto.Message, owners []uint32, err error) {
@@ -268,7 +268,7 @@ func (r *Registry) advancePending() {
 			return false
 		}
 		r.answer(p, response)
-		r.shelf.delete(key(pendingKeys, p.Number))
+		r.records.Delete(record.Key(record.PendingKeys, p.Number))
 		return true
 	})
 }
@@ -328,7 +328,7 @@ func (r *Registry) mark(p *record.Pending) {
 			m.Slice, m.Withheld = r.env.Streams.Mark(grid.GroupID(m.Group)), p.Everywhere && r.group(m.Group).MissedFrom != 0
 		}
 	}
-	r.shelf.put(key(pendingKeys, p.Number), p)
+	r.records.Put(record.Key(record.PendingKeys, p.Number), p)
 }
 
 func fingerprint(m proto.Message) uint64 { return xxh3.Hash(control.Append(nil, m)) }

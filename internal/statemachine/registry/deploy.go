@@ -9,6 +9,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/moves"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/storage/diskspace"
@@ -125,40 +126,20 @@ func validAddress(address string) bool {
 
 // place returns a group for each service: the one that it names, or else the emptiest that isn't down and has room for the module.
 func (r *Registry) place(c *request.Command, services []*apiv1.NewService, module []byte) ([]uint32, error) {
-	places := make([]uint32, len(services))
-	var added [grid.MaxGroups]uint32
-	open, arriving := r.openGroups(), r.arriving()
+	open, room := r.openGroups(), r.roomFor(c, nil)
 	if up := slices.DeleteFunc(slices.Clone(open), func(g *record.Group) bool { return slices.Contains(c.Down, g.Id) }); len(up) > 0 {
 		open = up
 	}
-	room := r.moduleRoom(c, nil)
-	open, noRoom := room.among(open, module)
+	named := make([]*record.Group, len(services))
 	for i, s := range services {
-		switch {
-		case s.Group != nil:
+		if s.Group != nil {
 			if err := r.takesServices(s.GetGroup()); err != nil {
 				return nil, err
 			}
-			if places[i] = s.GetGroup(); added[places[i]] == 0 {
-				if err := room.vet(places[i], module); err != nil {
-					return nil, err
-				}
-			}
-		case noRoom != nil:
-			return nil, noRoom
-		case len(open) == 0:
-			return nil, conflict("no group takes services: add one")
-		default:
-			places[i] = slices.MinFunc(open, func(a, b *record.Group) int {
-				return int(a.Services+added[a.Id]) - int(b.Services+added[b.Id])
-			}).Id
-		}
-		added[places[i]]++
-		if err := r.roomInGroup(places[i], int(added[places[i]])+arriving[places[i]]); err != nil {
-			return nil, err
+			named[i] = r.group(s.GetGroup())
 		}
 	}
-	return places, nil
+	return room.Place(named, open, module)
 }
 
 func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.UpgradeResponse, []uint32, error) {
@@ -175,13 +156,14 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 	if err := r.checkQuotasFor(s.Tenant, 0, u.Module.Hash, s); err != nil {
 		return nil, nil, err
 	}
-	if err := r.moduleRoom(c, s).vet(s.Owner, u.Module.Hash); err != nil {
+	if err := r.roomFor(c, s).VetModule(r.group(s.Owner), u.Module.Hash); err != nil {
 		return nil, nil, err
 	}
 	owners := []uint32{s.Owner}
 	if err := r.requireModule(u.Module.Hash, owners); err != nil {
 		return nil, nil, err
 	}
+	r.moves.Unstage(s.Id, "the service was upgraded")
 	r.audit(c, 0, "upgrade", "%s from module %.6x to %.6x", s.Address, s.Module, u.Module.Hash)
 	r.state.Version++
 	s.Upgraded, s.ModuleAsOf = r.state.Version, max(s.ModuleAsOf, c.AsOf)
@@ -199,7 +181,7 @@ func (r *Registry) delete(c *request.Command, address string) (*apiv1.DeleteResp
 		return nil, nil, err
 	}
 	s, err := r.live(address)
-	if err == nil && r.moving[s.Id] != nil && undecided(r.moving[s.Id]) {
+	if err == nil && r.moves.Of(s.Id) != nil && moves.Undecided(r.moves.Of(s.Id)) {
 		_, err = r.still(address)
 	}
 	if err == nil {
@@ -208,6 +190,7 @@ func (r *Registry) delete(c *request.Command, address string) (*apiv1.DeleteResp
 	if err != nil {
 		return nil, nil, err
 	}
+	r.moves.Unstage(s.Id, "the service was deleted")
 	r.audit(c, 0, "delete", "%s", address)
 	r.state.Version++
 	s.Deleted, s.Pinned, r.untidied = true, false, append(r.untidied, s.Owner)

@@ -59,25 +59,6 @@ func (r *Registry) takesServices(id uint32) error {
 	return nil
 }
 
-// roomInGroup says why a group can't have so many more services, if it can't.
-func (r *Registry) roomInGroup(id uint32, more int) error {
-	if most := &r.limits.MaxGroupServices; most.Exceeded(int(r.group(id).Services) + more) {
-		return request.Refuse(request.Response_FULL, "group %d has room for %d services: choose another", id, most.Get())
-	}
-	return nil
-}
-
-// arriving counts, by group, the services that moves may yet bring.
-func (r *Registry) arriving() map[uint32]int {
-	counts := map[uint32]int{}
-	for _, m := range r.moves.Values() {
-		if undecided(m) {
-			counts[m.View.Destination]++
-		}
-	}
-	return counts
-}
-
 // openGroups returns the groups that take services, and of those the ones that answer, if any do.
 func (r *Registry) openGroups() []*record.Group {
 	var open, answering []*record.Group
@@ -256,6 +237,11 @@ func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) error {
 	case len(heirs) == 0:
 		return conflict("no other group could take the services of group %d", g.Id)
 	default:
+		for _, m := range r.movesOfGroup(g.Id) {
+			if m.View.Destination == g.Id {
+				r.moves.Unstage(m.Service, "its destination is being drained")
+			}
+		}
 		r.moveDeleted(c, g.Id, heirs[0].Id)
 		if !g.Draining {
 			r.audit(c, 0, "drain", "%d", g.Id)
@@ -274,7 +260,7 @@ func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) error {
 func (r *Registry) moveDeleted(c *request.Command, from, to uint32) {
 	var moves []*record.Move
 	for _, s := range r.deletedOn(from) {
-		if r.moving[s.Id] == nil && !r.limits.MaxActiveMoves.Reached(r.moves.Len()+len(moves)) {
+		if r.moves.Of(s.Id) == nil && !r.limits.MaxActiveMoves.Reached(r.moves.Len()+len(moves)) {
 			moves = append(moves, &record.Move{Service: s.Id, View: &apiv1.Move{Address: s.Address, Source: from, Destination: to}})
 		}
 	}

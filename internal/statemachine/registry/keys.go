@@ -46,7 +46,7 @@ func identify(p *record.Pending) error {
 		t := kind.IssueToken
 		asked = &apiv1.Token{Subject: t.Subject, Role: t.Role, Rate: t.Rate, InFlight: t.InFlight, Tenant: t.Tenant, Service: t.Service, Parent: t.Parent}
 	}
-	p.Key, p.Fingerprint = named(commandKeys, append(whose, name...)), fingerprint(asked)
+	p.Key, p.Fingerprint = record.NamedKey(record.CommandKeys, append(whose, name...)), fingerprint(asked)
 	return nil
 }
 
@@ -54,7 +54,7 @@ func identify(p *record.Pending) error {
 func askedOf(o *request.Order) *request.Order {
 	wanted := o.GetRequest()
 	if wanted.GetGoal() != "" {
-		wanted = &apiv1.OrderRequest{Goal: wanted.Goal, BytesPerSecond: wanted.BytesPerSecond}
+		wanted = &apiv1.OrderRequest{Goal: wanted.Goal, BytesPerSecond: wanted.BytesPerSecond, Stage: wanted.Stage}
 	}
 	return &request.Order{Request: wanted, BackOf: o.BackOf}
 }
@@ -72,8 +72,8 @@ func (r *Registry) repeatsKey(p *record.Pending) bool {
 		if earlier.Askers = append(earlier.Askers, asker); r.limits.MaxAskers.Exceeded(len(earlier.Askers)) {
 			earlier.Askers = earlier.Askers[1:]
 		}
-		r.shelf.put(key(pendingKeys, earlier.Number), earlier)
-	case i < 0 && !r.shelf.get(p.Key, memo):
+		r.records.Put(record.Key(record.PendingKeys, earlier.Number), earlier)
+	case i < 0 && !r.records.Get(p.Key, memo):
 		return false
 	case i >= 0 || memo.Fingerprint != p.Fingerprint:
 		r.conclude(asker, request.NewResponse(nil, keyTaken(keyOf(p.Command))))
@@ -85,7 +85,7 @@ func (r *Registry) repeatsKey(p *record.Pending) bool {
 		again := memo.Unconfirmed
 		again.Askers, again.Remembered = p.Askers, true
 		r.addPending(again)
-		r.shelf.put(key(pendingKeys, again.Number), again)
+		r.records.Put(record.Key(record.PendingKeys, again.Number), again)
 	}
 	return true
 }
@@ -99,16 +99,16 @@ func (r *Registry) answer(p *record.Pending, response *request.Response) {
 	switch p.Askers = nil; {
 	case len(p.Key) == 0 || p.Remembered:
 	case p.Command.GetNote() != nil: // no client has chosen that key
-		r.remember(memoKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: response})
+		r.remember(record.MemoKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: response})
 	case order != 0: // its moves may be forgotten sooner than a key
-		if response.Code == request.Response_OK && !r.shelf.get(p.Key, new(record.Memo)) {
+		if response.Code == request.Response_OK && !r.records.Get(p.Key, new(record.Memo)) {
 			again := request.NewResponse(&apiv1.OrderResponse{Order: order, Repeated: true}, nil)
-			r.remember(commandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: again})
+			r.remember(record.CommandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: again})
 		}
 	case response.Code == request.Response_UNAVAILABLE:
-		r.remember(commandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Unconfirmed: p})
+		r.remember(record.CommandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Unconfirmed: p})
 	default:
-		r.remember(commandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: response})
+		r.remember(record.CommandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: response})
 	}
 }
 
@@ -116,7 +116,7 @@ func (r *Registry) answer(p *record.Pending, response *request.Response) {
 func (r *Registry) orderWithKey(c *request.Command) uint64 {
 	order := new(record.Order)
 	if name := c.GetOrder().GetRequest().GetKey(); name != "" {
-		r.shelf.get(named(orderKeyKeys, name), order)
+		r.records.Get(record.NamedKey(record.OrderKeyKeys, name), order)
 	}
 	return order.Id
 }

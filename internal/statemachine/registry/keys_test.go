@@ -6,6 +6,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -55,7 +56,7 @@ func TestOldKeysAreForgotten(t *testing.T) {
 	}
 	h.apply(in)
 	var kept uint64
-	h.leader.store.Scan(commandKeys, nil, nil, func(_, _ []byte) bool { kept++; return true })
+	h.leader.store.Scan(record.CommandKeys, nil, nil, func(_, _ []byte) bool { kept++; return true })
 	if kept != defaults.Registry.MaxMemos.Get() {
 		t.Errorf("%d keys are kept", kept)
 	}

@@ -35,7 +35,7 @@ type modelGroup struct {
 
 type departure struct {
 	*control.Begin
-	frozen bool
+	frozen, paused bool
 }
 
 // A model is a grid whose every stream is delayed at random.
@@ -100,7 +100,7 @@ func drawCommand(t *rapid.T) *request.Command {
 	service := rapid.Custom(func(t *rapid.T) string { return address(rapid.Uint32Range(1, modelServices).Draw(t, "id")) })
 	switch kind := rapid.IntRange(0, 19).Draw(t, "kind"); {
 	case kind < 10:
-		return orderOf(&request.Order{Request: &apiv1.OrderRequest{Moves: []*apiv1.Placement{
+		return orderOf(&request.Order{Request: &apiv1.OrderRequest{Stage: kind < 4, Moves: []*apiv1.Placement{
 			{Address: service.Draw(t, "service"), Group: rapid.Uint32Range(0, modelGroups-1).Draw(t, "to")},
 		}}})
 	case kind < 14:
@@ -162,7 +162,14 @@ func (m *model) take(g *modelGroup, message *control.Message) {
 		g.leaving[kind.Begin.Move] = &departure{Begin: kind.Begin}
 		g.outbox = append(g.outbox, begun(kind.Begin.Move, int64(kind.Begin.Service)*100<<20))
 	case *control.Message_Expect:
-		g.arriving[kind.Expect.Move] = false
+		if g.arriving[kind.Expect.Move] = false; kind.Expect.Staged {
+			g.outbox = append(g.outbox, progress(kind.Expect.Move, control.Progress_STAGED))
+		}
+	case *control.Message_Pace:
+		if d := g.leaving[kind.Pace.Move]; d != nil {
+			m.require(d.Staged || !kind.Pace.Staged, g, message)
+			d.Staged, d.paused = kind.Pace.Staged, kind.Pace.Paused
+		}
 	case *control.Message_Abort:
 		_, arriving := g.arriving[kind.Abort.Move]
 		m.require(arriving || g.leaving[kind.Abort.Move] != nil, g, message)
@@ -210,7 +217,7 @@ func (g *modelGroup) takeRow(row *control.Row) (ok bool) {
 func (m *model) freeze(g *modelGroup) {
 	for service := range uint32(modelServices) {
 		d := g.departureOf(service + 1)
-		if d == nil || d.frozen {
+		if d == nil || d.frozen || d.Staged || d.paused {
 			continue
 		}
 		to := m.groups[d.Destination]
@@ -256,6 +263,11 @@ func (m *model) heal() {
 			m.freeze(g)
 			m.say(g)
 			m.check()
+		}
+		for _, v := range m.listMoves(&apiv1.ListMovesRequest{Active: true}).Moves {
+			if v.Ready {
+				m.submit(m.request(orderOf(&request.Order{Request: &apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: v.Address, Group: v.Destination}}}})))
+			}
 		}
 	}
 	if active := m.listMoves(&apiv1.ListMovesRequest{Active: true}).Moves; len(active) > 0 || m.wake < m.now.Add(1000*time.Hour) {

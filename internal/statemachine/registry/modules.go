@@ -7,6 +7,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
+	"meridian/internal/statemachine/registry/moves"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/storage/diskspace"
@@ -54,15 +55,15 @@ func (r *Registry) storeModule(c *request.Command) error {
 	if r.limits.UnusedModuleBytes.Exceeded(r.state.ModuleBytes) {
 		r.forgetUnusedModules()
 	}
-	r.state.ModuleBytes, r.use.codeBytes[string(m.Hash)] = r.state.ModuleBytes+size, size
+	r.state.ModuleBytes, r.use.CodeBytes[string(m.Hash)] = r.state.ModuleBytes+size, size
 	r.state.LastModule++
 	stored := &record.Module{Number: r.state.LastModule, Hash: m.Hash, Bytes: size}
-	r.shelf.put(key(moduleQueueKeys, stored.Number), stored)
+	r.records.Put(record.Key(record.ModuleQueueKeys, stored.Number), stored)
 	senders, name := sendersLike(c, stored)
 	*senders = []string{name}
-	r.shelf.put(named(moduleKeys, m.Hash), stored)
+	r.records.Put(record.NamedKey(record.ModuleKeys, m.Hash), stored)
 	r.audit(c, 0, "store-module", "%x, %d bytes", m.Hash, len(code))
-	r.shelf.putLong(named(moduleKeys, m.Hash), code)
+	r.records.PutLong(record.NamedKey(record.ModuleKeys, m.Hash), code)
 	return nil
 }
 
@@ -94,13 +95,13 @@ func (r *Registry) addSender(c *request.Command, hash []byte) error {
 		return err
 	}
 	*senders = append(*senders, name)
-	r.shelf.put(named(moduleKeys, hash), stored)
+	r.records.Put(record.NamedKey(record.ModuleKeys, hash), stored)
 	return nil
 }
 
 func (r *Registry) storedModule(hash []byte) *record.Module {
 	m := new(record.Module)
-	r.shelf.get(named(moduleKeys, hash), m)
+	r.records.Get(record.NamedKey(record.ModuleKeys, hash), m)
 	return m
 }
 
@@ -115,7 +116,7 @@ func (r *Registry) modulesInUse(by func(group uint32) bool) map[string]bool {
 	for _, s := range r.services {
 		use(s, s.Owner)
 	}
-	for _, m := range r.moves.Values() {
+	for _, m := range r.moves.Active() {
 		use(r.services[m.Service-1], m.View.Destination)
 	}
 	for _, p := range r.pending {
@@ -128,7 +129,7 @@ func (r *Registry) modulesInUse(by func(group uint32) bool) map[string]bool {
 func (r *Registry) forgetUnusedModules() {
 	excess := r.state.ModuleBytes - r.limits.UnusedModuleBytes.Get()
 	for hash := range r.modulesInUse(func(uint32) bool { return true }) {
-		excess -= r.use.codeBytes[hash]
+		excess -= r.use.CodeBytes[hash]
 	}
 	if excess > 0 {
 		r.freeModules(excess)
@@ -139,16 +140,16 @@ func (r *Registry) forgetUnusedModules() {
 func (r *Registry) freeModules(bytes int64) bool {
 	used := r.modulesInUse(func(uint32) bool { return true })
 	freed := map[string]bool{}
-	for m := range each[record.Module](r.shelf, key(moduleQueueKeys), nil) {
+	for m := range record.Each[record.Module](r.records, record.Key(record.ModuleQueueKeys), nil) {
 		if used[string(m.Hash)] {
 			continue
 		}
 		r.env.Note("module forgotten")
-		r.shelf.deleteLong(named(moduleKeys, m.Hash), m.Bytes)
-		r.shelf.delete(named(moduleKeys, m.Hash))
-		r.shelf.delete(key(moduleQueueKeys, m.Number))
+		r.records.DeleteLong(record.NamedKey(record.ModuleKeys, m.Hash), m.Bytes)
+		r.records.Delete(record.NamedKey(record.ModuleKeys, m.Hash))
+		r.records.Delete(record.Key(record.ModuleQueueKeys, m.Number))
 		r.state.ModuleBytes -= m.Bytes
-		delete(r.use.codeBytes, string(m.Hash))
+		delete(r.use.CodeBytes, string(m.Hash))
 		freed[string(m.Hash)] = true
 		if bytes -= m.Bytes; bytes <= 0 {
 			break
@@ -194,11 +195,11 @@ func (r *Registry) moduleGone(from uint32, gone *control.ModuleGone) {
 	}
 	refusal := request.Refuse(request.Response_FULL, "the disks of group %d have no space for the module, so nothing was changed: "+
 		"delete or move some of its services, or add disk space", from)
-	for _, m := range r.moves.Values() {
+	for _, m := range r.moves.Active() {
 		switch s := r.services[m.Service-1]; {
-		case m.View.Destination != from || !undecided(m) || s.Deleted || !bytes.Equal(s.Module, gone.Hash):
+		case m.View.Destination != from || !moves.Undecided(m) || s.Deleted || !bytes.Equal(s.Module, gone.Hash):
 		case gone.Refused:
-			r.abort(m, "the disks of group %d have no space for the service's module", from)
+			r.moves.Abort(m, "the disks of group %d have no space for the service's module", from)
 		default:
 			r.sendModule(from, gone.Hash)
 		}
@@ -208,7 +209,7 @@ func (r *Registry) moduleGone(from uint32, gone *control.ModuleGone) {
 		case !slices.Contains(p.Compiling, from) || !bytes.Equal(p.Module, gone.Hash):
 		case gone.Refused:
 			p.Command, p.Module, p.Compiling, p.Response = nil, nil, nil, request.NewResponse(nil, refusal)
-			r.shelf.put(key(pendingKeys, p.Number), p)
+			r.records.Put(record.Key(record.PendingKeys, p.Number), p)
 		default:
 			r.sendModule(from, gone.Hash)
 		}
@@ -216,14 +217,14 @@ func (r *Registry) moduleGone(from uint32, gone *control.ModuleGone) {
 }
 
 func (r *Registry) hasModule(hash []byte) bool {
-	return len(hash) == sha256.Size && r.shelf.hasLong(named(moduleKeys, hash))
+	return len(hash) == sha256.Size && r.records.HasLong(record.NamedKey(record.ModuleKeys, hash))
 }
 
 func (r *Registry) module(hash []byte) (*apiv1.Module, error) {
 	if !r.hasModule(hash) {
 		return nil, notFound("the grid has no module %.32x", hash)
 	}
-	return &apiv1.Module{Hash: hash, Code: r.shelf.getLong(named(moduleKeys, hash))}, nil
+	return &apiv1.Module{Hash: hash, Code: r.records.GetLong(record.NamedKey(record.ModuleKeys, hash))}, nil
 }
 
 // requireModule sends a module to those of the groups that lack it, and if any does returns *uncompiled.
@@ -252,7 +253,7 @@ func (r *Registry) sendModule(group uint32, hash []byte) {
 	g := r.group(group)
 	if i, sent := findDelivery(g, hash); !sent {
 		g.Modules = slices.Insert(g.Modules, i, &record.Delivery{Hash: hash})
-		code := r.shelf.getLong(named(moduleKeys, hash))
+		code := r.records.GetLong(record.NamedKey(record.ModuleKeys, hash))
 		r.tell(group, &control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash, Code: code}}})
 	}
 }

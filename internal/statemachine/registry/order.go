@@ -3,10 +3,10 @@ package registry
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/placement"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/storage/diskspace"
@@ -16,12 +16,13 @@ import (
 type draft struct {
 	r        *Registry
 	command  *request.Command // nil in a dry run
-	rate     int64
+	order    *request.Order
 	sizes    map[uint32]*request.Size
 	named    map[string]bool
-	arriving map[uint32]int // by group, with this order's
-	modules  moduleRoom     // likewise
+	room     *placement.Room  // with this order's moves
+	staged   map[uint32]int64 // bytes by destination, likewise
 	moves    []*record.Move
+	added    int // of those, the ones that neither finish nor replace a staged move
 	refusals []*apiv1.Refusal
 
 	addresses []string // all that it speaks of: moved, refused or in place
@@ -31,7 +32,7 @@ type draft struct {
 func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResponse, error) {
 	wanted := o.GetRequest()
 	order := &record.Order{Key: wanted.GetKey(), Fingerprint: fingerprint(askedOf(o))}
-	if earlier := new(record.Order); order.Key != "" && r.shelf.get(named(orderKeyKeys, order.Key), earlier) {
+	if earlier := new(record.Order); order.Key != "" && r.records.Get(record.NamedKey(record.OrderKeyKeys, order.Key), earlier) {
 		if earlier.Fingerprint != order.Fingerprint {
 			return nil, keyTaken(order.Key)
 		}
@@ -46,43 +47,40 @@ func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResp
 	}
 	d.shutOutOlderOrders(wanted.GetKeepOthers())
 	response := &apiv1.OrderResponse{Refusals: d.refusals, Sequence: r.env.Index}
+	r.unstageForAutopilot(o.Unstage)
 	if len(d.moves) == 0 {
 		return response, nil
 	}
+	cost := r.spending(d.moves)
 	order.Refusals = d.refusals
-	r.launch(c, order, d.moves)
-	if o.AutopilotAfter != nil {
-		r.chargeAutopilot(order.Id, d.moves)
+	launched := r.launch(c, order, d.moves)
+	if o.AutopilotAfter != nil && order.Id != 0 {
+		r.chargeAutopilot(order.Id, cost)
 	}
-	response.Order, response.Moves = order.Id, r.views(d.moves)
+	response.Order, response.Moves = order.Id, r.moves.Views(launched)
 	return response, nil
 }
 
-// launch numbers an order and its moves, and queues them.
-func (r *Registry) launch(c *request.Command, order *record.Order, moves []*record.Move) {
-	r.state.LastOrder++
-	order.Id, order.FirstMove, order.Moves = r.state.LastOrder, r.state.LastMove+1, uint32(len(moves))
-	r.shelf.put(key(orderKeys, order.Id), order)
-	if order.Key != "" {
-		r.shelf.put(named(orderKeyKeys, order.Key), &record.Order{Id: order.Id, Fingerprint: order.Fingerprint})
+// launch returns the moves that carry out an order.
+func (r *Registry) launch(c *request.Command, order *record.Order, wanted []*record.Move) []*record.Move {
+	moves := r.moves.Launch(order, wanted, c.AsOf)
+	action := "order"
+	if moves[0].View.Staged {
+		action = "stage"
 	}
-	for _, m := range moves {
-		r.state.LastMove++
-		m.View.Id, m.View.Order = r.state.LastMove, order.Id
-		r.queue(m)
-	}
-	r.audit(c, order.Id, "order", "%s", some(len(moves), func(i int) string {
+	r.audit(c, order.Id, action, "%s", some(len(moves), func(i int) string {
 		v := moves[i].View
 		return fmt.Sprintf("%s from %d to %d", v.Address, v.Source, v.Destination)
 	}))
+	return moves
 }
 
 func (r *Registry) orderAgain(id uint64) (*apiv1.OrderResponse, error) {
-	order, moves, err := r.movesOf(id)
+	order, moves, err := r.moves.OfOrder(id)
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.OrderResponse{Order: id, Moves: r.views(moves), Refusals: order.Refusals, Repeated: true, Sequence: r.env.Index}, nil
+	return &apiv1.OrderResponse{Order: id, Moves: r.moves.Views(moves), Refusals: order.Refusals, Repeated: true, Sequence: r.env.Index}, nil
 }
 
 func (r *Registry) dryRun(o *request.Order) (*apiv1.OrderResponse, error) {
@@ -112,7 +110,7 @@ func (r *Registry) draft(c *request.Command, o *request.Order) (*draft, error) {
 	if err := r.vetDisks(diskspace.ClientCall, 0); err != nil {
 		return nil, err
 	}
-	d := &draft{r: r, command: c, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[string]bool), arriving: r.arriving(), modules: r.moduleRoom(nil, nil)}
+	d := &draft{r: r, command: c, order: o, sizes: make(map[uint32]*request.Size), named: make(map[string]bool), room: r.room(), staged: r.moves.StagedBytes()}
 	for _, size := range o.Sizes {
 		d.sizes[size.Service] = size
 	}
@@ -131,7 +129,7 @@ func (r *Registry) draft(c *request.Command, o *request.Order) (*draft, error) {
 			return nil, err
 		}
 	}
-	if r.limits.MaxActiveMoves.Exceeded(r.moves.Len() + len(d.moves)) {
+	if r.limits.MaxActiveMoves.Exceeded(r.moves.Len() + d.added) {
 		return nil, request.Refuse(request.Response_FULL, "%d moves are under way, and there is room for %d: wait for some to end", r.moves.Len(), r.limits.MaxActiveMoves.Get())
 	}
 	return d, nil
@@ -154,8 +152,18 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 		return nil, err
 	}
 	size := d.sizes[s.Id]
-	view := &apiv1.Move{Address: address, Source: s.Owner, Destination: to, Bytes: max(0, size.GetBytes()), RateLimit: d.rate}
-	return &record.Move{Service: s.Id, View: view, Load: size.GetLoad()}, cmp.Or(d.r.roomInGroup(to, d.arriving[to]+1), d.modules.vet(to, s.Module))
+	view := &apiv1.Move{
+		Address: address, Source: s.Owner, Destination: to, Bytes: max(0, size.GetBytes()),
+		RateLimit: d.order.Request.GetBytesPerSecond(), Staged: d.order.Request.GetStage(), ByAutopilot: d.order.AutopilotAfter != nil,
+	}
+	m := &record.Move{Service: s.Id, View: view, Load: size.GetLoad(), Urgent: size.GetUrgent() && !view.Staged}
+	if d.r.moves.StagedFor(m) != nil { // it has its room already
+		return m, nil
+	}
+	if view.Staged {
+		err = d.r.moves.VetStaging(to, d.staged[to]+view.Bytes)
+	}
+	return m, cmp.Or(d.room.Vet(d.r.group(to), s.Module), err)
 }
 
 // inPlace reports whether a service that the order has yet to name is on the group that is asked for, or on its way there.
@@ -164,7 +172,7 @@ func (d *draft) inPlace(p *apiv1.Placement) bool {
 	if err != nil || d.named[p.Address] {
 		return false
 	}
-	if m := d.r.moving[s.Id]; m != nil {
+	if m := d.r.moves.Of(s.Id); m != nil && !m.View.Staged {
 		return m.View.Destination == p.Group
 	}
 	return s.Owner == p.Group
@@ -178,8 +186,13 @@ func (d *draft) claim(address string) {
 
 func (d *draft) accept(m *record.Move) {
 	d.claim(m.View.Address)
-	d.arriving[m.View.Destination]++
-	d.modules.of(m.View.Destination).add(string(d.r.services[m.Service-1].Module))
+	if to := m.View.Destination; d.r.moves.StagedFor(m) == nil {
+		d.room.Add(to, d.r.services[m.Service-1])
+		d.staged[to] += m.View.Bytes
+	}
+	if d.r.moves.Of(m.Service) == nil {
+		d.added++
+	}
 	d.moves = append(d.moves, m)
 }
 
@@ -221,7 +234,7 @@ func (d *draft) vetSwap(swap *apiv1.Swap) (there, back *record.Move, err error) 
 
 // addWayBack undoes the moves of an order, for the services that are still where it put them.
 func (d *draft) addWayBack(order uint64) error {
-	_, moves, err := d.r.movesOf(order)
+	_, moves, err := d.r.moves.OfOrder(order)
 	for _, m := range moves {
 		v, s := m.View, d.r.services[m.Service-1]
 		switch {
@@ -237,43 +250,8 @@ func (d *draft) addWayBack(order uint64) error {
 	return err
 }
 
-// movesOf returns an order, and those of its moves that have not been forgotten.
-func (r *Registry) movesOf(id uint64) (*record.Order, []*record.Move, error) {
-	order := new(record.Order)
-	if !r.shelf.get(key(orderKeys, id), order) {
-		return nil, nil, notFound("there is no order %d", id)
-	}
-	moves := make([]*record.Move, 0, order.Moves)
-	for i := range uint64(order.Moves) {
-		if m := r.move(order.FirstMove + i); m != nil {
-			moves = append(moves, m)
-		}
-	}
-	return order, moves, nil
-}
-
-// choose returns the moves that a request names, and a refusal for each that is unknown.
-func (r *Registry) choose(ids []uint64, order uint64) (moves []*record.Move, refusals []*apiv1.Refusal, err error) {
-	switch {
-	case r.limits.MaxBatch.Exceeded(len(ids)):
-		return nil, nil, invalid("name at most %d moves", r.limits.MaxBatch.Get())
-	case (len(ids) > 0) == (order != 0):
-		return nil, nil, invalid("name either moves or an order")
-	case order != 0:
-		_, moves, err = r.movesOf(order)
-	}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-		if m := r.move(id); m != nil {
-			moves = append(moves, m)
-		} else {
-			refusals = append(refusals, &apiv1.Refusal{Move: id, Reason: fmt.Sprintf("there is no move %d", id)})
-		}
-	}
-	return moves, refusals, err
-}
-
 func (r *Registry) cancel(c *request.Command, q *apiv1.CancelRequest) (*apiv1.CancelResponse, error) {
-	moves, refusals, err := r.choose(q.Ids, q.Order)
+	moves, refusals, err := r.moves.Choose(q.Ids, q.Order)
 	if err != nil {
 		return nil, err
 	}
@@ -285,12 +263,12 @@ func (r *Registry) cancel(c *request.Command, q *apiv1.CancelRequest) (*apiv1.Ca
 				"too late: move %d was committed in version %d, and group %d took %q over; move it back instead", v.Id, v.Receipt.Version, v.Destination, v.Address)})
 			continue
 		}
-		if undecided(m) {
+		if !v.Phase.Ended() {
 			if err := checkAsOf(c, m.SteeredAsOf, "move %d", v.Id); err != nil {
 				response.Refusals = append(response.Refusals, &apiv1.Refusal{Address: v.Address, Move: v.Id, Reason: err.Error()})
 				continue
 			}
-			r.abort(m, "cancelled by %.64s", c.Subject)
+			r.moves.Abort(m, "cancelled by %.64s", c.Subject)
 		}
 		response.Moves = append(response.Moves, v)
 	}
@@ -302,7 +280,7 @@ func (r *Registry) steer(c *request.Command, q *apiv1.SteerRequest) (*apiv1.Stee
 	if q.Paused == nil && q.BytesPerSecond == nil || q.GetBytesPerSecond() < 0 {
 		return nil, invalid("say whether to pause, or give a rate that is not negative")
 	}
-	moves, refusals, err := r.choose(q.Ids, q.Order)
+	moves, refusals, err := r.moves.Choose(q.Ids, q.Order)
 	if err != nil {
 		return nil, err
 	}
@@ -320,18 +298,8 @@ func (r *Registry) steer(c *request.Command, q *apiv1.SteerRequest) (*apiv1.Stee
 			continue
 		}
 		m.SteeredAsOf = max(m.SteeredAsOf, c.AsOf)
-		if q.Paused != nil {
-			v.Paused, m.Admitted = q.GetPaused(), m.Admitted && !q.GetPaused()
-		}
-		if q.BytesPerSecond != nil {
-			v.RateLimit = q.GetBytesPerSecond()
-		}
-		if v.Paused || m.Admitted || !m.Expected {
-			r.pace(m)
-		} else {
-			r.gotOn(m) // the ends are told when it has room again
-		}
-		response.Moves = append(response.Moves, r.view(m))
+		r.moves.Steer(m, q.Paused, q.BytesPerSecond)
+		response.Moves = append(response.Moves, r.moves.View(m))
 	}
 	r.audit(c, 0, "steer", "%s:%s", someMoves(response.Moves), steering(q))
 	return response, nil

@@ -43,7 +43,7 @@ func (d *draft) shutOutOlderOrders(keepOthers bool) {
 	for _, address := range d.addresses {
 		if s, err := r.live(address); err == nil && asOf > s.OrderedAsOf {
 			s.OrderedAsOf = asOf
-			r.shelf.put(key(serviceKeys, uint64(s.Id)), s)
+			r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
 		}
 	}
 }

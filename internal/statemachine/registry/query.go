@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -42,7 +41,7 @@ func (r *Registry) query(q *request.Query) (proto.Message, error) {
 	case *request.Query_Services:
 		return r.listServices(kind.Services, in), nil
 	case *request.Query_Moves:
-		return r.listMoves(kind.Moves, in)
+		return r.moves.List(kind.Moves, in.has)
 	case *request.Query_DryRun:
 		return r.dryRun(kind.DryRun)
 	case *request.Query_Rollout:
@@ -122,7 +121,7 @@ func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
 			s.Behind = append(s.Behind, g.Id)
 		}
 	}
-	r.surveyMoves(s, q.Services)
+	r.moves.Survey(s, q.Services)
 	if !q.Services {
 		return s
 	}
@@ -140,47 +139,4 @@ func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
 		}
 	}
 	return s
-}
-
-func (r *Registry) surveyMoves(s *request.Survey, list bool) {
-	stuck := make(map[[2]uint32]*request.StuckMoves) // by source and destination
-	for _, m := range r.moves.Values() {
-		v := m.View
-		if v.Phase == apiv1.Phase_PHASE_QUEUED {
-			s.MovesQueued++
-		} else {
-			s.MovesRunning++
-		}
-		if list {
-			s.Moving = append(s.Moving, &request.Moving{Service: m.Service, Source: v.Source, Destination: v.Destination, Committed: !undecided(m)})
-		}
-		if !r.stuck(m) {
-			continue
-		}
-		pair := stuck[[2]uint32{v.Source, v.Destination}]
-		if pair == nil {
-			pair = &request.StuckMoves{Source: v.Source, Destination: v.Destination}
-			stuck[[2]uint32{v.Source, v.Destination}], s.Stuck = pair, append(s.Stuck, pair)
-		}
-		if pair.Moves++; pair.Moves == 1 || !pair.Stalled && r.stalled(m) {
-			pair.Stalled = r.stalled(m)
-			pair.Example = fmt.Sprintf("move %d of %s is %s, and waits for %s", v.Id, v.Address, v.Phase.Word(), r.waitingFor(m))
-		}
-	}
-}
-
-// stalled reports whether a stuck move is a fault of the grid. One that is paused or held is not, and neither is one
-// whose module is still being compiled, which has a timeout of its own.
-func (r *Registry) stalled(m *record.Move) bool {
-	waited, _ := r.waitLimit(m) // which leaves out the time for which it has queued
-	obstacle := r.obstacle(m)
-	return r.limits.StalledAfter.Reached(waited) && obstacle != pausedByOperator && obstacle != heldForRollout && obstacle != moduleNotCompiled
-}
-
-// stuck reports whether an operator should hear of a move. Waiting for its turn is not being stuck.
-func (r *Registry) stuck(m *record.Move) bool {
-	if m.View.Phase == apiv1.Phase_PHASE_FROZEN {
-		return r.since(m.Heard) >= r.limits.MaxFrozen.Get()/3
-	}
-	return r.limits.StuckAfter.Reached(r.since(m.Heard)) && (m.Admitted || r.obstacle(m) != noObstacle)
 }

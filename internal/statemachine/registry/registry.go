@@ -4,9 +4,9 @@
 //
 // Its invariants:
 //
-//   - Each version of the table names exactly one owner for each service. Only commit, in move.go, gives a
+//   - Each version of the table names exactly one owner for each service. Only the commit of a move gives a
 //     service another; but a deleted one also gets another if its owner is retired while dead (retire.go).
-//   - A service is in at most one move, and is neither upgraded nor deleted meanwhile.
+//   - A service is in at most one move, and is neither upgraded nor deleted meanwhile. A staged move is aborted to make way.
 //   - A move is committed or aborted, never both, and each end that has heard of it hears which.
 //   - A group has compiled a service's module before it owns the service or is sent its state, and keeps it for as long as
 //     it does. A deleted service needs none.
@@ -18,21 +18,23 @@
 // Whatever grows is written to the store as it changes; the table, the moves under way and the pending
 // commands are mirrored in memory. A checkpoint adds only a record.State, so its cost doesn't grow.
 //
-// To follow a move, read order.go, admit.go and move.go.
+// To follow a move, read order.go, and then package moves.
 package registry
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/registry/moves"
+	"meridian/internal/statemachine/registry/placement"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/storage/store"
 )
@@ -44,17 +46,16 @@ var Formats = []int{stateFormat}
 
 // A Registry is a machine.Logic.
 type Registry struct {
-	env    *machine.Env
-	limits *limits.Registry
-	shelf  shelf
-	state  *record.State
+	env     *machine.Env
+	limits  *limits.Registry
+	records record.Store
+	state   *record.State
 
 	services  []*record.Service // by id, less one
 	addresses btree.Map[string, *record.Service]
-	moves     btree.Map[uint64, *record.Move] // those that have not ended
-	moving    map[uint32]*record.Move         // the same, by service
+	moves     *moves.Coordinator
 	pending   []*record.Pending
-	use       moduleUse
+	use       *placement.ModuleUse
 
 	tenants    btree.Map[string, *record.Tenant]
 	announcing btree.Map[string, *record.Tenant] // those that have an AnnounceAt
@@ -66,9 +67,9 @@ type Registry struct {
 
 // Load is a machine.Loader.
 func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
-	r := &Registry{env: env, limits: &env.Limits.Registry, moving: make(map[uint32]*record.Move)}
+	r := &Registry{env: env, limits: &env.Limits.Registry}
 	r.state = &record.State{Format: stateFormat, Autopilot: newAutopilot(), RequestMemos: new(record.MemoQueue), KeyMemos: new(record.MemoQueue)}
-	r.shelf = shelf{env, &r.state.Written}
+	r.records = record.NewStore(env, &r.state.Written)
 	if len(saved) > 0 {
 		if err := proto.Unmarshal(saved, r.state); err != nil {
 			return nil, fmt.Errorf("%w: the registry's checkpoint: %w", store.ErrDamaged, err)
@@ -77,19 +78,16 @@ func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
 	if r.state.Format != stateFormat {
 		return nil, machine.ErrFormat
 	}
-	for s := range each[record.Service](r.shelf, key(serviceKeys), nil) {
+	for s := range record.Each[record.Service](r.records, record.Key(record.ServiceKeys), nil) {
 		r.services = append(r.services, s)
 		r.addresses.Set(s.Address, s)
 	}
-	r.loadModuleUse()
-	for m := range each[record.Move](r.shelf, key(activeMoveKeys), nil) {
-		r.moves.Set(m.View.Id, m)
-		r.moving[m.Service] = m
-	}
-	for p := range each[record.Pending](r.shelf, key(pendingKeys), nil) {
+	r.use = placement.LoadModuleUse(r.records, r.services)
+	r.moves = moves.Load(env, r.records, r.state, gridOfMoves{r})
+	for p := range record.Each[record.Pending](r.records, record.Key(record.PendingKeys), nil) {
 		r.pending = append(r.pending, p)
 	}
-	for t := range each[record.Tenant](r.shelf, key(tenantKeys), nil) {
+	for t := range record.Each[record.Tenant](r.records, record.Key(record.TenantKeys), nil) {
 		if r.tenants.Set(t.View.Name, t); t.AnnounceAt != 0 {
 			r.announcing.Set(t.View.Name, t)
 		}
@@ -112,22 +110,12 @@ func (r *Registry) Control(from grid.GroupID, m *control.Message) {
 		r.moduleReady(group, kind.ModuleReady.Hash)
 	case *control.Message_ModuleGone:
 		r.moduleGone(group, kind.ModuleGone)
-	case *control.Message_Begun:
-		r.begun(group, kind.Begun)
-	case *control.Message_Progress:
-		r.progress(group, kind.Progress)
-	case *control.Message_Prepared:
-		r.commit(group, kind.Prepared)
-	case *control.Message_Left:
-		r.left(group, kind.Left)
-	case *control.Message_Settled:
-		r.settled(group, kind.Settled)
-	case *control.Message_Failed:
-		r.failed(group, kind.Failed)
 	case *control.Message_Flush:
 		r.flush(group)
 	case *control.Message_QuotaUse:
 		r.noteQuotaUse(group, kind.QuotaUse)
+	default:
+		r.moves.Hear(group, m)
 	}
 }
 
@@ -139,12 +127,10 @@ func (r *Registry) Advance(observations *control.Observations) grid.Time {
 	r.noteAcks()
 	r.sendRows()
 	r.advancePending()
-	r.superviseMoves()
-	r.admit()
-	r.forgetOldMoves()
+	timed := r.moves.Advance()
 	r.dropUnusedModules()
 	wake := r.announceQuotas()
-	if r.noteOwing() || len(r.pending) > 0 || slices.ContainsFunc(r.moves.Values(), r.timed) {
+	if r.noteOwing() || len(r.pending) > 0 || timed {
 		return min(wake, r.env.Now.Add(r.limits.TickEvery.Use()))
 	}
 	return wake
@@ -159,5 +145,7 @@ func (r *Registry) tick() {
 
 // since returns how much time has surely passed since a reading of the registry's clock.
 func (r *Registry) since(clock int64) time.Duration { return time.Duration(r.state.Clock - clock) }
+
+func (r *Registry) now() *timestamppb.Timestamp { return moves.Timestamp(r.env) }
 
 func (r *Registry) tell(group uint32, m *control.Message) { r.env.Tell(grid.GroupID(group), m) }

@@ -6,6 +6,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/moves"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
@@ -27,8 +28,8 @@ func (r *Registry) condemn(c *request.Command, id uint32) error {
 		return err
 	}
 	for _, m := range r.movesOfGroup(id) {
-		if undecided(m) {
-			r.abort(m, "group %d was retired", id)
+		if moves.Undecided(m) {
+			r.moves.Abort(m, "group %d was retired", id)
 		}
 	}
 	g.Condemned, g.Draining = true, true
@@ -116,8 +117,8 @@ func (r *Registry) checkDrained(c *request.Command, g *record.Group) error {
 	if !r.drained(g) {
 		return conflict("group %d has not been drained: run meridian drain %[1]d", g.Id)
 	}
-	if moves := r.movesOfGroup(g.Id); len(moves) > 0 {
-		return conflict("group %d is part of move %d", g.Id, moves[0].View.Id)
+	if left := r.movesOfGroup(g.Id); len(left) > 0 {
+		return conflict("group %d is part of move %d", g.Id, left[0].View.Id)
 	}
 	if c.CheckedVersion != nil && g.OwnedUntil > *c.CheckedVersion { // other groups may still send it calls
 		return conflict("group %d has had a service since it was checked: run this again", g.Id)
@@ -126,7 +127,7 @@ func (r *Registry) checkDrained(c *request.Command, g *record.Group) error {
 }
 
 func (r *Registry) movesOfGroup(id uint32) []*record.Move {
-	return slices.DeleteFunc(r.moves.Values(), func(m *record.Move) bool { return m.View.Source != id && m.View.Destination != id })
+	return slices.DeleteFunc(r.moves.Active(), func(m *record.Move) bool { return m.View.Source != id && m.View.Destination != id })
 }
 
 // abandon does without a dead group what draining it would have done. It ends the group's moves, and gives its
@@ -140,10 +141,10 @@ func (r *Registry) abandon(g *record.Group) (lost []uint32, err error) {
 	}
 	// A move that was committed away from the group needs nothing more of it, and ends by itself.
 	for _, m := range r.movesOfGroup(g.Id) {
-		if undecided(m) {
-			r.abort(m, "group %d was retired", g.Id)
+		if moves.Undecided(m) {
+			r.moves.Abort(m, "group %d was retired", g.Id)
 		} else if m.View.Destination == g.Id {
-			r.settled(g.Id, &control.Settled{Move: m.View.Id, Everyone: true}) // so that its source frees the copy
+			r.moves.Release(m)
 		}
 	}
 	if len(deleted) > 0 {

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/statemachine/registry/moves"
 	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/upgrade"
 )
@@ -13,7 +14,7 @@ import (
 // The registry decides on a rollout, so that there is one at a time, and none while a move is under way: the replicas at a
 // move's two ends copy from each other, which builds of different formats can't. Package upgrade carries the order out.
 //
-// From prepare until the registry's own halt entry no move starts. Those that are ordered meanwhile stay queued.
+// From prepare until the registry's own halt entry no move starts. Those that are ordered meanwhile stay queued, and staged copies are dropped.
 
 func (r *Registry) rollout(c *request.Command, step *request.RolloutStep) (*request.RolloutState, error) {
 	err := invalid("the registry doesn't know this step of a rollout")
@@ -48,9 +49,9 @@ func (r *Registry) prepareRollout(c *request.Command, wanted *upgrade.Order, abo
 		r.state.Rollout = &request.RolloutState{Order: order, HoldsMoves: true, AsOf: last.GetAsOf()}
 		r.audit(c, 0, "prepare-rollout", "%d: program %x", order.Id, order.Program)
 	}
-	for _, m := range r.moves.Values() {
-		if abortMoves && undecided(m) && m.View.Phase > apiv1.Phase_PHASE_QUEUED {
-			r.abort(m, "the grid was about to switch to another build: order the move again")
+	for _, m := range r.moves.Active() {
+		if (abortMoves || m.View.Staged) && moves.Undecided(m) && m.View.Phase > apiv1.Phase_PHASE_QUEUED {
+			r.moves.Abort(m, "the grid was about to switch to another build: order the move again")
 		}
 	}
 	return nil
@@ -90,7 +91,7 @@ func (r *Registry) orderRollout(c *request.Command, signed *upgrade.Order) error
 func (r *Registry) rolloutState() *request.RolloutState {
 	s := new(request.RolloutState)
 	proto.Merge(s, r.state.Rollout)
-	for _, m := range r.moves.Values() {
+	for _, m := range r.moves.Active() {
 		if m.View.Phase > apiv1.Phase_PHASE_QUEUED {
 			s.Moves++
 		}

@@ -11,6 +11,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -66,16 +67,16 @@ func TestWaves(t *testing.T) {
 		order *request.Order
 		waves int
 	}{
-		{"40 off one group", shape(40, func(i uint32) (uint32, uint32) { return 8*i + 1, 1 + i%7 }), 2},
-		{"500 in a cycle", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1) % 8 }), 4},
-		{"500 at random", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1 + random.Uint32N(7)) % 8 }), 5},
-		// The first group needs 16 waves by itself, and its queue must not keep the others from moving meanwhile.
+		{"40 off one group", shape(40, func(i uint32) (uint32, uint32) { return 8*i + 1, 1 + i%7 }), 1},
+		{"500 in a cycle", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1) % 8 }), 1},
+		{"500 at random", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1 + random.Uint32N(7)) % 8 }), 1},
+		// The first group needs 4 waves by itself, and its queue must not keep the others from moving meanwhile.
 		{"500 off one group, then 1,000 among the rest", shape(1500, func(i uint32) (uint32, uint32) {
 			if i < 500 {
 				return 8*i + 1, 1 + i%7
 			}
 			return 8*((i-500)/7) + 2 + i%7, 1 + (i+1)%7
-		}), 16},
+		}), 4},
 	} {
 		h := newHarness(t, false)
 		h.found(8, 4000)
@@ -106,7 +107,7 @@ func TestFollowingChangesByPagesMissesNone(t *testing.T) {
 			t.Fatalf("move %d was listed %d times, in %d pages", id, seen[id], pages)
 		}
 	}
-	if newest := h.listMoves(new(apiv1.ListMovesRequest)); len(newest.Moves) != defaultMoveLimit || newest.Moves[0].Id != 201 || !newest.More {
+	if newest := h.listMoves(new(apiv1.ListMovesRequest)); len(newest.Moves) != 200 || newest.Moves[0].Id != 201 || !newest.More {
 		t.Errorf("the newest are %d moves from %d on", len(newest.Moves), newest.Moves[0].Id)
 	}
 }
@@ -135,7 +136,7 @@ func TestOldMovesAreForgottenWithTheirOrders(t *testing.T) {
 		t.Errorf("the first order is still there, or has been given again: it has %d moves", len(again.Moves))
 	}
 	h.expectRefusal(h.do(&request.Command{Kind: &request.Command_Cancel{Cancel: &apiv1.CancelRequest{Order: 1}}}, nil), "no order 1")
-	if _, kept := h.leader.store.Get(orderKeyKeys, named(orderKeyKeys, "a")); kept {
+	if _, kept := h.leader.store.Get(record.OrderKeyKeys, record.NamedKey(record.OrderKeyKeys, "a")); kept {
 		t.Error("the first order's name is still kept with the orders")
 	}
 }
@@ -218,8 +219,8 @@ func TestOldResponsesAreForgotten(t *testing.T) {
 	}
 	h.apply(in)
 	kept := 0
-	h.leader.store.Scan(memoKeys, nil, nil, func(_, _ []byte) bool { kept++; return true })
-	if _, oldest := h.leader.store.Get(memoKeys, key(memoKeys, 10)); uint64(kept) != defaults.Registry.MaxMemos.Get() || oldest {
+	h.leader.store.Scan(record.MemoKeys, nil, nil, func(_, _ []byte) bool { kept++; return true })
+	if _, oldest := h.leader.store.Get(record.MemoKeys, record.Key(record.MemoKeys, 10)); uint64(kept) != defaults.Registry.MaxMemos.Get() || oldest {
 		t.Errorf("%d responses are kept; one of the oldest: %t", kept, oldest)
 	}
 }

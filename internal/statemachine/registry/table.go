@@ -24,9 +24,9 @@ func rowOf(s *record.Service) *control.Row {
 // publish makes a changed service part of the current version, and returns the row that will be sent.
 func (r *Registry) publish(s *record.Service, former uint32) *control.Row {
 	s.Version, r.group(former).OwnedUntil = r.state.Version, r.state.Version
-	r.shelf.put(key(serviceKeys, uint64(s.Id)), s)
-	r.shelf.put(historyKey(s.Id, s.Version), s)
-	r.use.update(s)
+	r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
+	r.records.Put(historyKey(s.Id, s.Version), s)
+	r.use.Update(s)
 	row := rowOf(s)
 	r.unsent = append(r.unsent, change{row: row, version: s.Version, former: former})
 	return row
@@ -34,7 +34,7 @@ func (r *Registry) publish(s *record.Service, former uint32) *control.Row {
 
 // historyKey sorts a service's versions newest first, so that a seek finds the one in force.
 func historyKey(service uint32, version uint64) []byte {
-	return key(historyKeys, uint64(service), ^version)
+	return record.Key(record.HistoryKeys, uint64(service), ^version)
 }
 
 // sendRows tells every group what has changed. A group that has long been away is sent only the rows that
@@ -109,23 +109,29 @@ func ifLive(s *record.Service, address string) (*record.Service, error) {
 	return s, nil
 }
 
-// still returns the service at an address, unless it has been deleted or is moving.
+// still returns the service at an address, unless it has been deleted or is in a move that is more than staged.
 func (r *Registry) still(address string) (*record.Service, error) {
 	s, err := r.live(address)
 	if err != nil {
 		return nil, err
 	}
-	if m := r.moving[s.Id]; m != nil {
+	if m := r.moves.Of(s.Id); m != nil && !m.View.Staged {
 		return nil, conflict("%q is in move %d, to group %d: wait for that to end, or cancel it", address, m.View.Id, m.View.Destination)
 	}
 	return s, nil
 }
 
 func (r *Registry) describe(s *record.Service) *apiv1.Service {
-	return &apiv1.Service{
+	described := &apiv1.Service{
 		Address: s.Address, Id: s.Id, Group: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted,
-		Pinned: r.services[s.Id-1].Pinned, Move: r.moving[s.Id].GetView().GetId(), Tenant: s.Tenant, Audience: s.Audience,
+		Pinned: r.services[s.Id-1].Pinned, Tenant: s.Tenant, Audience: s.Audience,
 	}
+	if v := r.moves.Of(s.Id).GetView(); v.GetStaged() {
+		described.StagedMove = v.Id
+	} else {
+		described.Move = v.GetId()
+	}
+	return described
 }
 
 // where is given the service that has the address now, or nil.
@@ -147,7 +153,7 @@ func (r *Registry) asOf(now *record.Service, address string, version uint64) (*r
 		return nil, invalid("there is no version %d yet: the table is at %d", version, r.state.Version)
 	}
 	if now != nil {
-		for then := range each[record.Service](r.shelf, key(historyKeys, uint64(now.Id)), historyKey(now.Id, version)) {
+		for then := range record.Each[record.Service](r.records, record.Key(record.HistoryKeys, uint64(now.Id)), historyKey(now.Id, version)) {
 			if !then.Deleted {
 				return then, nil
 			}
@@ -170,8 +176,9 @@ func (r *Registry) pin(c *request.Command, p *apiv1.PinRequest) error {
 	}
 	for _, s := range services {
 		s.Pinned, s.PinnedAsOf = p.Pinned, max(s.PinnedAsOf, c.AsOf)
-		r.shelf.put(key(serviceKeys, uint64(s.Id)), s)
+		r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
 	}
+	r.unstageForAutopilot(nil)
 	action := "unpin"
 	if p.Pinned {
 		action = "pin"

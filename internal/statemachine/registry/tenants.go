@@ -42,7 +42,9 @@ func (r *Registry) liveTenant(name string) (*record.Tenant, error) {
 
 func noTenant(name string) error { return notFound("there is no tenant %.64q", name) }
 
-func (r *Registry) saveTenant(t *record.Tenant) { r.shelf.put(named(tenantKeys, t.View.Name), t) }
+func (r *Registry) saveTenant(t *record.Tenant) {
+	r.records.Put(record.NamedKey(record.TenantKeys, t.View.Name), t)
+}
 
 // liveUnder yields the services whose addresses begin with a name and a colon, but for the deleted ones.
 func (r *Registry) liveUnder(name string) iter.Seq[*record.Service] {
@@ -158,7 +160,7 @@ func (r *Registry) deleteTenant(c *request.Command, name string) error {
 	r.state.TenantsVersion++
 	r.saveTenant(t)
 	id := grid.TenantRevocation(name)
-	r.shelf.putBytes(named(revokedKeys, id), []byte(id))
+	r.records.PutBytes(record.NamedKey(record.RevokedKeys, id), []byte(id))
 	r.forgetTokens(func(t *apiv1.Token) bool { return t.Tenant == name })
 	r.audit(c, 0, "delete-tenant", "%s", name)
 	return nil

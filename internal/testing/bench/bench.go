@@ -25,10 +25,16 @@ import (
 	"meridian/internal/testing/workload"
 )
 
+// A Mode says how a run differs from its workload.
+type Mode struct {
+	Control   bool `json:"control"`   // run it again with no moves or faults
+	Autopilot bool `json:"autopilot"` // leave the orders out, and switch the autopilot on
+	Staged    bool `json:"staged"`    // stage each service's first move before the traffic
+}
+
 // Options say how to run a plan.
 type Options struct {
-	Control   bool
-	Autopilot bool
+	Mode
 	// SpareCPU gains a load that fits a busy machine; by how much was not measured. It is off because runs could then not be
 	// compared. Turn it on to show and not to measure, as the demo does. See journal/measuring-waits.md.
 	SpareCPU  bool   // calibrate work to the CPU time that the machine has to spare: for showing, not for measuring

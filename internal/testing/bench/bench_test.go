@@ -69,7 +69,7 @@ moves = [{at = "200ms", class = "paused", count = 1, to = 2}, {at = "2s", class 
 faults = [{when = "committed", do = "pause", group = 2, who = "all", for = "1s"}]`)
 	var once sync.Once // the control is left alone
 	var stretching errgroup.Group
-	r := run(t, plan, Options{Control: true, Tick: func(g *localgrid.Grid, _ Tick) {
+	r := run(t, plan, Options{Mode: Mode{Control: true}, Tick: func(g *localgrid.Grid, _ Tick) {
 		once.Do(func() { stretching.Go(func() error { return stretchFreeze(t.Context(), g, longer) }) })
 	}})
 	if err := stretching.Wait(); err != nil || r.Moves.Each[1].Freeze.D() < longer {

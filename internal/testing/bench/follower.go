@@ -71,14 +71,23 @@ func (f *follower) learn(moves []*apiv1.Move, sequence uint64) {
 	}
 }
 
-// list returns the moves by id, and a channel that is closed when they next change.
+// list returns the moves by id, without those that are only staged, and a channel that is closed when they next change.
 func (f *follower) list() (moves []*apiv1.Move, changed <-chan struct{}) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(f.moves)) {
-		moves = append(moves, f.moves[id])
+		if m := f.moves[id]; !m.Staged {
+			moves = append(moves, m)
+		}
 	}
 	return moves, f.changed
+}
+
+// staged returns the moves that list leaves out.
+func (f *follower) staged() []*apiv1.Move {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(f.moves)), func(m *apiv1.Move) bool { return !m.Staged })
 }
 
 // await calls done with the moves, now and after each change, until it is satisfied or ctx ends.
@@ -96,7 +105,7 @@ func (f *follower) await(ctx context.Context, done func([]*apiv1.Move) bool) boo
 	}
 }
 
-// finish waits for all moves to end, as long as any of them gets on.
+// finish waits for all moves to end or be staged, as long as any of them gets on.
 func (f *follower) finish(ctx context.Context) {
 	// The registry itself aborts a move that makes no progress, which this must leave it time to do.
 	const limit = 3 * time.Minute
@@ -110,13 +119,13 @@ func (f *follower) finish(ctx context.Context) {
 		_, changed = f.list()
 		if err := f.poll(ctx, wait); err != nil {
 			process.Sleep(ctx, retryGap)
-		} else if moves, _ := f.list(); !slices.ContainsFunc(moves, underWay) {
+		} else if moves, _ := f.list(); !slices.ContainsFunc(append(moves, f.staged()...), underWay) {
 			return
 		}
 	}
 }
 
-func underWay(m *apiv1.Move) bool { return m.Phase < apiv1.Phase_PHASE_DONE }
+func underWay(m *apiv1.Move) bool { return !m.AtRest() }
 
 func committed(m *apiv1.Move) bool {
 	return m.Phase == apiv1.Phase_PHASE_COMMITTED || m.Phase == apiv1.Phase_PHASE_DONE
@@ -134,7 +143,7 @@ func reached(m *apiv1.Move, phase apiv1.Phase) (time.Time, bool) {
 
 // ended returns when a move was done or aborted.
 func ended(m *apiv1.Move) (time.Time, bool) {
-	if underWay(m) || len(m.Timeline) == 0 {
+	if !m.Phase.Ended() || len(m.Timeline) == 0 {
 		return time.Time{}, false
 	}
 	return m.Timeline[len(m.Timeline)-1].At.AsTime(), true

@@ -53,7 +53,7 @@ func (o *orderer) give(ctx, later context.Context, order workload.Order) error {
 	probes := o.prober.cover(order.At, choices)
 	answerCtx, cancel := context.WithDeadline(ctx, o.start.Add(o.plan.Duration.D()+waitLimit))
 	defer cancel()
-	response, err := insist(answerCtx, attemptTime, o.follower.api.Order, o.request(choices))
+	response, err := insist(answerCtx, attemptTime, o.follower.api.Order, requestFor(o.plan, choices))
 	if err != nil {
 		return err
 	}
@@ -70,13 +70,13 @@ func (o *orderer) give(ctx, later context.Context, order workload.Order) error {
 	return nil
 }
 
-func (o *orderer) request(choices []workload.Choice) *apiv1.OrderRequest {
+func requestFor(plan *workload.Plan, choices []workload.Choice) *apiv1.OrderRequest {
 	request := &apiv1.OrderRequest{Key: "bench-" + rand.Text()}
 	for i := 0; i < len(choices); i++ {
-		address := o.plan.Services[choices[i].Service].Address
+		address := plan.Services[choices[i].Service].Address
 		if choices[i].Swap {
 			i++
-			request.Swaps = append(request.Swaps, &apiv1.Swap{A: address, B: o.plan.Services[choices[i].Service].Address})
+			request.Swaps = append(request.Swaps, &apiv1.Swap{A: address, B: plan.Services[choices[i].Service].Address})
 		} else {
 			request.Moves = append(request.Moves, &apiv1.Placement{Address: address, Group: uint32(choices[i].To)})
 		}
@@ -130,6 +130,34 @@ func (o *orderer) releaseProbes(ctx context.Context, probes map[string]*probing,
 		}
 		return len(byMove) == 0
 	})
+}
+
+// stage has each service's first move copied, so that its order only finishes it.
+func (g *Generator) stage(ctx context.Context) error {
+	choices := g.Plan.FirstMoves()
+	if len(choices) == 0 {
+		return nil
+	}
+	g.Say("staging %d moves", len(choices))
+	request := requestFor(g.Plan, choices)
+	request.Stage = true
+	answerCtx, cancel := context.WithTimeout(ctx, waitLimit)
+	defer cancel()
+	response, err := insist(answerCtx, attemptTime, g.follower.api.Order, request)
+	if err != nil {
+		return fmt.Errorf("staging: %w", err)
+	}
+	if len(response.Refusals) > 0 {
+		return fmt.Errorf("staging %s: %s", response.Refusals[0].Address, response.Refusals[0].Reason)
+	}
+	g.follower.learn(response.Moves, 0)
+	g.follower.finish(ctx)
+	for _, m := range g.follower.staged() {
+		if !m.Ready {
+			return fmt.Errorf("staging %s: its move is %s (%s)", m.Address, m.Word(), m.AbortReason+m.WaitingFor)
+		}
+	}
+	return nil
 }
 
 // placementAfter returns where the given moves have left the services.

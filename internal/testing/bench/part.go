@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -102,7 +103,7 @@ func (g *Generator) moves(due map[uint64]time.Duration) (moves []Move) {
 		}
 		ordered, ok := due[m.Order]
 		if !ok {
-			ordered = m.Timeline[0].At.AsTime().Sub(start)
+			ordered = cmp.Or(m.OrderedAt, m.Timeline[0].At).AsTime().Sub(start)
 			if !g.Autopilot {
 				ordered = lastDue(orders, ordered)
 			}
@@ -110,7 +111,7 @@ func (g *Generator) moves(due map[uint64]time.Duration) (moves []Move) {
 		move := Move{
 			ID: m.Id, Order: m.Order, Address: m.Address, Class: g.Plan.Services[service].Class,
 			Source: int(m.Source), Destination: int(m.Destination), Phase: phaseName(m.Phase), Reason: m.AbortReason + m.WaitingFor,
-			Bytes: m.Bytes, Slowed: m.Slowed, Ordered: Seconds(ordered), Ended: Seconds(g.traffic.now()),
+			Bytes: m.Bytes, Slowed: m.Slowed, Staged: m.StagedOrder != 0, Ordered: Seconds(ordered), Ended: Seconds(g.traffic.now()),
 		}
 		if at, ok := ended(m); ok {
 			move.Ended = Seconds(max(at.Sub(start), ordered))

@@ -124,7 +124,7 @@ func (p *Player) play(ctx context.Context, number int, team team, out string) (e
 		return err
 	}
 	o := Options{
-		Control: p.script.Control, Autopilot: p.script.Autopilot, Gateways: len(p.script.Runs[number-1].Nodes.Gateways),
+		Mode: p.script.Mode, Gateways: len(p.script.Runs[number-1].Nodes.Gateways),
 		Binary: p.Binary, Say: p.Say, Tick: func(_ *localgrid.Grid, t Tick) { p.Say("%v", t) },
 	}
 	if p.Profile {

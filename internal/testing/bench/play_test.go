@@ -32,7 +32,7 @@ func prepare(t *testing.T, hostsFile string, control bool, workloads ...string) 
 		t.Skip("only Linux has all of 127/8 as loopback")
 	}
 	t.Parallel()
-	s := &series{T: t, dir: t.TempDir(), data: t.TempDir(), out: t.TempDir(), script: Script{Control: control, Scale: 1, Port: freePorts(t)}}
+	s := &series{T: t, dir: t.TempDir(), data: t.TempDir(), out: t.TempDir(), script: Script{Mode: Mode{Control: control}, Scale: 1, Port: freePorts(t)}}
 	var p Preparation
 	var err error
 	if p.Hosts, err = ParseHosts(hostsFile); err != nil {

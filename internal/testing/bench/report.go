@@ -110,6 +110,7 @@ type Move struct {
 	Mirror      *Millis  `json:"mirror_ms"`
 	Freeze      *Millis  `json:"freeze_ms"` // by the source's own account
 	Slowed      bool     `json:"slowed"`    // it slowed its service at some time
+	Staged      bool     `json:"staged"`    // before its order
 	Probed      bool     `json:"probed"`
 	Stall       *Millis  `json:"stall_ms"`
 	Control     *Millis  `json:"control_ms"`

@@ -33,10 +33,9 @@ type Script struct {
 	Port   int      `json:"port"`   // of the board. The nodes have those above it
 	Secret string   `json:"secret"` // for the board
 
-	Control   bool    `json:"control"`
-	Autopilot bool    `json:"autopilot"`
-	Scale     float64 `json:"scale"`
-	Seed      *uint64 `json:"seed"` // in place of the workloads'
+	Mode
+	Scale float64 `json:"scale"`
+	Seed  *uint64 `json:"seed"` // in place of the workloads'
 
 	Runs []ScriptRun `json:"runs"`
 }

@@ -110,6 +110,11 @@ func (t *trial) measure(ctx context.Context) (*Report, error) {
 		if err := g.Connect(ctx); err != nil {
 			return nil, err
 		}
+		if t.Staged && t.controlOf == nil && g.leads() {
+			if err := timed(&t.setup.Load, func() error { return g.stage(ctx) }); err != nil {
+				return nil, err
+			}
+		}
 		s.follower = g.follower
 	}
 	start, err := t.getReady(ctx, s)

@@ -65,6 +65,21 @@ func (p *Plan) Choose(o Order, placement Placement) (choices []Choice, lacking i
 	return choices, lacking
 }
 
+// FirstMoves returns each service's first move, as the orders choose them if every move is done. None is marked as a swap.
+func (p *Plan) FirstMoves() (first []Choice) {
+	placement := p.Placement()
+	for _, order := range p.Orders() {
+		choices, _ := p.Choose(order, placement)
+		for _, c := range choices {
+			if placement.Previous[c.Service] < 0 {
+				first = append(first, Choice{Service: c.Service, To: c.To})
+			}
+			placement.Previous[c.Service], placement.Owner[c.Service] = placement.Owner[c.Service], c.To
+		}
+	}
+	return first
+}
+
 type chooser struct {
 	*Plan
 	Placement

@@ -858,6 +858,8 @@ type Move struct {
 	BacklogBytes  int64                  `protobuf:"varint,10,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"` // of writes that the source has yet to send
 	Load          float64                `protobuf:"fixed64,11,opt,name=load,proto3" json:"load,omitempty"`                                    // the share of a core that the service used when the move was ordered
 	LongestWait   *v1.Explanation        `protobuf:"bytes,12,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`     // not in the view, which most lists give as it is
+	Precopied     bool                   `protobuf:"varint,320,opt,name=precopied,proto3" json:"precopied,omitempty"`                          // it was staged, and its copy has been verified
+	Urgent        bool                   `protobuf:"varint,321,opt,name=urgent,proto3" json:"urgent,omitempty"`                                // its source was overloaded when it was ordered
 	SteeredAsOf   uint64                 `protobuf:"varint,13,opt,name=steered_as_of,json=steeredAsOf,proto3" json:"steered_as_of,omitempty"`  // see registry/overtaking.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -977,6 +979,20 @@ func (x *Move) GetLongestWait() *v1.Explanation {
 	return nil
 }
 
+func (x *Move) GetPrecopied() bool {
+	if x != nil {
+		return x.Precopied
+	}
+	return false
+}
+
+func (x *Move) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
 func (x *Move) GetSteeredAsOf() uint64 {
 	if x != nil {
 		return x.SteeredAsOf
@@ -984,13 +1000,14 @@ func (x *Move) GetSteeredAsOf() uint64 {
 	return 0
 }
 
-// An Order's moves have consecutive ids.
+// An Order's new moves have consecutive ids.
 type Order struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	FirstMove     uint64                 `protobuf:"varint,2,opt,name=first_move,json=firstMove,proto3" json:"first_move,omitempty"`
 	Moves         uint32                 `protobuf:"varint,3,opt,name=moves,proto3" json:"moves,omitempty"`
-	Forgotten     uint32                 `protobuf:"varint,4,opt,name=forgotten,proto3" json:"forgotten,omitempty"` // of its moves; the order goes with the last
+	Finished      []uint64               `protobuf:"varint,320,rep,packed,name=finished,proto3" json:"finished,omitempty"` // the staged moves of earlier orders that it finishes
+	Forgotten     uint32                 `protobuf:"varint,4,opt,name=forgotten,proto3" json:"forgotten,omitempty"`        // of its moves; the order goes with the last
 	Refusals      []*v1.Refusal          `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	Key           string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	Fingerprint   uint64                 `protobuf:"fixed64,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // of the request, to notice a key that is used for something else
@@ -1047,6 +1064,13 @@ func (x *Order) GetMoves() uint32 {
 		return x.Moves
 	}
 	return 0
+}
+
+func (x *Order) GetFinished() []uint64 {
+	if x != nil {
+		return x.Finished
+	}
+	return nil
 }
 
 func (x *Order) GetForgotten() uint32 {
@@ -1693,7 +1717,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"BytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01\"\x99\x03\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01\"\xd1\x03\n" +
 	"\x04Move\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.meridian.v1.MoveR\x04view\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1a\n" +
@@ -1707,13 +1731,16 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\rbacklog_bytes\x18\n" +
 	" \x01(\x03R\fbacklogBytes\x12\x12\n" +
 	"\x04load\x18\v \x01(\x01R\x04load\x12;\n" +
-	"\flongest_wait\x18\f \x01(\v2\x18.meridian.v1.ExplanationR\vlongestWait\x12\"\n" +
-	"\rsteered_as_of\x18\r \x01(\x04R\vsteeredAsOf\"\xd0\x01\n" +
+	"\flongest_wait\x18\f \x01(\v2\x18.meridian.v1.ExplanationR\vlongestWait\x12\x1d\n" +
+	"\tprecopied\x18\xc0\x02 \x01(\bR\tprecopied\x12\x17\n" +
+	"\x06urgent\x18\xc1\x02 \x01(\bR\x06urgent\x12\"\n" +
+	"\rsteered_as_of\x18\r \x01(\x04R\vsteeredAsOf\"\xed\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"first_move\x18\x02 \x01(\x04R\tfirstMove\x12\x14\n" +
-	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x1c\n" +
+	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x1b\n" +
+	"\bfinished\x18\xc0\x02 \x03(\x04R\bfinished\x12\x1c\n" +
 	"\tforgotten\x18\x04 \x01(\rR\tforgotten\x120\n" +
 	"\brefusals\x18\x05 \x03(\v2\x14.meridian.v1.RefusalR\brefusals\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12 \n" +

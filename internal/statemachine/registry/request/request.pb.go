@@ -85,7 +85,7 @@ func (x Response_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Response_Code.Descriptor instead.
 func (Response_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // A Command goes through the registry's log. The gateway has checked who gives it, and the code in it;
@@ -644,7 +644,8 @@ type Order struct {
 	Sizes   []*Size                `protobuf:"bytes,3,rep,name=sizes,proto3" json:"sizes,omitempty"`                  // optional: they let admission plan ahead
 	// Set by an autopilot, to the last order of any autopilot that it knew of when it planned. If there has
 	// been another since, this one is refused, so two gateways never both act on one overload.
-	AutopilotAfter *uint64 `protobuf:"varint,4,opt,name=autopilot_after,json=autopilotAfter,proto3,oneof" json:"autopilot_after,omitempty"`
+	AutopilotAfter *uint64  `protobuf:"varint,4,opt,name=autopilot_after,json=autopilotAfter,proto3,oneof" json:"autopilot_after,omitempty"`
+	Unstage        []uint64 `protobuf:"varint,320,rep,packed,name=unstage,proto3" json:"unstage,omitempty"` // with autopilot_after: drop these moves, if they are still staged and its own
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -707,11 +708,19 @@ func (x *Order) GetAutopilotAfter() uint64 {
 	return 0
 }
 
+func (x *Order) GetUnstage() []uint64 {
+	if x != nil {
+		return x.Unstage
+	}
+	return nil
+}
+
 type Size struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Load          float64                `protobuf:"fixed64,3,opt,name=load,proto3" json:"load,omitempty"` // the share of a core that it uses
+	Load          float64                `protobuf:"fixed64,3,opt,name=load,proto3" json:"load,omitempty"`      // the share of a core that it uses
+	Urgent        bool                   `protobuf:"varint,320,opt,name=urgent,proto3" json:"urgent,omitempty"` // its group is overloaded
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +774,13 @@ func (x *Size) GetLoad() float64 {
 		return x.Load
 	}
 	return 0
+}
+
+func (x *Size) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 // LongestWaits offers some moves a new v1.Move.longest_wait. Each keeps the longest that it is ever offered.
@@ -1464,6 +1480,8 @@ type Survey struct {
 	Moving            []*Moving              `protobuf:"bytes,11,rep,name=moving,proto3" json:"moving,omitempty"`
 	Drained           []uint32               `protobuf:"varint,12,rep,packed,name=drained,proto3" json:"drained,omitempty"` // groups that are closed, and own no service, not even a deleted one
 	Stuck             []*StuckMoves          `protobuf:"bytes,40,rep,name=stuck,proto3" json:"stuck,omitempty"`
+	MovesStaged       uint32                 `protobuf:"varint,320,opt,name=moves_staged,json=movesStaged,proto3" json:"moves_staged,omitempty"`
+	StagedBytes       int64                  `protobuf:"varint,321,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1589,6 +1607,20 @@ func (x *Survey) GetStuck() []*StuckMoves {
 	return nil
 }
 
+func (x *Survey) GetMovesStaged() uint32 {
+	if x != nil {
+		return x.MovesStaged
+	}
+	return 0
+}
+
+func (x *Survey) GetStagedBytes() int64 {
+	if x != nil {
+		return x.StagedBytes
+	}
+	return 0
+}
+
 // StuckMoves are the moves from one group to another that have made no progress for some seconds.
 type StuckMoves struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1672,6 +1704,7 @@ type Moving struct {
 	Source        uint32                 `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"`
 	Destination   uint32                 `protobuf:"varint,3,opt,name=destination,proto3" json:"destination,omitempty"`
 	Committed     bool                   `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
+	Staged        *Staged                `protobuf:"bytes,320,opt,name=staged,proto3" json:"staged,omitempty"` // if it stops at a copy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1734,6 +1767,73 @@ func (x *Moving) GetCommitted() bool {
 	return false
 }
 
+func (x *Moving) GetStaged() *Staged {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+type Staged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
+	Ready         bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
+	ByAutopilot   bool                   `protobuf:"varint,3,opt,name=by_autopilot,json=byAutopilot,proto3" json:"by_autopilot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Staged) Reset() {
+	*x = Staged{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Staged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Staged) ProtoMessage() {}
+
+func (x *Staged) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Staged.ProtoReflect.Descriptor instead.
+func (*Staged) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Staged) GetMove() uint64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *Staged) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *Staged) GetByAutopilot() bool {
+	if x != nil {
+		return x.ByAutopilot
+	}
+	return false
+}
+
 // A Response answers a Command or a Query.
 type Response struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1748,7 +1848,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1860,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1873,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Response) GetCode() Response_Code {
@@ -1859,17 +1959,19 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\rdelete_tenant\x18I \x01(\v2 .meridian.v1.DeleteTenantRequestH\x00R\fdeleteTenant\x12D\n" +
 	"\fset_audience\x18J \x01(\v2\x1f.meridian.v1.SetAudienceRequestH\x00R\vsetAudienceB\x06\n" +
 	"\x04kindB\x12\n" +
-	"\x10_checked_version\"\xc5\x01\n" +
+	"\x10_checked_version\"\xe0\x01\n" +
 	"\x05Order\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.meridian.v1.OrderRequestR\arequest\x12\x17\n" +
 	"\aback_of\x18\x02 \x01(\x04R\x06backOf\x12,\n" +
 	"\x05sizes\x18\x03 \x03(\v2\x16.meridian.request.SizeR\x05sizes\x12,\n" +
-	"\x0fautopilot_after\x18\x04 \x01(\x04H\x00R\x0eautopilotAfter\x88\x01\x01B\x12\n" +
-	"\x10_autopilot_after\"J\n" +
+	"\x0fautopilot_after\x18\x04 \x01(\x04H\x00R\x0eautopilotAfter\x88\x01\x01\x12\x19\n" +
+	"\aunstage\x18\xc0\x02 \x03(\x04R\aunstageB\x12\n" +
+	"\x10_autopilot_after\"c\n" +
 	"\x04Size\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04load\x18\x03 \x01(\x01R\x04load\"C\n" +
+	"\x04load\x18\x03 \x01(\x01R\x04load\x12\x17\n" +
+	"\x06urgent\x18\xc0\x02 \x01(\bR\x06urgent\"C\n" +
 	"\fLongestWaits\x123\n" +
 	"\x05waits\x18\x01 \x03(\v2\x1d.meridian.request.LongestWaitR\x05waits\"O\n" +
 	"\vLongestWait\x12\x12\n" +
@@ -1914,7 +2016,7 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x0ftenants_version\x18\x02 \x01(\x04R\x0etenantsVersion\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\x82\x04\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\xca\x04\n" +
 	"\x06Survey\x124\n" +
 	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
@@ -1929,19 +2031,26 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	" \x03(\rR\aresting\x120\n" +
 	"\x06moving\x18\v \x03(\v2\x18.meridian.request.MovingR\x06moving\x12\x18\n" +
 	"\adrained\x18\f \x03(\rR\adrained\x122\n" +
-	"\x05stuck\x18( \x03(\v2\x1c.meridian.request.StuckMovesR\x05stuckJ\x04\b\x05\x10\x06\"\x90\x01\n" +
+	"\x05stuck\x18( \x03(\v2\x1c.meridian.request.StuckMovesR\x05stuck\x12\"\n" +
+	"\fmoves_staged\x18\xc0\x02 \x01(\rR\vmovesStaged\x12\"\n" +
+	"\fstaged_bytes\x18\xc1\x02 \x01(\x03R\vstagedBytesJ\x04\b\x05\x10\x06\"\x90\x01\n" +
 	"\n" +
 	"StuckMoves\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
 	"\vdestination\x18\x02 \x01(\rR\vdestination\x12\x14\n" +
 	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x18\n" +
 	"\aexample\x18\x04 \x01(\tR\aexample\x12\x18\n" +
-	"\astalled\x18\x05 \x01(\bR\astalled\"z\n" +
+	"\astalled\x18\x05 \x01(\bR\astalled\"\xad\x01\n" +
 	"\x06Moving\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12 \n" +
 	"\vdestination\x18\x03 \x01(\rR\vdestination\x12\x1c\n" +
-	"\tcommitted\x18\x04 \x01(\bR\tcommitted\"\x89\x02\n" +
+	"\tcommitted\x18\x04 \x01(\bR\tcommitted\x121\n" +
+	"\x06staged\x18\xc0\x02 \x01(\v2\x18.meridian.request.StagedR\x06staged\"U\n" +
+	"\x06Staged\x12\x12\n" +
+	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x14\n" +
+	"\x05ready\x18\x02 \x01(\bR\x05ready\x12!\n" +
+	"\fby_autopilot\x18\x03 \x01(\bR\vbyAutopilot\"\x89\x02\n" +
 	"\bResponse\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.meridian.request.Response.CodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
@@ -1972,7 +2081,7 @@ func file_internal_statemachine_registry_request_request_proto_rawDescGZIP() []b
 }
 
 var file_internal_statemachine_registry_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(Response_Code)(0),                // 0: meridian.request.Response.Code
 	(*Command)(nil),                   // 1: meridian.request.Command
@@ -1989,91 +2098,93 @@ var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(*Survey)(nil),                    // 12: meridian.request.Survey
 	(*StuckMoves)(nil),                // 13: meridian.request.StuckMoves
 	(*Moving)(nil),                    // 14: meridian.request.Moving
-	(*Response)(nil),                  // 15: meridian.request.Response
-	(*v1.BackupRequest)(nil),          // 16: meridian.v1.BackupRequest
-	(*v1.WhereRequest)(nil),           // 17: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),          // 18: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),         // 19: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),          // 20: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),          // 21: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),           // 22: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),             // 23: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil),    // 24: meridian.v1.SetAutopilotRequest
-	(*v1.SetModuleBudgetRequest)(nil), // 25: meridian.v1.SetModuleBudgetRequest
-	(*v1.AddGroupRequest)(nil),        // 26: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),           // 27: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),     // 28: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),      // 29: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),                  // 30: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),     // 31: meridian.v1.RevokeTokenRequest
-	(*v1.CreateTenantRequest)(nil),    // 32: meridian.v1.CreateTenantRequest
-	(*v1.SetTenantRequest)(nil),       // 33: meridian.v1.SetTenantRequest
-	(*v1.DeleteTenantRequest)(nil),    // 34: meridian.v1.DeleteTenantRequest
-	(*v1.SetAudienceRequest)(nil),     // 35: meridian.v1.SetAudienceRequest
-	(*v1.OrderRequest)(nil),           // 36: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),            // 37: meridian.v1.Explanation
-	(*upgrade.Order)(nil),             // 38: meridian.upgrade.Order
-	(*v1.ListServicesRequest)(nil),    // 39: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),       // 40: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),       // 41: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),      // 42: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),           // 43: meridian.v1.AuditRequest
-	(*v1.ListTenantsRequest)(nil),     // 44: meridian.v1.ListTenantsRequest
-	(*v1.BackupStatus)(nil),           // 45: meridian.v1.BackupStatus
-	(*v1.Group)(nil),                  // 46: meridian.v1.Group
-	(*v1.Autopilot)(nil),              // 47: meridian.v1.Autopilot
+	(*Staged)(nil),                    // 15: meridian.request.Staged
+	(*Response)(nil),                  // 16: meridian.request.Response
+	(*v1.BackupRequest)(nil),          // 17: meridian.v1.BackupRequest
+	(*v1.WhereRequest)(nil),           // 18: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),          // 19: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),         // 20: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),          // 21: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),          // 22: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),           // 23: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),             // 24: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil),    // 25: meridian.v1.SetAutopilotRequest
+	(*v1.SetModuleBudgetRequest)(nil), // 26: meridian.v1.SetModuleBudgetRequest
+	(*v1.AddGroupRequest)(nil),        // 27: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),           // 28: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),     // 29: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),      // 30: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),                  // 31: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),     // 32: meridian.v1.RevokeTokenRequest
+	(*v1.CreateTenantRequest)(nil),    // 33: meridian.v1.CreateTenantRequest
+	(*v1.SetTenantRequest)(nil),       // 34: meridian.v1.SetTenantRequest
+	(*v1.DeleteTenantRequest)(nil),    // 35: meridian.v1.DeleteTenantRequest
+	(*v1.SetAudienceRequest)(nil),     // 36: meridian.v1.SetAudienceRequest
+	(*v1.OrderRequest)(nil),           // 37: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),            // 38: meridian.v1.Explanation
+	(*upgrade.Order)(nil),             // 39: meridian.upgrade.Order
+	(*v1.ListServicesRequest)(nil),    // 40: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),       // 41: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),       // 42: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),      // 43: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),           // 44: meridian.v1.AuditRequest
+	(*v1.ListTenantsRequest)(nil),     // 45: meridian.v1.ListTenantsRequest
+	(*v1.BackupStatus)(nil),           // 46: meridian.v1.BackupStatus
+	(*v1.Group)(nil),                  // 47: meridian.v1.Group
+	(*v1.Autopilot)(nil),              // 48: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_request_request_proto_depIdxs = []int32{
 	6,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
-	16, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
-	17, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
-	18, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
-	19, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
-	20, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
+	17, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
+	18, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
+	19, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
+	20, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
+	21, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
 	2,  // 6: meridian.request.Command.order:type_name -> meridian.request.Order
-	21, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
-	22, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
-	23, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
-	24, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	25, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
-	26, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	27, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	28, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	29, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	30, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	31, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	22, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
+	23, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
+	24, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
+	25, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
+	26, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
+	27, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	28, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	29, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	30, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	31, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	32, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
 	8,  // 18: meridian.request.Command.note:type_name -> meridian.request.Note
 	4,  // 19: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
-	32, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
-	33, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
-	34, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
-	35, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
-	36, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	33, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
+	34, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
+	35, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
+	36, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
+	37, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
 	3,  // 25: meridian.request.Order.sizes:type_name -> meridian.request.Size
 	5,  // 26: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	37, // 27: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	38, // 28: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
-	38, // 29: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
-	38, // 30: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
-	39, // 31: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	40, // 32: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	38, // 27: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	39, // 28: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
+	39, // 29: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
+	39, // 30: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
+	40, // 31: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	41, // 32: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
 	2,  // 33: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	41, // 34: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	42, // 35: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	43, // 36: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	42, // 34: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	43, // 35: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	44, // 36: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
 	11, // 37: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	44, // 38: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
-	45, // 39: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
-	46, // 40: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	47, // 41: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	45, // 38: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
+	46, // 39: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
+	47, // 40: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	48, // 41: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
 	14, // 42: meridian.request.Survey.moving:type_name -> meridian.request.Moving
 	13, // 43: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	0,  // 44: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	15, // 44: meridian.request.Moving.staged:type_name -> meridian.request.Staged
+	0,  // 45: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_request_request_proto_init() }
@@ -2134,7 +2245,7 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_statemachine_registry_request_request_proto_rawDesc), len(file_internal_statemachine_registry_request_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

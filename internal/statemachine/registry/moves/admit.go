@@ -1,0 +1,76 @@
+package moves
+
+import (
+	apiv1 "meridian/api/v1"
+	"meridian/internal/statemachine/registry/moves/schedule"
+	"meridian/internal/statemachine/registry/record"
+)
+
+// admit has the scheduler say which moves run, and tells their ends.
+func (c *Coordinator) admit() {
+	moves, jobs := c.Active(), c.jobs[:0]
+	for i, m := range moves {
+		if state, ok := c.jobState(m); ok {
+			v := m.View
+			jobs = append(jobs, schedule.Job{
+				Index: i, Source: v.Source, Destination: v.Destination, Bytes: v.Bytes, Load: m.Load,
+				State: state, Staged: v.Staged, Precopied: m.Precopied, Throttled: v.RateLimit != 0,
+			})
+		}
+	}
+	hold, start := schedule.Decide(c.limits, jobs)
+	for _, i := range hold {
+		c.env.Note("copy held for a better one")
+		moves[i].Admitted = false
+		c.pace(moves[i])
+	}
+	for _, i := range start {
+		c.start(moves[i])
+	}
+	c.jobs = jobs
+}
+
+// nearlyCopied is the share of its bytes from which a copy is not held any more. Its mirror may have begun.
+const nearlyCopied = 0.9
+
+// jobState returns false for a move that neither has room nor could use any.
+func (c *Coordinator) jobState(m *record.Move) (schedule.State, bool) {
+	switch v := m.View; {
+	case !Undecided(m): // a destination that has stalled must not keep later moves from reaching their own timeouts
+		return schedule.Settling, !m.Settled && !c.limits.StalledAfter.Reached(c.since(m.Heard))
+	case !m.Admitted:
+		return schedule.Waiting, !v.Ready && c.obstacle(m) == noObstacle
+	case v.Phase == apiv1.Phase_PHASE_COPYING && (v.Staged || float64(v.Copied) < nearlyCopied*float64(v.Bytes)):
+		return schedule.Copying, true
+	}
+	return schedule.Finishing, true
+}
+
+// An obstacle keeps a move from starting, whatever room there is.
+type obstacle int
+
+const (
+	noObstacle obstacle = iota
+	pausedByOperator
+	heldForRollout
+	silentSource
+	silentDestination
+	moduleNotCompiled
+)
+
+// obstacle keeps moves that can't get on from holding room that others could use.
+func (c *Coordinator) obstacle(m *record.Move) obstacle {
+	switch v, s := m.View, c.grid.Service(m.Service); {
+	case v.Paused:
+		return pausedByOperator
+	case v.Phase == apiv1.Phase_PHASE_QUEUED && c.state.Rollout.GetHoldsMoves():
+		return heldForRollout
+	case c.silent(v.Source):
+		return silentSource
+	case c.silent(v.Destination):
+		return silentDestination
+	case !s.Deleted && !c.grid.Compiled(v.Destination, s.Module):
+		return moduleNotCompiled
+	}
+	return noObstacle
+}

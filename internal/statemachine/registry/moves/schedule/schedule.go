@@ -1,0 +1,179 @@
+// Package schedule says which moves run. It is one pure function of the moves, so it can't drift from them.
+//
+// A group has room for one wave of each class of move that leaves it, and for one that arrives. The classes keep small moves from
+// waiting for large ones, and those that bring relief from waiting for either. The rules:
+//
+//   - A source starts nothing until most of its last wave is decided, and then all that fits. Moves that start together share a
+//     checkpoint and a pull, so refilling slot by slot would cost a checkpoint for each.
+//   - A destination has its room back when it has checked a small move's state, so moves arrive no faster than it takes them in.
+//   - A move takes its room at both ends in one step, and keeping it depends on no other move. So swaps and cycles can't deadlock.
+//   - Later moves may pass one that has to wait, but not use the room that it waits for, so none starves. Only one waiter reserves
+//     any one room; if all did, a long queue at one group would close every other.
+//   - A large copy is held while a much better move needs either of its groups.
+//
+// See journal/admitting-moves.md.
+package schedule
+
+import (
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/grid"
+)
+
+const (
+	// hotLoad is the share of a core from which moving a service counts as relief.
+	hotLoad = 0.005
+	// muchBetter is how many times the relief for each byte a move must bring, for a large copy to be held.
+	muchBetter = 4
+	// nextWaveAt is the part of its room, one in so many, that a source may still use when it starts its next wave.
+	nextWaveAt = 4
+)
+
+// A Job is a move that has room, or waits for nothing else.
+type Job struct {
+	Index               int // by which Decide names it
+	Source, Destination uint32
+	Bytes               int64
+	Load                float64 // the share of a core that the service uses
+	State               State
+	Staged              bool // nobody waits for it
+	Precopied           bool // it was staged, so little is left to copy
+	Throttled           bool // an operator has limited its rate, so it holds up no other
+}
+
+// A State is how far a job has got.
+type State uint8
+
+// The states, in order. A job that is held is Waiting again.
+const (
+	Waiting   State = iota
+	Copying         // it has room at both ends, and can be held
+	Finishing       // it has room at both ends until it is decided
+	Settling        // it is committed, and its destination is checking the state
+)
+
+type class uint8
+
+const (
+	express class = iota // small or precopied, and brings relief
+	small
+	large
+)
+
+func classOf(l *limits.Registry, j *Job) class {
+	switch {
+	case j.Precopied:
+		return express
+	case l.SmallMoveBytes.Exceeded(j.Bytes):
+		return large
+	case j.hot():
+		return express
+	}
+	return small
+}
+
+func (j *Job) hot() bool { return j.Load >= hotLoad && !j.Staged }
+
+func (j *Job) toCopy() int64 {
+	if j.Precopied {
+		return 0
+	}
+	return j.Bytes
+}
+
+func (j *Job) relief() float64 { return grid.Relief(j.Load, j.toCopy()) }
+
+// Underrated reports whether a move is so much larger than its estimate that it has to ask for room again.
+func Underrated(l *limits.Registry, estimate, bytes int64) bool {
+	if l.SmallMoveBytes.Exceeded(bytes) && !l.SmallMoveBytes.Exceeded(estimate) {
+		return true
+	}
+	return bytes > 2*estimate+l.WaveBytes.Get()/int64(l.WaveMoves.Get())
+}
+
+// A room is what the moves of one class use of a group, in one direction.
+type room struct {
+	moves    int
+	bytes    int64
+	closed   bool // its last wave is still under way
+	reserved bool
+}
+
+func (r *room) fits(l *limits.Registry, j *Job) bool {
+	return !r.closed && !l.WaveMoves.Reached(r.moves) && (r.moves == 0 || !l.WaveBytes.Exceeded(r.bytes+j.toCopy()))
+}
+
+func (r *room) take(j *Job) { r.moves, r.bytes = r.moves+1, r.bytes+j.toCopy() }
+
+type group struct {
+	leaving, arriving [large + 1]room
+	relief            float64 // the best of the hot moves that need it
+	largeOrdered      bool    // a large move that is not staged needs it
+}
+
+// outranks reports whether a large copy has to make way for the group's other moves.
+func (g *group) outranks(j *Job) bool {
+	if j.Staged {
+		return g.relief > 0 || g.largeOrdered
+	}
+	return g.relief > muchBetter*j.relief()
+}
+
+// Decide is given the jobs, oldest first. It returns the indexes of those to hold, and of those to start.
+func Decide(l *limits.Registry, jobs []Job) (hold, start []int) {
+	groups := claims(l, jobs)
+	outranked := func(j *Job) bool {
+		return classOf(l, j) == large && (groups[j.Source].outranks(j) || groups[j.Destination].outranks(j))
+	}
+	rooms := func(j *Job) (source, destination *room) {
+		c := classOf(l, j)
+		return &groups[j.Source].leaving[c], &groups[j.Destination].arriving[c]
+	}
+	for i := range jobs {
+		j := &jobs[i]
+		switch source, destination := rooms(j); {
+		case j.State == Waiting, j.State == Settling && classOf(l, j) == large:
+		case j.State == Settling:
+			destination.take(j)
+		case j.State == Copying && outranked(j):
+			hold = append(hold, j.Index)
+		default:
+			source.take(j)
+			destination.take(j)
+			source.closed = source.moves*nextWaveAt > l.WaveMoves.Get() || source.bytes*nextWaveAt > l.WaveBytes.Get()
+		}
+	}
+	for i := range jobs {
+		j := &jobs[i]
+		switch source, destination := rooms(j); {
+		case j.State != Waiting || outranked(j):
+		case source.fits(l, j) && destination.fits(l, j):
+			source.take(j)
+			destination.take(j)
+			start = append(start, j.Index)
+		case !source.reserved && !destination.reserved:
+			source.take(j)
+			destination.take(j)
+			source.reserved, destination.reserved = true, true
+		}
+	}
+	return hold, start
+}
+
+// claims returns the groups by number, with what would hold a large copy at each.
+func claims(l *limits.Registry, jobs []Job) (groups []group) {
+	for i := range jobs {
+		j := &jobs[i]
+		for _, id := range [...]uint32{j.Source, j.Destination} {
+			if int(id) >= len(groups) {
+				groups = append(groups, make([]group, int(id)+1-len(groups))...)
+			}
+			if g := &groups[id]; !j.Staged && !j.Throttled && j.State != Settling {
+				g.largeOrdered = g.largeOrdered || classOf(l, j) == large
+				if j.hot() {
+					g.relief = max(g.relief, j.relief())
+				}
+			}
+		}
+	}
+	return groups
+}

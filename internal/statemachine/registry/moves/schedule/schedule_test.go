@@ -1,0 +1,91 @@
+package schedule
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"meridian/internal/platform/limits"
+)
+
+const mib = 1 << 20
+
+func decide(l *limits.Registry, jobs []Job) (hold, start []int) {
+	for i := range jobs {
+		jobs[i].Index = i
+	}
+	return Decide(l, jobs)
+}
+
+func TestRules(t *testing.T) {
+	l := &limits.Default().Registry
+	l.WaveMoves.Set(4)
+	job := func(state State, to uint32, bytes int64, load float64) Job {
+		return Job{State: state, Destination: to, Bytes: bytes, Load: load}
+	}
+	waiting, copying, settling := job(Waiting, 1, mib, 0), job(Copying, 1, mib, 0), job(Settling, 1, mib, 0)
+	giant, hot := job(Copying, 2, 4000*mib, 0.01), job(Waiting, 1, 300*mib, 0.3)
+	staging := Job{State: Copying, Destination: 2, Bytes: 100 * mib, Load: 0.5, Staged: true}
+	for name, c := range map[string]struct {
+		jobs []Job
+		want string // held, and started
+	}{
+		"no refill while a wave runs":         {[]Job{copying, copying, waiting}, "[] []"},
+		"the next wave starts as one":         {[]Job{copying, waiting, waiting, waiting, waiting}, "[] [1 2 3]"},
+		"relief passes a wave":                {[]Job{copying, copying, waiting, job(Waiting, 1, mib, 0.1)}, "[] [3]"},
+		"a destination sets the pace":         {[]Job{settling, settling, settling, waiting, waiting, job(Waiting, 2, mib, 0)}, "[] [3 5]"},
+		"a hot move holds a cool one":         {[]Job{giant, hot}, "[0] [1]"},
+		"but not at its end":                  {[]Job{job(Finishing, 2, 4000*mib, 0), hot}, "[] []"},
+		"nor if it is throttled":              {[]Job{giant, {Destination: 1, Bytes: 300 * mib, Load: 0.3, Throttled: true}}, "[] []"},
+		"staging gives way to a large move":   {[]Job{staging, job(Waiting, 1, 4000*mib, 0)}, "[0] [1]"},
+		"but not to small ones that are idle": {[]Job{staging, waiting}, "[] [1]"},
+		"a staged move is finished at once":   {[]Job{job(Finishing, 1, 4000*mib, 0), {Destination: 1, Bytes: 4000 * mib, Precopied: true}}, "[] [1]"},
+	} {
+		if got := fmt.Sprint(decide(l, c.jobs)); got != c.want {
+			t.Errorf("%s: held and started %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+// Whatever the moves, and whichever end first, the scheduler comes to rest with some move running, and within its bounds.
+func TestEveryMoveGetsItsTurn(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l := &limits.Default().Registry
+		l.WaveMoves.Set(rapid.IntRange(1, 9).Draw(t, "wave"))
+		jobs := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Job {
+			from := rapid.Uint32Range(0, 3).Draw(t, "from")
+			return Job{
+				Source: from, Destination: (from + rapid.Uint32Range(1, 3).Draw(t, "step")) % 4, Bytes: 1 << rapid.IntRange(18, 32).Draw(t, "size"),
+				Load: rapid.SampledFrom([]float64{0, 0.01, 0.5}).Draw(t, "load"), Staged: rapid.Bool().Draw(t, "staged"), Throttled: rapid.Bool().Draw(t, "throttled"),
+			}
+		}), 1, 30).Draw(t, "jobs")
+		for len(jobs) > 0 {
+			hold, start := decide(l, jobs)
+			for _, i := range hold {
+				jobs[i].State = Waiting
+			}
+			for _, i := range start {
+				jobs[i].State = Copying
+			}
+			if hold, start := decide(l, jobs); len(hold) > 0 {
+				t.Fatalf("asked again, it holds %v and starts %v", hold, start)
+			}
+			running := slices.DeleteFunc(slices.Clone(jobs), func(j Job) bool { return j.State == Waiting })
+			if len(running) == 0 {
+				t.Fatalf("none of %+v runs", jobs)
+			}
+			var groups [4]group
+			for _, j := range running {
+				for _, r := range []*room{&groups[j.Source].leaving[classOf(l, &j)], &groups[j.Destination].arriving[classOf(l, &j)]} {
+					if r.take(&j); r.moves > l.WaveMoves.Get() || r.moves > 1 && r.bytes > l.WaveBytes.Get() {
+						t.Fatalf("a wave has %+v", *r)
+					}
+				}
+			}
+			done := rapid.SampledFrom(running).Draw(t, "done").Index
+			jobs = slices.Delete(jobs, done, done+1)
+		}
+	})
+}

@@ -1,0 +1,69 @@
+package moves
+
+import (
+	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// A staged move is copied and verified like any other, and is then ready: its ends keep the copy fresh by themselves, and it
+// has neither room nor a timeout. The service runs only at its source, so the copy can be dropped at any time. It is, whenever
+// it would stand in the way of something else.
+
+// StagedFor returns the staged move that does what a wanted one asks for, or nil.
+func (c *Coordinator) StagedFor(wanted *record.Move) *record.Move {
+	if m := c.Of(wanted.Service); m != nil && m.View.Staged && m.View.Destination == wanted.View.Destination {
+		return m
+	}
+	return nil
+}
+
+// Unstage aborts a service's move, if that is only staged.
+func (c *Coordinator) Unstage(service uint32, why string) {
+	if m := c.Of(service); m != nil && m.View.Staged {
+		c.env.Note("staged move gave way")
+		c.Abort(m, "the staged copy was dropped: %s", why)
+	}
+}
+
+// StagedBytes returns how much is staged on each group.
+func (c *Coordinator) StagedBytes() map[uint32]int64 {
+	bytes := map[uint32]int64{}
+	for _, m := range c.byService {
+		if m.View.Staged {
+			bytes[m.View.Destination] += m.View.Bytes
+		}
+	}
+	return bytes
+}
+
+// VetStaging says why a group can't have so much staged on it, if it can't.
+func (c *Coordinator) VetStaging(group uint32, bytes int64) error {
+	if most := &c.limits.StagedBytes; most.Exceeded(bytes) {
+		return request.Refuse(request.Response_FULL, "%d MiB would be staged on group %d, and the most is %d: finish or cancel some staged moves, or move without staging",
+			bytes>>20, group, most.Get()>>20)
+	}
+	return nil
+}
+
+// staged takes the destination's word that the copy is verified. An order to finish the move may have crossed it.
+func (c *Coordinator) staged(m *record.Move, bytes int64) {
+	v, held := m.View, !m.Admitted
+	v.Bytes = max(v.Bytes, bytes)
+	m.Precopied, v.Copied, v.BytesPerSecond = true, v.Bytes, 0
+	if !v.Staged {
+		return
+	}
+	if v.Ready, m.Admitted = true, false; held {
+		c.pace(m)
+	}
+}
+
+// finish makes a staged move the ordinary one that an order wants.
+func (c *Coordinator) finish(m, wanted *record.Move, order uint64) {
+	c.env.Note("staged move finished")
+	v := m.View
+	v.Staged, v.Ready, v.ByAutopilot = false, false, wanted.View.ByAutopilot
+	v.StagedOrder, v.Order, v.OrderedAt = v.Order, order, Timestamp(c.env)
+	m.Load, m.Urgent = max(m.Load, wanted.Load), wanted.Urgent
+	c.Steer(m, new(false), &wanted.View.RateLimit)
+}

@@ -1,0 +1,145 @@
+// Package placement is the part of the registry that knows what each group has room for: services, and their modules.
+//
+// The registry gives no group a module that its services would then have no room for. A group is beyond its budget only if
+// that has been lowered, and its modules then take turns (host/residence.go).
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// BudgetShare is the part of a group's budget that a Holder may use: one in so many of what the others have left.
+const BudgetShare = 2
+
+// A Room counts, for one command, what the groups have and what they are about to get.
+type Room struct {
+	// These are optional, and must be set before anything is vetted.
+	Upgraded *record.Service // gives up its module
+	Holder   *Holder
+
+	limits   *limits.Shared
+	use      *ModuleUse
+	arriving map[uint32][]*record.Service
+	modules  map[uint32]*moduleSet // of the groups that have been asked about
+}
+
+// A Holder is the giver of a command, if that is no operator.
+type Holder struct {
+	Name     string
+	Services []*record.Service // of the whole grid
+	Owns     func(*record.Service) bool
+}
+
+// NewRoom returns the room that the table leaves.
+func NewRoom(l *limits.Shared, use *ModuleUse) *Room {
+	return &Room{limits: l, use: use, arriving: map[uint32][]*record.Service{}, modules: map[uint32]*moduleSet{}}
+}
+
+// Add counts a service that a group is about to get.
+func (r *Room) Add(group uint32, s *record.Service) {
+	r.arriving[group] = append(r.arriving[group], s)
+	if set := r.modules[group]; set != nil && !s.Deleted {
+		set.add(string(s.Module))
+	}
+}
+
+func (r *Room) modulesOf(group uint32) *moduleSet {
+	if set := r.modules[group]; set != nil {
+		return set
+	}
+	set := r.use.newSet()
+	for hash, users := range r.use.users[group] {
+		if users > 1 || hash != string(r.Upgraded.GetModule()) {
+			set.add(hash)
+		}
+	}
+	for _, s := range r.arriving[group] {
+		if !s.Deleted {
+			set.add(string(s.Module))
+		}
+	}
+	r.modules[group] = set
+	return set
+}
+
+// Vet says why a group has no room for one more service with a module, if it hasn't.
+func (r *Room) Vet(g *record.Group, module []byte) error {
+	if most := &r.limits.Registry.MaxGroupServices; most.Exceeded(int(g.Services) + len(r.arriving[g.Id]) + 1) {
+		return full("group %d has room for %d services: choose another", g.Id, most.Get())
+	}
+	return r.VetModule(g, module)
+}
+
+// VetModule says why a group has no room for a module, if it hasn't. What needs no more than now is always allowed.
+func (r *Room) VetModule(g *record.Group, hash []byte) error {
+	set, needed := r.modulesOf(g.Id), r.use.memory(string(hash))
+	if old := string(r.Upgraded.GetModule()); set.has[string(hash)] || old != "" && !set.has[old] && needed <= r.use.memory(old) {
+		return nil
+	}
+	const remedy = "choose another group, delete or move some of its services, or have an operator run meridian modules --budget"
+	switch budget := cmp.Or(g.ModuleBudget, int64(r.limits.Host.ModuleBudget.Get())); {
+	case set.memory+needed > budget:
+		return full("group %d has no room for the module: it needs %d MiB, and %d others take %d of a budget of %d: %s",
+			g.Id, needed>>20, len(set.has), set.memory>>20, budget>>20, remedy)
+	case r.limits.Registry.MaxGroupModules.Reached(len(set.has)):
+		return full("group %d has no room for the module: it has %d, which is the most: choose another group", g.Id, len(set.has))
+	case r.Holder != nil:
+		held := r.held(g.Id)
+		if share := (budget - set.memory + held) / BudgetShare; held > 0 && held+needed > share {
+			return full("the modules of %s would take %d MiB of the budget of group %d, and may take %d: %s",
+				r.Holder.Name, (held+needed)>>20, g.Id, share>>20, remedy)
+		}
+	}
+	return nil
+}
+
+// held is what the Holder's modules count for on a group.
+func (r *Room) held(group uint32) int64 {
+	own := r.use.newSet()
+	for _, s := range r.Holder.Services {
+		if s.Owner == group && !s.Deleted && s != r.Upgraded && r.Holder.Owns(s) {
+			own.add(string(s.Module))
+		}
+	}
+	return own.memory
+}
+
+// Place returns a group for each new service of a module: the one that is named for it, or if that is nil the emptiest
+// of the open groups that has room for the module.
+func (r *Room) Place(named, open []*record.Group, module []byte) ([]uint32, error) {
+	noRoom := request.Refuse(request.Response_CONFLICT, "no group takes services: add one")
+	var roomy []*record.Group
+	for _, g := range slices.Backward(open) {
+		if why := r.VetModule(g, module); why != nil {
+			noRoom = full("no group has room for the module. For one, %v", why)
+		} else {
+			roomy = slices.Insert(roomy, 0, g)
+		}
+	}
+	var added [grid.MaxGroups]uint32
+	places, service := make([]uint32, len(named)), &record.Service{Module: module}
+	for i, g := range named {
+		if g == nil && len(roomy) == 0 {
+			return nil, noRoom
+		} else if g == nil {
+			g = slices.MinFunc(roomy, func(a, b *record.Group) int { return cmp.Compare(a.Services+added[a.Id], b.Services+added[b.Id]) })
+		}
+		if err := r.Vet(g, module); err != nil {
+			return nil, err
+		}
+		places[i] = g.Id
+		added[g.Id]++
+		r.Add(g.Id, service)
+	}
+	return places, nil
+}
+
+func full(format string, args ...any) error {
+	return request.Refuse(request.Response_FULL, format, args...)
+}
