@@ -11,6 +11,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [upgrades-across-formats](upgrades-across-formats.md): halting each group at one entry, and when a replica may leave for the next build.
 - [checking-upgrades](checking-upgrades.md): taking the real old build through a rollout, under load and faults.
 - [zones](zones.md): why each node reports its own zone, and how leaders prefer one without oscillating.
+- [backups](backups.md): a consistent cut with no pause, why ranges of pairs are stored and not files, and pruning without locks.
 - [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
 - [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
 - [crews](crews.md): running a group's services side by side, with the same result in any order.

@@ -32,7 +32,7 @@ var promisedRoles = map[token.Role]string{
 	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Waits SlowCalls Explain Directory ListTenants Usage",
 	token.Deploy: "Deploy Upgrade Delete Export Import SetAudience",
 	token.Operate: "Order MoveBack Cancel Steer Pin SetAutopilot SetModuleBudget AddGroup Drain RetireGroup SetReplica TrustDisks Rollout " +
-		"IssueToken RevokeToken ListTokens Audit CreateTenant SetTenant DeleteTenant",
+		"IssueToken RevokeToken ListTokens Audit CreateTenant SetTenant DeleteTenant Backup Snapshot",
 }
 
 func endpoints(t *testing.T) map[string]token.Role {
