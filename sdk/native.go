@@ -8,10 +8,10 @@ import "embed"
 // Outside WebAssembly it does nothing, so that the package can be tested.
 func Serve(s Service) {}
 
-// Sources holds the files of this package that a module is built from, for tools
-// that build one where there is no copy of the SDK.
+// Sources holds the files of this package, for tools
+// that build a module where there is no copy of the SDK.
 //
-//go:embed sdk.go context.go *_wasm.go
+//go:embed *.go
 var Sources embed.FS
 
 // A Host stands in for the grid when a service runs as ordinary Go.

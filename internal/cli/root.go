@@ -33,7 +33,7 @@ func sections() []section {
 			// node
 		}},
 		{"Services:", []*cobra.Command{
-			deployCommand(), upgradeCommand(), deleteCommand(), callCommand(),
+			newCommand(), deployCommand(), upgradeCommand(), deleteCommand(), callCommand(),
 			whereCommand(), servicesCommand(), exportCommand(), importCommand(), openCommand(), closeCommand(),
 		}},
 		{"Watch:", []*cobra.Command{

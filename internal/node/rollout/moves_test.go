@@ -3,6 +3,7 @@
 package rollout_test
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 )
@@ -28,6 +29,7 @@ func TestAMoveThatARolloutAbortsIsOrderedAgainUnlessItWasPaused(t *testing.T) {
 	l.run("", l.next, "pace", "3", "--rate", "100MiB")
 	l.eventually("the service has moved", func() bool {
 		where, _ := l.command(l.next, "where", "latch").Output()
-		return strings.Contains(string(where), "on group 1")
+		var at struct{ Group int }
+		return json.Unmarshal(where, &at) == nil && at.Group == 1
 	})
 }
