@@ -126,10 +126,8 @@ func (c *Checkpoint) write() error {
 	if err != nil {
 		return err
 	}
-	for _, sp := range slices.Sorted(maps.Keys(c.started)) {
-		if err := s.listCopy(sp, CategoryCheckpoint); err != nil {
-			return err
-		}
+	if err := s.listCopies(CategoryCheckpoint, slices.Sorted(maps.Keys(c.started))...); err != nil {
+		return err
 	}
 	// tableFor is told each data key, and the first key of each space. It gives a long stretch a table of its own.
 	var current stretch

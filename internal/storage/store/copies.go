@@ -75,16 +75,23 @@ func (c *copies) tableEnd(start []byte) []byte {
 
 func (s *Store) copyPath(sp SpaceID) string { return s.fs.PathJoin(s.dir, fmt.Sprintf(copyName, sp)) }
 
-// listCopy durably adds a space to the copies.
-func (s *Store) listCopy(sp SpaceID, category vfs.DiskWriteCategory) error {
-	if s.copies.has(sp) {
-		return nil
+// listCopies durably adds spaces to the copies.
+func (s *Store) listCopies(category vfs.DiskWriteCategory, spaces ...SpaceID) (err error) {
+	added := false
+	for _, sp := range spaces {
+		if s.copies.has(sp) {
+			continue
+		}
+		if err = createEmpty(s.fs, s.copyPath(sp), category); err != nil {
+			break
+		}
+		s.copies.set(sp, true)
+		added = true
 	}
-	if err := createEmpty(s.fs, s.copyPath(sp), category); err != nil {
-		return err
+	if added {
+		return cmp.Or(syncDir(s.fs, s.dir), err)
 	}
-	s.copies.set(sp, true)
-	return syncDir(s.fs, s.dir)
+	return err
 }
 
 // unlistCopies durably removes from the copies those of some spaces that are among them.

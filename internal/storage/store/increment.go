@@ -27,6 +27,7 @@ const (
 type Tracked struct {
 	Space     SpaceID
 	KeepBytes int64 // of changes; the oldest are forgotten first
+	Staged    bool  // it may stay for long, so its tables are compacted as usual, and a disk that is low keeps none of its changes
 }
 
 // Track sets the spaces that are tracked, on the machine lane. A key of theirs that is deleted from now on is in the
@@ -156,7 +157,9 @@ func (s *Store) keepIncrements(tracked []Tracked, added []increment) (err error)
 	defer s.increments.Unlock()
 	room := map[SpaceID]int64{}
 	for _, t := range tracked {
-		room[t.Space] = t.KeepBytes
+		if !t.Staged || s.SpareBytes() >= 0 {
+			room[t.Space] = t.KeepBytes
+		}
 	}
 	all := append(s.increments.list, added...)
 	slices.SortFunc(all, increment.compare)
@@ -206,8 +209,9 @@ func (s *Store) ChangedBytes(sp SpaceID, since uint64) (bytes int64) {
 }
 
 // ReadChanges is [Store.ReadStripe] for only the keys of a tracked space that have been written or deleted since
-// an index. It may also give some that were written a little earlier.
-func (s *Store) ReadChanges(sp SpaceID, since uint64, from, end []byte, maxBytes int) (Page, error) {
+// an index. It may also give some that were written a little earlier. Unless upTo is 0, it stops at the first
+// checkpoint that has reached that index.
+func (s *Store) ReadChanges(sp SpaceID, since, upTo uint64, from, end []byte, maxBytes int) (Page, error) {
 	if err := s.enter(); err != nil {
 		return Page{}, err
 	}
@@ -217,6 +221,9 @@ func (s *Store) ReadChanges(sp SpaceID, since uint64, from, end []byte, maxBytes
 	found, last, complete := s.increments.after(sp, since)
 	if !complete {
 		return Page{}, ErrForgotten
+	}
+	if n := slices.IndexFunc(found, func(i increment) bool { return i.to >= upTo }); n >= 0 && upTo != 0 {
+		found, last = found[:n+1], found[n].to
 	}
 	var runs []run
 	for _, i := range slices.Backward(found) {

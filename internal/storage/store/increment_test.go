@@ -65,7 +65,7 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 		const last = 100
 		in, err := destination.Ingest(9)
 		must(t, err)
-		for in.Warm(true); !in.Progress().Done; in.Warm(true) {
+		for in.Warm(CacheValues); !in.Progress().Done; in.Warm(CacheValues) {
 			if index < last {
 				write()
 			}
@@ -77,7 +77,7 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 			}
 			page, err := r.ReadPage(trackedSpace, at.Next, 3000)
 			if at.Since != 0 {
-				page, err = r.ReadChanges(trackedSpace, at.Since, at.Next, nil, 3000)
+				page, err = r.ReadChanges(trackedSpace, at.Since, 0, at.Next, nil, 3000)
 			}
 			must(t, err)
 			must(t, in.Add(page, last))
@@ -111,13 +111,13 @@ func TestChangesThatAreNotKeptAreNotPassedOffAsComplete(t *testing.T) {
 	s := openSmall(t, fs)
 	for index := uint64(1); index <= 6; index++ {
 		if index == 3 {
-			s.Track([]Tracked{{1, 2 * leastIncrementBytes}})
+			s.Track([]Tracked{{Space: 1, KeepBytes: 2 * leastIncrementBytes}})
 		}
 		writePairs(s, index)
 		checkpoint(t, s, index)
 	}
 	for since, kept := range map[uint64]bool{1: false, 3: false, 4: true, 6: true, 7: false} {
-		if _, err := s.ReadChanges(1, since, nil, nil, 1<<20); errors.Is(err, ErrForgotten) == kept {
+		if _, err := s.ReadChanges(1, since, 0, nil, nil, 1<<20); errors.Is(err, ErrForgotten) == kept {
 			t.Errorf("the changes since %d: %v", since, err)
 		}
 	}

@@ -28,6 +28,9 @@ type Progress struct {
 
 	Done     bool // the last round has reached the index that was asked for
 	Verified bool // see MarkVerified
+
+	HasSum bool // see KeepSum
+	Sum    Sum  // of the pairs that have landed
 }
 
 // After returns the progress with one more page.
@@ -47,6 +50,9 @@ func (p Progress) After(page Page, until uint64) Progress {
 // take further rounds.
 func (p Progress) Covers(index uint64) bool { return p.Done && p.Since >= index }
 
+// Exact reports whether the copy is the source's state at one index, which is Since.
+func (p Progress) Exact() bool { return p.Next == nil && p.Since != 0 && p.Since == p.Newest }
+
 // An ImageID names the [Snapshot] of a peer that a restore is reading.
 type ImageID struct {
 	Pin   uint64 // the peer's own number for it, never 0
@@ -56,23 +62,25 @@ type ImageID struct {
 
 // An Ingest writes a bulk copy straight into tables, past the cache. One lane at a time may use it.
 type Ingest struct {
-	store        *Store
-	era          uint64
-	whole        bool // a restore, not one space
-	id           ImageID
-	space        SpaceID
-	progress     Progress
-	table        *table
-	filled       []*table // before table and not yet ingested
-	tableEnd     []byte   // of a restore, the key at which the next table must start, if any
-	tally        tally    // of a restore
-	stretch      stretch
-	cutBytes     int // of the filled tables that a stretch has ended
-	room         *room
-	cache        *cache // nil unless it is warming one
-	cachesValues bool
-	key          []byte
-	err          error
+	store    *Store
+	era      uint64
+	whole    bool // a restore, not one space
+	id       ImageID
+	space    SpaceID
+	progress Progress
+	table    *table
+	filled   []*table // before table and not yet ingested
+	tableEnd []byte   // of a restore, the key at which the next table must start, if any
+	tally    tally    // of a restore
+	stretch  stretch
+	cutBytes int // of the filled tables that a stretch has ended
+	room     *room
+	cache    *cache // nil unless it is warming one
+	caching  Caching
+	replaced Sum // by the pages that have yet to land
+	changes  []byte
+	key      []byte
+	err      error
 }
 
 // Ingest starts or resumes a bulk copy into a space that the machine lane hasn't touched.
@@ -170,22 +178,24 @@ func (in *Ingest) Progress() Progress { return in.progress }
 // Add takes the page that starts at Progress().Next. If that ends a round which brings the copy up to the index
 // until, the copy is done. [ErrBadPage] leaves the ingest as it was; any other error ends it.
 func (in *Ingest) Add(page Page, until uint64) error {
-	if in.err != nil {
-		return in.err
-	}
-	if err := in.check(page, until); err != nil {
+	if err := in.Hold(page, until); err != nil || in.whole || !in.progress.Done {
 		return err
 	}
-	return in.do(func() error { return in.add(page, in.progress.After(page, until)) })
+	return in.store.Land(in)[0]
 }
 
-// StartOver erases what has been copied into a space, so that the next page is the first of a first round.
+// StartOver erases what has been copied into a space, so that the next page is the first of a first round. It needs no disk space.
 func (in *Ingest) StartOver() error {
 	return in.do(func() error {
 		in.discardTables()
-		in.progress = Progress{}
+		in.progress, in.replaced = Progress{HasSum: in.progress.HasSum}, Sum{}
 		in.dropCache()
-		return in.store.ingestProgress(in.space, Progress{}, spaceRange(in.space))
+		in.store.ingesting.Lock()
+		defer in.store.ingesting.Unlock()
+		if err := in.allowed(); err != nil {
+			return err
+		}
+		return in.store.erase(in.space)
 	})
 }
 
@@ -198,7 +208,7 @@ func (in *Ingest) ContinueWith(id ImageID, from []byte) error {
 	}
 	return in.do(func() error {
 		s, erase := in.store, sharedRange
-		if err := in.land(in.progress); err != nil {
+		if err := in.landRestore(in.progress); err != nil {
 			return err
 		}
 		if !bytes.Equal(from, in.progress.Next) {
@@ -236,7 +246,11 @@ func (p *Snapshot) MarkVerified(sp SpaceID) error {
 		return err
 	}
 	in.progress.Verified = true
-	return in.do(func() error { return s.ingestProgress(sp, in.progress, pebble.KeyRange{}) })
+	defer in.Close()
+	return in.do(func() error {
+		in.writeRecord(in.progress)
+		return s.landCopies(in)
+	})
 }
 
 // do runs a step as background work. An error ends the ingest.
@@ -274,6 +288,16 @@ func (in *Ingest) add(page Page, p Progress) error {
 	if err := in.allowed(); err != nil {
 		return err
 	}
+	if p.HasSum && in.progress.Since != 0 && len(page.Pairs) > 0 {
+		var err error
+		if page.Pairs, err = in.withoutReplaced(page); err != nil {
+			return err
+		}
+	}
+	onePage := !in.whole && p.Done && in.progress.Newest == 0 && !p.HasSum
+	if onePage { // so the record can share its table
+		in.writeRecord(p)
+	}
 	if in.cache != nil {
 		in.cachePage(page.Pairs)
 	}
@@ -302,29 +326,27 @@ func (in *Ingest) add(page Page, p Progress) error {
 	if err == nil && in.whole {
 		err = in.tally.reach(p.Next)
 	}
-	if err == nil && (p.Next == nil || in.cutBytes+in.table.bytes >= in.store.ingestBytes) {
-		err = in.land(p)
+	switch {
+	case err != nil || p.Next != nil && in.cutBytes+in.table.bytes < in.store.ingestBytes:
+	case in.whole:
+		err = in.landRestore(p)
+	case onePage:
+		err = in.table.finish()
+	default:
+		if err = in.closeTables(&p); err == nil && !p.Done {
+			err = in.store.landCopies(in)
+		}
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		in.progress = p
 	}
-	if in.progress = p; p.Done {
-		in.offerCache()
-	}
-	return nil
+	return err
 }
 
-// land ingests the pairs so far with the record of them. The record has a table of its own, so that
-// the pairs' table overlaps no earlier one and can go straight to the last level.
-func (in *Ingest) land(p Progress) error {
+// landRestore ingests the pairs so far with the record of them.
+func (in *Ingest) landRestore(p Progress) error {
 	s := in.store
-	if in.cutBytes = 0; !in.whole {
-		err := s.ingestProgress(in.space, p, pebble.KeyRange{}, append(in.filled, in.table)...)
-		if err == nil {
-			in.filled = nil
-		}
-		return err
-	}
+	in.cutBytes = 0
 	record := s.newTable(CategoryIngest)
 	defer record.discard()
 	if !p.Done {
@@ -350,7 +372,7 @@ func (in *Ingest) record(t *table, p Progress) {
 func (in *Ingest) separateCopies(key []byte) error {
 	s := in.store
 	if len(key) == dataPrefixBytes && key[0] == tagSpaces && key[dataPrefixBytes-1] == inSpaceArrival {
-		if err := s.listCopy(SpaceID(be.Uint64(key[1:])), CategoryIngest); err != nil {
+		if err := s.listCopies(CategoryIngest, SpaceID(be.Uint64(key[1:]))); err != nil {
 			return err
 		}
 	} else if in.table.path != "" && (in.tableEnd == nil || bytes.Compare(key, in.tableEnd) < 0) {
@@ -366,24 +388,14 @@ func (in *Ingest) nextTable() error {
 	return full.finish()
 }
 
+// tables returns those that have yet to land.
+func (in *Ingest) tables() []*table { return append(in.filled, in.table) }
+
 func (in *Ingest) discardTables() {
-	for _, t := range append(in.filled, in.table) {
+	for _, t := range in.tables() {
 		t.discard()
 	}
 	in.filled, in.cutBytes = nil, 0
-}
-
-// ingestProgress replaces the record of a space's ingest, in one step with an erasure or some tables.
-func (s *Store) ingestProgress(sp SpaceID, p Progress, erase pebble.KeyRange, tables ...*table) error {
-	record := s.newTable(CategoryIngest)
-	defer record.discard()
-	record.set(arrivalKey(sp), encodeProgress(ImageID{}, p))
-	return s.ingest(erase, func() error {
-		if err := s.mayTakeIn(sp); err != nil {
-			return err
-		}
-		return s.listCopy(sp, CategoryIngest)
-	}, append(tables, record)...)
 }
 
 func (in *Ingest) allowed() error {
@@ -410,17 +422,33 @@ func (in *Ingest) Close() {
 	in.err = ErrClosed
 }
 
+const (
+	flagVerified = 1 << iota
+	flagSum
+)
+
 func encodeProgress(id ImageID, p Progress) []byte {
 	b := wire.Fixed(wire.Uint(wire.Fixed(nil, id.Pin), id.Index), id.Trace)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, p.Since), p.Newest), p.Oldest), p.Bytes)
-	return append(wire.Bool(wire.Bool(b, p.Done), p.Verified), p.Next...)
+	flags := 0
+	if p.Verified {
+		flags = flagVerified
+	}
+	if b = wire.Bool(b, p.Done); p.HasSum {
+		return append(wire.Bytes(wire.Uint(b, flags|flagSum), encodeSum(p.Sum)), p.Next...)
+	}
+	return append(wire.Uint(b, flags), p.Next...)
 }
 
 func decodeProgress(record []byte) (id ImageID, p Progress, err error) {
 	r := wire.Read(record)
 	id = ImageID{r.Fixed(), r.Uint(), r.Fixed()}
 	p.Since, p.Newest, p.Oldest, p.Bytes = r.Uint(), r.Uint(), r.Uint(), int64(r.Uint())
-	p.Done, p.Verified = r.Bool(), r.Bool()
+	p.Done = r.Bool()
+	flags := r.Uint()
+	if p.Verified, p.HasSum = flags&flagVerified != 0, flags&flagSum != 0; p.HasSum {
+		p.Sum = decodeSum(r.Bytes())
+	}
 	if p.Next = append(p.Next, r.Rest()...); r.Err() != nil {
 		return ImageID{}, Progress{}, fmt.Errorf("%w: a copy's record is cut short", ErrDamaged)
 	}

@@ -28,27 +28,77 @@ func (r run) equal(o run) bool {
 	return r.path == o.path && bytes.Equal(r.keys.Start, o.keys.Start) && bytes.Equal(r.keys.End, o.keys.End)
 }
 
-// merge visits the newest change of each key in a range, in order, until visit returns false. The runs are given
-// newest first, and must have no deletion of a range that covers any of those keys.
-func (s *Store) merge(fsys vfs.FS, runs []run, keys pebble.KeyRange, visit func(key, value []byte, present bool) bool) error {
-	var cursors cursorHeap
+// A merger reads the newest change of each key in a range, in order.
+type merger struct {
+	fs      vfs.FS
+	options sstable.ReaderOptions
+	cursors cursorHeap
+	sought  []byte
+}
+
+// newMerger is given the runs newest first. They must have no deletion of a range that covers any of the keys.
+func (s *Store) newMerger(fsys vfs.FS, runs []run, keys pebble.KeyRange) *merger {
+	m := &merger{fs: fsys, options: s.readOptions}
 	for age, r := range runs {
 		start, end := maxKey(r.keys.Start, keys.Start), minKey(r.keys.End, keys.End)
 		if bytes.Compare(start, end) < 0 {
-			cursors = append(cursors, &cursor{path: r.path, age: age, key: start, end: end})
+			m.cursors = append(m.cursors, &cursor{path: r.path, age: age, key: start, end: end})
 		}
 	}
-	defer func() {
-		for _, c := range cursors {
-			c.close()
-		}
-	}()
-	heap.Init(&cursors)
-	for visited := []byte(nil); len(cursors) > 0; {
+	heap.Init(&m.cursors)
+	return m
+}
+
+func (m *merger) close() {
+	for _, c := range m.cursors {
+		c.close()
+	}
+}
+
+// moved restores the heap after its top cursor has moved, or has failed to.
+func (m *merger) moved(err error) error {
+	switch {
+	case err != nil:
+		return &tableError{m.cursors[0].path, err}
+	case m.cursors[0].key == nil:
+		heap.Pop(&m.cursors).(*cursor).close()
+	default:
+		heap.Fix(&m.cursors, 0)
+	}
+	return nil
+}
+
+// seek goes forward to the newest change of the first key that isn't below this one. It returns nil at the end.
+func (m *merger) seek(key []byte) (*cursor, error) {
+	for len(m.cursors) > 0 {
 		var err error
-		switch c := cursors[0]; {
+		switch c := m.cursors[0]; {
+		case c.iter != nil && bytes.Compare(c.key, key) >= 0:
+			return c, nil
+		case bytes.Compare(c.end, key) <= 0:
+			c.key = nil
 		case c.iter == nil:
-			err = c.open(fsys, s.readOptions)
+			c.key = maxKey(c.key, key)
+			err = c.open(m.fs, m.options)
+		default:
+			err = c.seek(key)
+		}
+		if err := m.moved(err); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// merge visits all that a merger would read, until visit returns false.
+func (s *Store) merge(fsys vfs.FS, runs []run, keys pebble.KeyRange, visit func(key, value []byte, present bool) bool) error {
+	m := s.newMerger(fsys, runs, keys)
+	defer m.close()
+	for visited := []byte(nil); len(m.cursors) > 0; {
+		var err error
+		switch c := m.cursors[0]; {
+		case c.iter == nil:
+			err = c.open(m.fs, m.options)
 		case bytes.Equal(c.key, visited):
 			err = c.next()
 		case visit(c.key, c.value, c.present):
@@ -57,13 +107,8 @@ func (s *Store) merge(fsys vfs.FS, runs []run, keys pebble.KeyRange, visit func(
 		default:
 			return nil
 		}
-		if err != nil {
-			return &tableError{cursors[0].path, err}
-		}
-		if cursors[0].key == nil {
-			heap.Pop(&cursors).(*cursor).close()
-		} else {
-			heap.Fix(&cursors, 0)
+		if err := m.moved(err); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -112,7 +157,11 @@ func (c *cursor) open(fsys vfs.FS, o sstable.ReaderOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	if kv := c.iter.SeekGE(c.key, 0); kv != nil {
+	return c.seek(c.key)
+}
+
+func (c *cursor) seek(key []byte) error {
+	if kv := c.iter.SeekGE(key, 0); kv != nil {
 		return c.take(kv.K, kv.Value)
 	}
 	return c.finish()

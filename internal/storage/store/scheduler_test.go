@@ -51,7 +51,7 @@ func TestOpenDoesNotWaitForACompactionThatIsDue(t *testing.T) {
 
 func TestCompactionsArePostponedForALeavingServiceButNotForEver(t *testing.T) {
 	s := openSmall(t, vfs.NewMem())
-	s.Track([]Tracked{{1, math.MaxInt64}})
+	s.Track([]Tracked{{Space: 1, KeepBytes: math.MaxInt64}})
 	checkpoints := uint64(0)
 	for postponed := true; postponed; postponed = s.compactions.postponed {
 		for n := range 500 {

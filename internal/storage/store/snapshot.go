@@ -232,23 +232,6 @@ func (p *Snapshot) Sum(sp SpaceID, from []byte, maxBytes int, except map[string]
 	return sum, next, p.check(sp, starts)
 }
 
-// Check reads every block of a copy's tables, so that the store fails if one is damaged.
-func (p *Snapshot) Check(sp SpaceID) error { return p.check(sp, spaceRange(sp)) }
-
-// CheckCopy is [Snapshot.Check] for the disk as it is now, if a space is still a copy there. Between [Store.Own] and the
-// next checkpoint is the last time at which damage costs only that copy.
-func (s *Store) CheckCopy(sp SpaceID) error {
-	if !s.copies.has(sp) {
-		return s.Err()
-	}
-	snapshot, err := s.pin(spaceRange(sp), false)
-	if err != nil {
-		return err
-	}
-	defer snapshot.Close()
-	return snapshot.Check(sp)
-}
-
 func (p *Snapshot) check(sp SpaceID, starts pebble.KeyRange) error {
 	s := p.store
 	return p.read(func(*pebble.Iterator) {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -17,7 +18,7 @@ var ErrNoSpace = diskspace.ErrNoSpace
 
 // useSpace holds the store's files to their ranks.
 func (s *Store) useSpace(o Options) {
-	if s.pebbleFS = s.fs; o.Space == nil {
+	if s.pebbleFS, s.space = s.fs, o.Space; o.Space == nil {
 		return
 	}
 	if s.fs = o.Space.FS(s.rankOf); !o.UnrankedCompactions {
@@ -43,6 +44,14 @@ func (s *Store) rankOf(category vfs.DiskWriteCategory) diskspace.Rank {
 
 // SetCopiesUrgent says, from any lane, whether copies may take as much of the disk as a restore may.
 func (s *Store) SetCopiesUrgent(urgent bool) { s.copiesUrgent.Store(urgent) }
+
+// SpareBytes returns how much may be written before the disk is low. It is negative if the disk is. Any lane may ask.
+func (s *Store) SpareBytes() int64 {
+	if s.space == nil {
+		return math.MaxInt64
+	}
+	return s.space.Usage().Spare(diskspace.KeptLog)
+}
 
 // Dropping reports whether a space or a range has been dropped since the last cut, so that a checkpoint would free it.
 func (s *Store) Dropping() bool { return len(s.drops)+len(s.rangeDrops) > 0 }
@@ -145,6 +154,9 @@ func (s *Store) mayPostponeCompactions(leaving []Tracked) bool {
 	}
 	var bytes uint64
 	for _, t := range leaving {
+		if t.Staged {
+			continue
+		}
 		r := spaceRange(t.Space)
 		size, _ := s.db.EstimateDiskUsage(r.Start, r.End) // an error counts as nothing
 		bytes += size

@@ -94,6 +94,7 @@ type Store struct {
 
 	fs           vfs.FS
 	pebbleFS     vfs.FS
+	space        *diskspace.Space // or nil
 	compactions  compactionGate
 	scheduler    *scheduler
 	dir          string

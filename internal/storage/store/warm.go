@@ -13,13 +13,31 @@ import (
 // Such a cache is always a subset of the disk: the machine lane touches neither before it adopts it. It takes its
 // memory from the common budget, and competes for it as any part does.
 
-// Warm has the ingest fill a cache for its space from now on, with values as far as there is room or only with
-// summaries. [Store.Adopt] puts that to use.
-func (in *Ingest) Warm(values bool) {
-	if in.cache == nil && !in.whole {
-		in.cache, in.cachesValues = newCache(in.room), values
+// Caching says how much of a copy is worth having in the cache.
+type Caching uint8
+
+const (
+	// CacheSummaries is for a service that is idle for its size.
+	CacheSummaries Caching = iota
+	// CacheValues is for one that will be busy as soon as it arrives.
+	CacheValues
+	// CacheHotKeys is for a staged copy, which may hold its memory for days. Its first round may fill an eighth of the
+	// cache. The keys that the service then writes may fill another.
+	CacheHotKeys
+)
+
+// Warm has the ingest fill a cache for its space from now on. [Store.Adopt] puts that to use.
+func (in *Ingest) Warm(caching Caching) {
+	if in.caching = caching; in.cache == nil && !in.whole {
+		in.cache = newCache(in.room)
 		in.cache.warming = true
 	}
+}
+
+// withinStagedShare reports whether a copy may add to so many bytes of the cache.
+func (in *Ingest) withinStagedShare(bytes int64) bool {
+	share := int64(in.room.budget / 8)
+	return in.caching != CacheHotKeys || bytes < share || bytes < 2*share && in.progress.Since != 0
 }
 
 // cachePage keeps the ingest's cache in step with a page that it is writing to the disk.
@@ -34,10 +52,13 @@ func (in *Ingest) cachePage(pairs []byte) {
 // ingests together may win up to half of the cache so.
 func (in *Ingest) mayCacheValues() bool {
 	room := in.room
-	return in.cachesValues && !in.cache.crowded() && (room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2)
+	return in.caching != CacheSummaries && in.withinStagedShare(room.warming.Load()) && !in.cache.crowded() &&
+		(room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2)
 }
 
-func (in *Ingest) mayCacheSummaries() bool { return !in.cache.crowded() && !in.room.tooManySummaries() }
+func (in *Ingest) mayCacheSummaries() bool {
+	return !in.cache.crowded() && !in.room.tooManySummaries() && in.withinStagedShare(in.room.summaries.Load()/2)
+}
 
 func (in *Ingest) cacheChange(p place, key, value []byte, present bool) {
 	c := in.cache

@@ -1,0 +1,153 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Reading a large copy back takes seconds, and its mirror must not last that long. So such a copy is read back a table
+// at a time, just before each lands, and its record keeps the sum of what has been read, less the pairs that those have
+// replaced. When the last round is in, the sum of the whole copy is known. See journal/verify-first.md.
+
+// KeepSum has the ingest keep Progress.Sum, if the copy has yet to take its first page.
+func (in *Ingest) KeepSum() {
+	in.progress.HasSum = in.progress.HasSum || in.progress.Newest == 0
+}
+
+// withoutReplaced notes the pairs that a page of a later round replaces. It returns the page's changes, less the deletions of
+// keys that the copy doesn't have.
+func (in *Ingest) withoutReplaced(page Page) (changes []byte, err error) {
+	s, keys := in.store, dataRange(in.space, in.progress.Next)
+	if page.Next != nil {
+		keys.End = appendDataKey(nil, in.space, page.Next)
+	}
+	it, runs, err := s.viewWithRuns(keys)
+	if err != nil {
+		return nil, err
+	}
+	defer it.Close()
+	old := s.newMerger(fuse{s.pebbleFS, s}, runs, keys)
+	defer old.close()
+	changes = in.changes[:0]
+	err = EachChange(page.Pairs, func(key, value []byte, present bool) error {
+		sum, err := old.sumOf(in.space, key)
+		if in.replaced = in.replaced.Plus(sum); present || sum.Keys > 0 {
+			changes = AppendChange(changes, key, value, present)
+		}
+		return err
+	})
+	in.changes = changes
+	return changes, s.failAsDamaged(err)
+}
+
+// sumOf returns the sum of a key's pair, which is empty if it has none. Keys must be asked for in order.
+func (m *merger) sumOf(sp SpaceID, key []byte) (Sum, error) {
+	m.sought = appendDataKey(m.sought[:0], sp, key)
+	c, err := m.seek(m.sought)
+	if c == nil || !c.present || !bytes.Equal(c.key, m.sought) {
+		return Sum{}, err
+	}
+	return SumOf(key, c.value), nil
+}
+
+// readBack returns what the tables that are about to land add to the copy's sum.
+func (in *Ingest) readBack() (Sum, error) {
+	s, sum := in.store, Sum{}.Minus(in.replaced)
+	var runs []run
+	for _, t := range in.tables() {
+		if err := t.finish(); err != nil {
+			return sum, err
+		} else if t.path != "" {
+			runs = append(runs, run{t.path, spaceRange(in.space)})
+		}
+	}
+	in.replaced = Sum{}
+	err := s.merge(fuse{s.fs, s}, runs, dataRange(in.space, nil), func(key, value []byte, present bool) bool {
+		if present {
+			sum = sum.Plus(SumOf(key[dataPrefixBytes:], value))
+		}
+		return true
+	})
+	return sum, s.failAsDamaged(err)
+}
+
+func (s *Store) failAsDamaged(err error) error {
+	if err == nil {
+		return nil
+	}
+	return s.fail(fmt.Errorf("%w: %w", ErrDamaged, err)) // an I/O error has failed the store first
+}
+
+// PinSpace is [Store.Pin] for a reader of one space, who will soon close it.
+func (s *Store) PinSpace(sp SpaceID) (*Snapshot, error) { return s.pin(spaceRange(sp), false) }
+
+// SumOfKeys adds up the pairs that a copy has for some keys, which are in order.
+func (p *Snapshot) SumOfKeys(sp SpaceID, keys []string) (total Sum, err error) {
+	s := p.store
+	err = p.read(func(*pebble.Iterator) {
+		pairs := s.newMerger(fuse{s.pebbleFS, s}, p.runs, dataRange(sp, nil))
+		defer pairs.close()
+		for _, key := range keys {
+			sum, err := pairs.sumOf(sp, []byte(key))
+			if total = total.Plus(sum); s.failAsDamaged(err) != nil {
+				return
+			}
+		}
+	})
+	return total, err
+}
+
+// TotalAt returns the sum that the last checkpoint claims for a space. It is empty unless that checkpoint is of this index.
+func (s *Store) TotalAt(sp SpaceID, index uint64) (total Sum, err error) {
+	snapshot, err := s.pin(totalsRange, false)
+	if err != nil {
+		return total, err
+	}
+	defer snapshot.Close()
+	err = snapshot.read(func(it *pebble.Iterator) {
+		if snapshot.index == index && it.SeekPrefixGE(totalKey(sp)) {
+			total = decodeSum(it.Value())
+		}
+	})
+	return total, err
+}
+
+// A Scrub reads every block of a copy's tables, a few tables at a time, so that the store fails if one is damaged.
+// Until the first checkpoint after [Store.Own], damage costs only that copy.
+type Scrub struct {
+	Store *Store
+	Space SpaceID
+
+	snapshot *Snapshot
+	left     []run
+}
+
+// Step reads tables until it has read maxBytes, and reports whether any are left. A scrub must be stepped until none is.
+func (c *Scrub) Step(maxBytes int64) (more bool, err error) {
+	s, keys := c.Store, spaceRange(c.Space)
+	if c.snapshot == nil {
+		if !s.copies.has(c.Space) {
+			return false, s.Err()
+		}
+		if c.snapshot, err = s.PinSpace(c.Space); err != nil {
+			return false, err
+		}
+		c.left = c.snapshot.runs
+	}
+	err = c.snapshot.read(func(*pebble.Iterator) {
+		for ; len(c.left) > 0 && maxBytes > 0; c.left = c.left[1:] {
+			if s.failAsDamaged(s.checkTables(fuse{s.pebbleFS, s}, c.left[:1], keys, keys)) != nil {
+				return
+			}
+			if info, err := s.pebbleFS.Stat(c.left[0].path); err == nil {
+				maxBytes -= info.Size()
+			}
+		}
+	})
+	if more = err == nil && len(c.left) > 0; !more {
+		c.snapshot.Close()
+	}
+	return more, err
+}
