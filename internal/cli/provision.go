@@ -79,7 +79,7 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 	f.StringVar(&spec.AdminHost, "admin-host", "127.0.0.1", "where replicas serve health, metrics and profiles")
 	f.StringVar(&spec.Data, "data", "", `folder on each host for its replicas' data, which "node --init" then founds (default: in the node's folder)`)
 	f.StringVar(&spec.Cache, "cache", "", "folder on each host for compiled modules (default: in the node's folder)")
-	f.Var((*sizeFlag)(&spec.Tuning.CopyBytesPerSecond), "copy-rate", "bytes a second that a replica copies for moves that name no rate")
+	f.Var((*sizeFlag)(&spec.Tuning.CopyBytesPerSecond), "copy-rate", "the most bytes a second that a replica copies for moves that name no rate")
 	f.IntVar(&spec.Tuning.CacheBytes, "cache-bytes", 0, "size of each replica's write-back cache")
 	f.IntVar(&spec.Tuning.BlockCacheBytes, "block-cache-bytes", 0, "size of each replica's cache of disk blocks")
 	return cmd

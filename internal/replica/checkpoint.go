@@ -122,6 +122,7 @@ func (a *applier) applied(bytes int, observations *control.Observations) {
 		a.imageDue = true
 		a.stock()
 	}
+	a.r.server.Strain.Set(a.r.world.Elapsed(), observations.GetStrain())
 	a.r.provideMemory()
 	a.maybeCheckpoint()
 }
@@ -142,6 +143,9 @@ func (a *applier) dirtyLimit() int {
 }
 
 func (a *applier) maybeCheckpoint() {
+	if a.machine != nil && len(a.tasks.Offers) > 0 {
+		a.r.server.SetUnwritten(int64(a.r.store.Dirty()) + a.writingBytes)
+	}
 	if a.machine == nil || a.writing {
 		return
 	}

@@ -97,21 +97,20 @@ type Tuning struct {
 	SpreadAbove time.Duration
 
 	PageBytes          int   // of a copy's first page; the others are up to 16 times as large
-	CopyBytesPerSecond int64 // that a replica takes in, for moves that name no rate
+	CopyBytesPerSecond int64 // the most that a replica takes in for moves that name no rate, or 0 for no limit
 }
 
 // DefaultTuning suits a replica with a core or two and 1 GiB of memory.
 func DefaultTuning() Tuning {
 	return Tuning{
-		CacheBytes:         512 << 20,
-		BlockCacheBytes:    64 << 20, // Pebble divides a smaller one into only four shards, whose locks the shards fight for
-		SegmentBytes:       4 << 20,
-		Direct:             true,
-		CheckpointBytes:    24 << 20,
-		CheckpointAge:      20 * time.Second,
-		KeepLogBytes:       256 << 20,
-		SpreadAbove:        400 * time.Microsecond,
-		PageBytes:          256 << 10,
-		CopyBytesPerSecond: 160 << 20,
+		CacheBytes:      512 << 20,
+		BlockCacheBytes: 64 << 20, // Pebble divides a smaller one into only four shards, whose locks the shards fight for
+		SegmentBytes:    4 << 20,
+		Direct:          true,
+		CheckpointBytes: 24 << 20,
+		CheckpointAge:   20 * time.Second,
+		KeepLogBytes:    256 << 20,
+		SpreadAbove:     400 * time.Microsecond,
+		PageBytes:       256 << 10,
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/platform/world"
 	"meridian/internal/replica/transfer"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/machine"
@@ -85,47 +84,68 @@ func (a *applier) reread(h *host.Host, claim host.Claim, pause time.Duration) {
 		if a.host != h || !h.HoldsVerified(claim.Move) {
 			return
 		}
-		if a.rereader == nil {
-			a.rereader = r.world.NewLane("reread", world.Background)
-		}
-		a.rereader.Do(func() {
-			began := r.world.Elapsed()
-			snapshot, err := r.store.Pin()
-			if err != nil { // the store has failed, or is being replaced
-				return
-			}
-			defer snapshot.Close()
-			if l := &r.cfg.Limits.Transfer; snapshot.Check(claim.Space) == nil {
-				a.reread(h, claim, max(l.RereadInterval.Use(), time.Duration(l.RereadPause.Use())*(r.world.Elapsed()-began)))
-			}
+		began, l := r.world.Elapsed(), &r.cfg.Limits.Transfer
+		r.verifier.Scrub(claim.Space, func() {
+			a.reread(h, claim, max(l.RereadInterval.Use(), time.Duration(l.RereadPause.Use())*(r.world.Elapsed()-began)))
 		})
 	})
 }
 
+// A takeoverScrub has the copies that one entry has taken over, and that have yet to be read.
+type takeoverScrub struct {
+	copies []*store.Scrub
+	done   func()
+}
+
 // readTakenOver reads once more the copies that the last entry has taken over, while their services already run. Damage
 // from before the takeover must cost only the copy, so two things wait for this reading. One is the next checkpoint, after
-// which the copy can't be erased alone: it comes behind on the same lane. The other is this replica's word that it could
+// which the copy can't be erased alone. The other is this replica's word that it could
 // reach the entry again (Replica.durable), without which the source keeps its copy, and no log or state is given up.
+//
+// It goes in short steps on the writer's lane, where the verification of other moves begins.
 func (a *applier) readTakenOver() {
-	r, h, finals := a.r, a.host, a.host.TakeFinals()
+	h, finals := a.host, a.host.TakeFinals()
 	if a.lend(finals); len(finals) == 0 {
 		return
 	}
 	a.unread = append(a.unread, a.machine.Index())
+	scrub := takeoverScrub{done: func() {
+		if a.host == h {
+			a.unread = a.unread[1:]
+			a.report(nil, nil)
+		}
+	}}
+	for _, f := range finals {
+		scrub.copies = append(scrub.copies, &store.Scrub{Store: a.r.store, Space: f.From})
+	}
+	var step func()
+	step = func() {
+		if a.scrubStep() {
+			a.writer.Do(step)
+		}
+	}
 	a.writer.Do(func() {
-		for _, f := range finals {
-			if err := r.store.CheckCopy(f.From); err != nil {
-				r.fail(err)
-				return
+		a.scrubs = append(a.scrubs, scrub)
+		step()
+	})
+}
+
+// scrubStep goes on with the copies that have been taken over, on the writer's lane, and reports whether any are left.
+func (a *applier) scrubStep() (more bool) {
+	for ; len(a.scrubs) > 0; a.scrubs = a.scrubs[1:] {
+		s := &a.scrubs[0]
+		for ; len(s.copies) > 0; s.copies = s.copies[1:] {
+			more, err := s.copies[0].Step(a.r.cfg.Limits.Transfer.ScrubStepBytes.Use())
+			if more {
+				return true
+			} else if err != nil && a.r.store.Err() != nil { // otherwise the state has been replaced, and nobody waits any more
+				a.r.fail(err)
+				return false
 			}
 		}
-		a.lane.Do(func() {
-			if a.host == h {
-				a.unread = a.unread[1:]
-				a.report(nil, nil)
-			}
-		})
-	})
+		a.lane.Do(s.done)
+	}
+	return false
 }
 
 // durable returns the index that this replica could reach again from its own disk.

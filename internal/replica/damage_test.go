@@ -20,7 +20,10 @@ import (
 func TestDamageToAnErasedCopyCostsNoState(t *testing.T) {
 	const owned, arriving = 1, 2
 	readers := map[string]func(*store.Snapshot, store.SpaceID) error{
-		"check": (*store.Snapshot).Check,
+		"check": func(p *store.Snapshot, sp store.SpaceID) error {
+			_, err := p.Scrub(sp).Step(1 << 30)
+			return err
+		},
 		"scan": func(p *store.Snapshot, sp store.SpaceID) error {
 			_, err := p.ReadSpace(sp, nil, 1<<30)
 			return err

@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/replica/transfer"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/stream"
 	"meridian/internal/storage/diskspace"
@@ -28,6 +29,7 @@ type leader struct {
 	observations observations
 	times        proposalTimes
 	reads        reads
+	waits        transfer.Waits
 
 	succession succession
 
@@ -60,6 +62,7 @@ func newLeader(r *Replica) *leader {
 	l := &leader{r: r, since: r.world.Elapsed(), first: r.log.Last(), wake: grid.Never}
 	l.unblockedAt, l.succession.idleAt[r.cfg.Self.Index] = l.since, l.since
 	l.streamSender = streamSender{l: l, r: r}
+	l.waits.Limits = &r.cfg.Limits.Transfer
 	l.observations = newObservations(r)
 	l.halted = r.switchover.logIsHalted()
 	return l
@@ -93,6 +96,7 @@ func (l *leader) onOutput(index uint64, out *machine.Output) {
 	l.budget.spent = l.budget.spent || l.backlogged
 	l.whenVerified(index, func() {
 		l.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Verified, Entry: index})
+		l.waits.Add(l.r.world.Elapsed(), max(0, l.observations.steady.now().Sub(out.Now)), out.Wake <= out.Now, l.r.state.tasks.Moving)
 		l.streamSender.update(index, out.Streams)
 		l.streamSender.askForMissed()
 		for _, f := range out.Frames {
@@ -383,6 +387,9 @@ func (l *leader) gatherObservations() *control.Observations {
 	}
 	if l.budget.work > l.r.cfg.Limits.Host.DefaultWork.Get() {
 		f.WorkMicros = uint32(l.budget.work.Microseconds())
+	}
+	if tasks := &l.r.state.tasks; len(tasks.Offers)+len(tasks.Copies) > 0 || tasks.Moving {
+		f.Strain = l.waits.Strain()
 	}
 	if l.storeBehind {
 		f.StoreBehind = true

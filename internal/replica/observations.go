@@ -23,7 +23,7 @@ func (r *Replica) audited(index uint64) bool {
 }
 
 func (r *Replica) standingInterval() *limits.Duration {
-	if c := &r.state.tasks; len(c.Compile)+len(c.Copies)+len(c.Checks)+len(c.Frozen)+len(c.Reached) > 0 {
+	if c := &r.state.tasks; len(c.Compile)+len(c.Checks)+len(c.Frozen)+len(c.Reached) > 0 || c.Moving && len(c.Copies) > 0 {
 		return &r.limits.BusyStandingInterval
 	}
 	return &r.limits.StandingInterval
@@ -48,6 +48,11 @@ func (r *Replica) stand() {
 	for _, c := range r.state.copies {
 		if c.Near {
 			s.Near = append(s.Near, uint64(c.Move))
+		}
+		if c.Fresh {
+			s.Staged = append(s.Staged, uint64(c.Move))
+		} else if c.Invalid {
+			s.Invalid = append(s.Invalid, uint64(c.Move))
 		}
 		if c.Done {
 			s.Copied = append(s.Copied, uint64(c.Move))
@@ -237,8 +242,16 @@ func (f *observations) review() {
 		return !slices.ContainsFunc(tasks.Copies, func(c host.Copy) bool { return c.Move == move })
 	})
 	for _, c := range tasks.Copies {
+		if c.Staged && f.unverifiable(c.Move) {
+			f.refuse(c.Move)
+		}
+		if c.KeptFresh {
+			continue
+		}
 		stage := nextStage(c)
 		switch ok, _ := f.agree(before, task{move: c.Move, stage: stage}, &f.r.limits.CopyGrace, reached(c.Move, stage)); {
+		case ok && stage == control.Ready_STAGED:
+			f.note().Staged = append(f.note().Staged, uint64(c.Move))
 		case ok && stage == control.Ready_NEAR:
 			f.note().Near = append(f.note().Near, uint64(c.Move))
 			if late := f.agreed[task{move: c.Move, stage: stage}].late; len(late) > 0 {
@@ -309,7 +322,9 @@ func (f *observations) registryOutlasts(move uint64, before map[uint64]time.Dura
 }
 
 func nextStage(c host.Copy) control.Ready_Stage {
-	if c.Until == 0 {
+	if c.Staged {
+		return control.Ready_STAGED
+	} else if c.Until == 0 {
 		return control.Ready_NEAR
 	}
 	return control.Ready_COPIED
@@ -318,7 +333,7 @@ func nextStage(c host.Copy) control.Ready_Stage {
 // reached returns a test of whether a replica has got to a stage with a move's copy.
 func reached(move grid.MoveID, stage control.Ready_Stage) func(*control.Standing) bool {
 	return func(s *control.Standing) bool {
-		return slices.Contains([...][]uint64{s.Near, s.Copied, s.Verified}[stage], uint64(move))
+		return slices.Contains([...][]uint64{s.Near, s.Copied, s.Verified, s.Staged}[stage], uint64(move))
 	}
 }
 
@@ -392,7 +407,7 @@ func (f *observations) reportCopies() {
 	if len(copies)+len(f.reported)+len(f.r.state.tasks.Checks) == 0 || !f.r.limits.ProgressInterval.Reached(now-f.reportedAt) {
 		return
 	}
-	f.reportedAt = now
+	f.reportedAt, copies = now, slices.DeleteFunc(slices.Clone(copies), func(c host.Copy) bool { return c.KeptFresh })
 	checking := f.checking
 	f.reportChecks()
 	before := f.reported

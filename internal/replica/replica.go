@@ -138,13 +138,17 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	r.applier, r.probes = newApplier(r), newDiskProbes(&r.cfg, w, r.control)
 	r.server = &transfer.Server{
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
+		Strain:         new(transfer.Gauge),
 		NeedCheckpoint: r.needCheckpoint,
 		NeedWitnesses:  func() { r.control.Do(r.inquire) },
 	}
 	r.pull = &heldLane{lane: w.NewLane("pull", world.Background)}
+	r.verifier = &transfer.Verifier{
+		Store: r.store, Lane: w.NewLane("verify", world.Background), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes, Event: cfg.Event,
+	}
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: r.pull,
-		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes,
+		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes, Strain: r.server.Strain, Verifier: r.verifier,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Cached: r.provideMemory,
 		NeedImage: r.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event,
 		Refused: func(peer int, alone bool, why error) {
@@ -154,9 +158,6 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 				cfg.Log.Error("a state that may have come from several peers doesn't add up, and will be fetched again", "error", why)
 			}
 		},
-	}
-	r.verifier = &transfer.Verifier{
-		Store: r.store, Lane: w.NewLane("verify", world.Background), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes,
 	}
 	var index uint64
 	var err error

@@ -64,7 +64,7 @@ func (r *Replica) tellSqueeze() *control.Squeeze {
 		return nil
 	}
 	q := &r.disk.squeeze
-	return &control.Squeeze{RoomBytes: q.room, Seconds: float64(r.disk.largestBytes) / cmp.Or(q.speed, float64(r.cfg.CopyBytesPerSecond))}
+	return &control.Squeeze{RoomBytes: q.room, Seconds: float64(r.disk.largestBytes) / cmp.Or(q.speed, float64(r.cfg.CopyBytesPerSecond), guessedSpeed)}
 }
 
 // logRate returns the bytes a second by which the log may grow, or 0 for any. Half of the room is slack, and so is a
@@ -84,3 +84,6 @@ func (f *observations) logRate() (slowest float64) {
 
 // slowestLogShare is the part of a Batch by which the log may always grow in a second: 2 MiB with the usual reserve.
 const slowestLogShare = 32
+
+// guessedSpeed is that of a catch-up which has yet to be timed, in bytes a second.
+const guessedSpeed = 160 << 20

@@ -5,14 +5,14 @@ type Move struct {
 	// SmallBytes is the size up to which a service moves through the logs, with no bulk copy.
 	SmallBytes DiskBytes `default:"48KiB" draw:"1B.."`
 	// RoundsAboveBytes is the size above which a service is copied in rounds before its mirror starts. It is also
-	// how little must be left to copy for the rounds to end.
+	// the most that may be left to copy when the rounds end, as long as they shrink.
 	RoundsAboveBytes DiskBytes `default:"32MiB" draw:"1B.."`
 	// KeptChangesBytes is how much of its checkpoints' changes a source keeps for such a service, unless the
 	// service is larger than that.
 	KeptChangesBytes DiskBytes `default:"512MiB" draw:"1B.."`
 	// StartRecords is how many records one entry spends on starting mirrors, so that an order of hundreds of moves
 	// is spread over many entries.
-	StartRecords Count `default:"1024" draw:"1.."`
+	StartRecords Count `default:"8192" draw:"1.."`
 	// BatchBytes is the size at which a batch of a mirror's writes is closed.
 	BatchBytes Bytes `default:"48KiB" draw:"1B.."`
 	// WindowBytes is the backlog toward a destination at which its Changes are held back.
@@ -47,13 +47,24 @@ type Move struct {
 
 // Transfer holds the limits of copies between replicas.
 type Transfer struct {
-	// MaxPulls is how many copies a replica fetches at a time.
+	// MaxPulls is how many copies a replica fetches at a time, unless they are so small that PagesAhead would hold them all.
 	MaxPulls Count `default:"4" draw:"1.."`
 	// PagesAhead is how many pages those copies may have in flight together, beyond one each. With pages of 1 MiB and a round
 	// trip of 80 ms, it allows about 100 MiB a second. A copy with a second sender may have as many from that.
 	PagesAhead Count `default:"12" draw:"1.."`
-	// GiveWayTime is the pause between the pages of a copy whose source is also serving one that brings more relief.
-	GiveWayTime Duration `default:"200ms" draw:"1ms.."`
+	// RateInterval is the time over which a leader takes the mean of its entries' waits, and between two changes of the copies' rate.
+	RateInterval Duration `default:"100ms" draw:"1ms.."`
+	// UnnoticedWait is how much longer than usual that mean may be before copies slow down, if that is more than half the usual.
+	UnnoticedWait Duration `default:"3ms" draw:"1us.."`
+	// MinBytesPerSecond is the rate below which a replica's copies are never slowed for the sake of calls.
+	MinBytesPerSecond DiskBytes `default:"32MiB" draw:"256KiB.."`
+	// MirrorLead is how long the rest of a copy may be expected to take when its mirror starts.
+	MirrorLead Duration `default:"100ms" draw:"1ms.."`
+	// UnwrittenBytes is how much of its state a replica may have unwritten, before a round makes it write a checkpoint.
+	// The last round must wait for that to be written, with the mirror running.
+	UnwrittenBytes DiskBytes `default:"8MiB" draw:"1B.."`
+	// StagedInterval is the time between the rounds that keep a staged copy fresh.
+	StagedInterval Duration `default:"1s" draw:"20ms.."`
 	// FetchTimeout is the silence after which another replica is asked for a page. It doubles as they all fail,
 	// or as pages are seen to take longer.
 	FetchTimeout Duration `default:"500ms" draw:"100ms.."`
@@ -88,11 +99,13 @@ type Transfer struct {
 	// LongVerifyStepBytes is the most to which a step is lengthened for that. Other work waits for a step, and the
 	// move for all of them, so it must be more than the smallest pages.
 	LongVerifyStepBytes Bytes `default:"1MiB" draw:"1KiB.."`
+	// ScrubStepBytes is how much of a copy's tables is checked for damage before other work may have the lane.
+	ScrubStepBytes DiskBytes `default:"16MiB" draw:"64KiB.."`
 	// RereadInterval is the least time between two readings of a verified copy whose move has yet to commit.
 	RereadInterval Duration `default:"500ms" draw:"10ms.."`
 	// RereadPause is how many times as long as a reading the time until the next is, if that is more.
 	RereadPause Count `default:"4" draw:"1.."`
-	// RememberVerifiedBytes is the size above which it is recorded on disk that a copy has been verified. A
-	// smaller one is read again after a restart.
+	// RememberVerifiedBytes is the size above which it is recorded on disk that a copy has been verified, and what was
+	// read back of it during its rounds isn't read again under its mirror. A smaller one is read again then, and after a restart.
 	RememberVerifiedBytes DiskBytes `default:"16MiB" draw:"1B.."`
 }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"math/bits"
 	"sync/atomic"
 	"time"
@@ -62,7 +63,7 @@ func (p *Puller) CatchUpProgress() (bytes int64, sender uint32) {
 // the index atLeast or later. A new image is of the index fresh or later, or failing that of a peer which waits for
 // another copy than the one that was missed. The state machine must have stopped, and the puller been closed.
 func (p *Puller) Restore(atLeast, fresh uint64, missed Wait, done func()) {
-	l := p.newPull(host.Copy{Source: p.Self.Group, BytesPerSecond: catchUpSpeed * p.BytesPerSecond})
+	l := p.newPull(host.Copy{Source: p.Self.Group, BytesPerSecond: cmp.Or(catchUpSpeed*p.BytesPerSecond, catchUpBytesPerSecond)})
 	l.catchUp, p.pulls = catchUp{atLeast: atLeast, fresh: fresh, missed: missed, restored: done}, []*pull{l}
 	p.turn(l)
 	if image, ok := p.Store.Restoring(); ok && image.Index >= atLeast && ownerOf(image.Pin) < p.Replicas {

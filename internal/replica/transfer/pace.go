@@ -1,43 +1,95 @@
 package transfer
 
-import "time"
+import (
+	"cmp"
+	"iter"
+	"math"
+	"time"
 
-// BytesPerSecond is only a ceiling, which the moves that name no rate share. Below it, a copy is slowed only
-// when the disk is congested. It doesn't give way for CPU time, because that is scarcest when a move is needed most.
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+)
 
-// catchUpSpeed is how many times as fast a whole store may be fetched, since its group is short of a replica.
-const catchUpSpeed = 6
+// A whole store is fetched at six times the operator's ceiling, or at this rate, since its group is short of a replica.
+const (
+	catchUpSpeed          = 6
+	catchUpBytesPerSecond = 960 << 20
+)
 
-// paceOf returns where the time is kept before which a copy asks for no more, and its rate.
-func (p *Puller) paceOf(l *pull) (pace *time.Duration, bytesPerSecond int64) {
-	if l.BytesPerSecond != 0 {
-		return &l.pace, max(l.BytesPerSecond, min(min(l.BytesPerSecond, p.BytesPerSecond)<<l.overruns(), p.BytesPerSecond))
-	}
-	return &p.sharedPace, p.BytesPerSecond
+// An end is what a puller knows of a group at either end of its copies.
+type end struct {
+	rate    Rate
+	pace    time.Duration // when the copies that follow that rate may fetch again
+	strain  control.Strain
+	latency time.Duration // from a fetch to a page, of the last page
 }
 
-// overruns counts how often a round has had again all that it was expected to have. Each page comes from the newest checkpoint, so
-// a round would never reach the last key of a service that appends faster than its move's rate. So that doubles each
-// time, and the round takes at most three times as long as was planned, unless the service outruns even the ceiling.
-func (l *pull) overruns() int64 {
-	return min(max(0, (l.at.Bytes-l.roundBegan)/max(1, l.roundBytes, l.Copy.Bytes)-1), 24)
+func (p *Puller) end(group grid.GroupID) *end {
+	if p.ends == nil {
+		p.ends = map[grid.GroupID]*end{}
+	}
+	if p.ends[group] == nil {
+		p.ends[group] = new(end)
+	}
+	return p.ends[group]
+}
+
+// relieves reports whether a copy goes ahead of its source's calls, of which that would refuse some anyway.
+func (p *Puller) relieves(l *pull) bool {
+	return l.Urgent || !l.Copy.Staged && p.end(l.Source).strain == control.Strain_OVERLOADED
+}
+
+// paces yields each rate that a copy follows, with where the time is kept before which it asks for no more.
+func (p *Puller) paces(l *pull) iter.Seq2[*time.Duration, int64] {
+	return func(yield func(*time.Duration, int64) bool) {
+		if l.BytesPerSecond != 0 {
+			yield(&l.pace, max(l.BytesPerSecond, p.hastened(l, l.BytesPerSecond)))
+			return
+		}
+		follow := func(e *end) bool {
+			return yield(&e.pace, p.hastened(l, e.rate.BytesPerSecond(p.Limits, p.World.Elapsed())))
+		}
+		if follow(p.end(p.Self.Group)) && !p.relieves(l) {
+			follow(p.end(l.Source))
+		}
+	}
+}
+
+// hastened doubles a rate, up to the operator's ceiling, each time that a round has had again all that it was expected to have. Each page of a first
+// round comes from the newest checkpoint, so that round would never reach the last key of a service that appends faster than its copy goes.
+func (p *Puller) hastened(l *pull, rate int64) int64 {
+	ceiling := cmp.Or(p.BytesPerSecond, math.MaxInt64>>24)
+	overruns := min(max(0, (l.at.Bytes-l.round.began)/max(1, l.round.bytes, l.Copy.Bytes)-1), 24)
+	return min(min(rate, ceiling)<<overruns, ceiling)
+}
+
+// adjustRates is given each page of a move that has come.
+func (p *Puller) adjustRates(l *pull, got page) {
+	now, bytes, source := p.World.Elapsed(), int64(len(got.Pairs)), p.end(l.Source)
+	source.strain = got.strain
+	source.rate.Add(p.Limits, now, bytes, got.strain != control.Strain_CALM)
+	p.end(p.Self.Group).rate.Add(p.Limits, now, bytes, p.Strain.get(p.Limits, now) != control.Strain_CALM)
 }
 
 // charge puts off the next fetch by the time that some bytes take. A negative number takes back a charge.
 func (p *Puller) charge(l *pull, bytes int64) {
-	pace, rate := p.paceOf(l)
-	if bytes > 0 {
-		*pace = max(*pace, p.World.Elapsed()-p.Limits.RetryInterval.Get())
+	for pace, rate := range p.paces(l) {
+		if bytes > 0 {
+			*pace = max(*pace, p.World.Elapsed()-p.Limits.RetryInterval.Get())
+		}
+		*pace += timeFor(bytes, rate)
 	}
-	*pace += timeFor(bytes, rate)
 }
 
 // nextFetchAt returns when a copy may ask for another page.
 func (p *Puller) nextFetchAt(l *pull) time.Duration {
-	if pace, _ := p.paceOf(l); !l.needed {
-		return max(l.dueAt, *pace)
+	at := l.dueAt
+	for pace := range p.paces(l) {
+		if !l.needed {
+			at = max(at, *pace)
+		}
 	}
-	return l.dueAt
+	return at
 }
 
 func timeFor(bytes, bytesPerSecond int64) time.Duration {
@@ -55,27 +107,9 @@ func (p *Puller) pageSize(l *pull, w *window) int {
 
 // fullPageBytes lets a slow copy take four pages a second, so that it is seen to get on.
 func (p *Puller) fullPageBytes(l *pull) int {
-	_, rate := p.paceOf(l)
-	return int(min(16*int64(p.PageBytes), maxPageBytes, rate/4+1))
-}
-
-// A bestCopy is the copy with the most relief for each byte that a sender has lately served. A source may be copied
-// to several groups at once, whose replicas know nothing of each other. If those copies shared its time equally, the
-// one that would cool it most would end last of all. So the others take only one page for each GiveWayTime, which
-// is enough to show that they aren't stuck.
-type bestCopy struct {
-	relief   float64
-	servedAt time.Duration
-}
-
-// outranks notes that a page of a copy is being served, and reports whether that copy should give way.
-func (b *bestCopy) outranks(relief float64, now, memory time.Duration) bool {
-	if relief == 0 {
-		return false
+	size := min(16*int64(p.PageBytes), maxPageBytes)
+	for _, rate := range p.paces(l) {
+		size = min(size, rate/4+1)
 	}
-	if relief < b.relief && now-b.servedAt < memory {
-		return true
-	}
-	*b = bestCopy{relief, now}
-	return false
+	return int(size)
 }

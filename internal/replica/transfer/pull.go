@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/storage/store"
@@ -20,13 +19,14 @@ type pull struct {
 	abandoned bool           // its space has been dropped, or the store has failed
 
 	// Of a move:
-	outranked  bool  // its sender has told it to give way
-	roundBegan int64 // at.Bytes then
-	roundBytes int64 // that the last round was expected to have, or 0
+	round      round
+	leftBefore int64 // to fetch when that began
+	held       bool  // its last page waits to land
 	shunned    bool  // the source's replicas have all refused it in turn
 	borrowing  bool  // it is asking its own peers, since the source is out of reach
 	lost       bool  // no replica has the changes since at.Since any more
 
+	staged
 	catchUp // of the whole store
 	window
 	ahead   *nextStripe // or nil
@@ -45,6 +45,7 @@ type pull struct {
 
 func (l *pull) resume(at store.Progress) {
 	l.at, l.Status.Bytes, l.Done, l.Near = at, at.Bytes, at.Covers(l.Until), at.Done
+	l.round, l.leftBefore = round{}, math.MaxInt64
 }
 
 func (l *pull) close() {
@@ -57,7 +58,7 @@ func (l *pull) close() {
 // active reports whether there is anything to fetch now. The last round has to wait for the mirror to start.
 func (l *pull) active() bool {
 	awaitsMirror := l.Near && l.Until == 0 && (l.lost || l.at.Next == nil && l.at.Since != 0)
-	return !l.Done && !l.abandoned && !awaitsMirror && (!l.Paused || l.needed)
+	return !l.Done && !l.held && !l.abandoned && !awaitsMirror && (!l.Paused || l.needed)
 }
 
 // until returns the index that ends the copy, once a round has reached it.
@@ -79,21 +80,6 @@ func (l *pull) oldestUseful() uint64 {
 	return 0
 }
 
-// advance moves past a page that the ingest has taken. Rounds go on until little is left, or until they stop halving: a service that
-// writes half as fast as it is copied is left to its mirror, which can slow it.
-func (l *pull) advance(got page, nearBytes *limits.DiskBytes) {
-	expected := got.changedBytes
-	if l.at.Since == 0 {
-		expected += l.Copy.Bytes
-	}
-	if l.at.Next == nil {
-		l.Near = l.Near || l.roundBytes != 0 && expected > l.roundBytes/2
-		l.roundBegan, l.roundBytes = l.at.Bytes, expected
-	}
-	l.at = l.ingest.Progress()
-	l.Near = l.Near || l.at.Done || !nearBytes.Exceeded(expected-(l.at.Bytes-l.roundBegan))
-}
-
 // left returns about how many bytes are still to come.
 func (l *pull) left() int64 { return max(0, l.Copy.Bytes-l.at.Bytes) }
 
@@ -105,16 +91,14 @@ func (l *pull) priority() float64 {
 	return grid.Relief(l.Load, l.left())
 }
 
-// contestedRelief is fetch.relief. A copy whose mirror has started has little left, and waiting would cost its source.
-func (l *pull) contestedRelief() float64 {
-	if l.Copy.Move == 0 || l.BytesPerSecond != 0 || l.Until != 0 {
-		return 0
-	}
-	return grid.Relief(l.Load, l.Copy.Bytes)
-}
-
-// worthCaching reports whether the service is busy for its size, or may be. Caching its values costs a third of a copy's
+// caching asks for values if the service is busy for its size, or may be. Caching its values costs a third of a copy's
 // CPU time, and one that spends under 1% of a core on 100 MiB would not earn that back.
-func (l *pull) worthCaching() bool {
-	return l.Load == 0 || grid.Relief(l.Load, l.Copy.Bytes) >= grid.Relief(0.01, 100<<20)
+func (l *pull) caching() store.Caching {
+	switch {
+	case l.Copy.Staged:
+		return store.CacheHotKeys
+	case l.Load == 0 || grid.Relief(l.Load, l.Copy.Bytes) >= grid.Relief(0.01, 100<<20):
+		return store.CacheValues
+	}
+	return store.CacheSummaries
 }

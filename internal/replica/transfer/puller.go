@@ -20,6 +20,8 @@ type Status struct {
 	Bytes int64
 	Near  bool // little is left, so the source may start its mirror
 	Done  bool // and on disk
+	// Of a staged copy, Fresh says that it has matched its source, and Invalid that this replica has given it up for now.
+	Fresh, Invalid bool
 	// Unavailable says that the copy is needed, and that for now it can't be fetched. The puller keeps trying.
 	Unavailable bool
 }
@@ -32,9 +34,11 @@ type Puller struct {
 	World          world.World
 	Lane           world.Lane
 	Limits         *limits.Transfer
-	NearBytes      *limits.DiskBytes // left to copy, at which a copy is near its end
+	NearBytes      *limits.DiskBytes // the most that is left of a copy that is near its end
 	PageBytes      int
-	BytesPerSecond int64
+	BytesPerSecond int64 // the operator's ceiling for the moves that name no rate, or 0
+	Strain         *Gauge
+	Verifier       *Verifier
 
 	// Progressed says how far the wanted copies are: when one ends, and now and then between.
 	Progressed func([]Status)
@@ -52,29 +56,30 @@ type Puller struct {
 
 	pulls      []*pull
 	caughtUp   catchUpMeter
-	sharedPace time.Duration                  // when the copies that name no rate may fetch again
-	latencies  map[grid.GroupID]time.Duration // from a fetch to a page, of the last page from each group
+	ends       map[grid.GroupID]*end
+	held       []*pull // those that wait to land together
 	reportedAt time.Duration
 	timerAt    time.Duration
 }
 
 func (p *Puller) newPull(c host.Copy) *pull {
 	now := p.World.Elapsed()
-	if p.latencies == nil {
-		p.latencies = map[grid.GroupID]time.Duration{}
-	}
 	// Each replica starts with its own counterpart, so the load is spread over the source.
 	return &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), partner: int(p.Self.Index) + 1, heardAt: now, turnedAt: now}
 }
 
 // Want sets the copies to fetch.
 func (p *Puller) Want(copies []host.Copy) {
+	p.land()
 	old := p.pulls
 	p.pulls = nil
 	for _, c := range copies {
 		if i := slices.IndexFunc(old, func(l *pull) bool { return l.Copy.Move == c.Move }); i >= 0 {
 			if old[i].Copy != c {
 				old[i].dueAt, old[i].pace = 0, 0
+			}
+			if old[i].Copy.Staged && !c.Staged {
+				p.finishStaged(old[i])
 			}
 			old[i].Copy, old[i].Done = c, old[i].at.Covers(c.Until)
 			p.pulls, old = append(p.pulls, old[i]), slices.Delete(old, i, i+1)
@@ -125,7 +130,7 @@ func (p *Puller) Close() {
 	for _, l := range p.pulls {
 		l.close()
 	}
-	p.pulls = nil
+	p.pulls, p.held = nil, nil
 }
 
 // run sends the fetches that are due, and sets a timer for the next.
@@ -139,13 +144,13 @@ func (p *Puller) run() {
 			next = max(at, now+1)
 		}
 	}
-	running := 0
+	running, pages := 0, 0
 	for _, l := range active {
 		if l.inFlight > 0 && now >= p.timeoutAt(l) {
 			p.Limits.FetchTimeout.Use()
 			p.refused(l, busy)
 		}
-		if p.Limits.MaxPulls.Reached(running) {
+		if p.Limits.MaxPulls.Reached(running) && pages >= 4*p.Limits.PagesAhead.Get() { // in first pages, which are a quarter of the others
 			l.heardAt = now // its silence is our doing
 			continue
 		}
@@ -158,8 +163,8 @@ func (p *Puller) run() {
 		if l.active() && (p.hasRoom(l) || p.mayAskAhead(l)) {
 			wakeAt(p.nextFetchAt(l))
 		}
-		if l.refusals < p.Replicas && l.BytesPerSecond == 0 && !l.outranked { // one that is stuck or held back keeps no other waiting
-			running++
+		if l.refusals < p.Replicas && l.BytesPerSecond == 0 && (!l.Copy.Staged || l.dueAt <= now) { // one that is stuck, held back or resting keeps no other waiting
+			running, pages = running+1, pages+1+int(l.Copy.Bytes)/p.PageBytes
 		}
 	}
 	if next != 0 && (p.timerAt <= now || next < p.timerAt) {
@@ -176,7 +181,7 @@ func (p *Puller) run() {
 // fetch asks for as many more pages as a copy may have now, if any.
 func (p *Puller) fetch(l *pull) {
 	due := func() bool { return p.World.Elapsed() >= p.nextFetchAt(l) }
-	if l.lost && due() && !p.startOver(l) {
+	if due() && (l.Copy.Staged && !p.mayStage(l) || l.lost && !p.startOver(l)) {
 		return
 	}
 	if s := l.ahead; s != nil && s.nonce == 0 && due() { // its first page says where a third stripe can start
@@ -215,9 +220,12 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 	f := fetch{
 		nonce: w.nonce, first: w.taken, pages: uint64(w.inFlight), askedAt: now,
 		move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.Replicas-1,
-		unshared: l.unshared, relief: l.contestedRelief(), maxBytes: size, from: from, end: w.end,
+		unshared: l.unshared, maxBytes: size, from: from, end: w.end,
 	}
 	f.unconfirmed = l.needed || l.shunned // the source may have no majority to confirm a state, and the copy is verified anyway
+	if l.Copy.Move != 0 && l.at.Next != nil {
+		f.upTo = l.at.Oldest
+	}
 	if l.shunned {
 		f.missed = l.missed
 	}
@@ -227,7 +235,7 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 	p.World.Send(grid.NodeID{Group: p.senders(l), Index: uint16(sender)}, grid.Bulk, f.frame())
 }
 
-// startOver begins a copy again. The mirror has started by now, so one round will do.
+// startOver begins a copy again. Unless it is staged, the mirror has started by now, so one round will do.
 func (p *Puller) startOver(l *pull) bool {
 	p.Event("copy begun again")
 	if !p.openIngest(l) {
@@ -237,7 +245,8 @@ func (p *Puller) startOver(l *pull) bool {
 		p.abandon(l, err)
 		return false
 	}
-	l.at, l.lost, l.forgottenBy = store.Progress{}, false, 0
+	p.closeWindow(l)
+	l.at, l.lost, l.forgottenBy, l.Fresh, l.failures = store.Progress{}, false, 0, false, l.failures+1
 	return true
 }
 
@@ -290,7 +299,7 @@ func (p *Puller) refused(l *pull, v verdict) {
 	case l.borrowing && v == forgotten: // a peer has all of it, but no changes
 		l.lost = true
 	case l.forgottenBy != 0 && askedAll: // the leader too
-		l.lost, l.Near = true, true
+		l.lost, l.Near, l.Fresh = true, !l.Copy.Staged, false
 		p.report()
 	case l.needed && (l.borrowing && askedAll || !l.borrowing && sourceFailed && (askedAll || !l.Unavailable)):
 		p.changeSenders(l)
@@ -323,8 +332,8 @@ func (p *Puller) Receive(from grid.NodeID, content []byte) {
 	if err != nil {
 		return
 	}
-	if got.verdict == served && p.latencies != nil { // a page that is too late to be taken shows best what the link is like
-		p.latencies[from.Group] = p.World.Elapsed() - got.askedAt
+	if got.verdict == served && len(p.pulls) > 0 { // a page that is too late to be taken shows best what the link is like
+		p.end(from.Group).latency = p.World.Elapsed() - got.askedAt
 	}
 	i := slices.IndexFunc(p.pulls, func(l *pull) bool {
 		return p.senders(l) == from.Group && (l.expects(got) || l.ahead != nil && l.ahead.expects(got))
@@ -364,9 +373,6 @@ func (p *Puller) write(l *pull, got page) {
 	if l.refusals >= p.Replicas {
 		l.refusals = p.Replicas - 1 // it goes on insisting, since nobody else has served it
 	}
-	if l.outranked = got.outranked; l.outranked {
-		l.dueAt = now + p.Limits.GiveWayTime.Use()
-	}
 	opened := p.open(l, got)
 	if !opened || got.Next == nil {
 		p.closeWindow(l)
@@ -374,31 +380,65 @@ func (p *Puller) write(l *pull, got page) {
 	if !opened {
 		return
 	}
-	if err := l.ingest.Add(got.Page, l.until()); err != nil {
-		p.abandon(l, err)
-		return
+	unchanged := l.Copy.Staged && l.at.Next == nil && got.Index == l.at.Since && got.Next == nil
+	if !unchanged {
+		if err := l.ingest.Hold(got.Page, l.until()); err != nil {
+			p.abandon(l, err)
+			return
+		}
 	}
 	if l.borrowing && got.Next == nil {
 		p.Event("copy fetched from a peer")
 	}
 	before := l.Status
-	l.advance(got, p.NearBytes)
+	if l.Copy.Move == 0 {
+		l.at = l.ingest.Progress()
+	} else if p.advance(l, got); l.Copy.Staged && got.Next == nil {
+		p.endStagedRound(l)
+	}
 	l.Status.Bytes, l.Unavailable = l.Status.Bytes+int64(len(got.Pairs)), false
 	p.Cached()
-	if l.Done = l.at.Done; l.Done {
-		l.close()
-		p.charge(l, int64(p.PageBytes)) // ending a copy takes several syncs, whatever its size
-	}
 	switch {
-	case l.Done && l.Copy.Move == 0:
-		p.pulls = nil
+	case l.at.Done && l.Copy.Move == 0:
+		l.close()
+		l.Done, p.pulls = true, nil
 		l.restored()
-	case l.Done || l.Near != before.Near || before.Unavailable || p.Limits.StatusInterval.Exceeded(now-p.reportedAt):
+	case l.at.Done:
+		if l.held, p.held = true, append(p.held, l); len(p.held) == 1 {
+			p.Lane.Do(p.land) // behind the pages that have come, which may end other copies
+		}
+	case l.Near != before.Near || l.Fresh != before.Fresh || before.Unavailable || p.Limits.StatusInterval.Exceeded(now-p.reportedAt):
 		p.report()
 	}
 	if l.end != nil && l.endsAt(got.Next) {
 		p.endStripe(l)
 	}
+}
+
+// land makes the copies durable whose last pages have come.
+func (p *Puller) land() {
+	held := p.held
+	if p.held = nil; len(held) == 0 {
+		return
+	}
+	ingests := make([]*store.Ingest, len(held))
+	for i, l := range held {
+		ingests[i], l.held = l.ingest, false
+	}
+	if len(held) > 1 {
+		p.Event("copies landed together")
+	}
+	for i, err := range p.Store.Land(ingests...) {
+		if l := held[i]; err != nil {
+			p.abandon(l, err)
+		} else {
+			l.Done = true
+			l.close()
+			p.Verifier.Remember(l.Space, l.at)
+		}
+	}
+	p.report()
+	p.Lane.Do(p.run)
 }
 
 // open makes sure that there is an ingest for a page, and reports whether the page is the next for it.
@@ -415,11 +455,13 @@ func (p *Puller) openIngest(l *pull) bool {
 		l.ingest, err = p.Store.Ingest(l.Space)
 		if err != nil {
 			p.abandon(l, err)
-		} else {
-			l.ingest.Warm(l.worthCaching())
+			return false
 		}
 	}
-	return l.ingest != nil
+	if l.ingest.Warm(l.caching()); l.Until == 0 {
+		l.ingest.KeepSum()
+	}
+	return true
 }
 
 func (p *Puller) abandon(l *pull, err error) {

@@ -41,6 +41,7 @@ type Server struct {
 	World  world.World
 	Lane   world.Lane
 	Limits *limits.Transfer
+	Strain *Gauge
 	// NeedCheckpoint asks for a checkpoint at an index or later.
 	NeedCheckpoint func(index uint64)
 	// NeedWitnesses asks for the state to be compared with the peers', and for Confirm to be called.
@@ -50,9 +51,9 @@ type Server struct {
 	shelf     Shelf
 	confirmed atomic.Uint64
 	lentAt    atomic.Int64
+	unwritten atomic.Int64
 
 	// On Lane:
-	best    bestCopy
 	cursors map[reader]cursor
 	images  []*image // oldest first
 	waiting uint64   // the pin of the unshared image that is to be served once it is confirmed
@@ -69,6 +70,9 @@ func (s *Server) Stock(shelf Shelf) {
 // Confirm says, from any lane, up to which index the state is known not to have diverged. No later image
 // is given to a peer, and no later page to a move that can wait.
 func (s *Server) Confirm(index uint64) { s.confirmed.Store(index) }
+
+// SetUnwritten says, from any lane, how many bytes of the state no checkpoint has yet.
+func (s *Server) SetUnwritten(bytes int64) { s.unwritten.Store(bytes) }
 
 func (s *Server) stocked() Shelf {
 	s.mu.Lock()
@@ -114,6 +118,12 @@ func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 		s.NeedCheckpoint(oldest)
 		s.NeedWitnesses()
 		return page{verdict: soon}
+	case f.since != 0 && f.atLeast == 0 && f.upTo == 0 && s.Limits.UnwrittenBytes.Exceeded(s.unwritten.Load()):
+		// A round must leave little behind, or the last one would be long.
+		if s.NeedCheckpoint(shelf.Checkpoint + 1); shelf.Checkpoint == f.since {
+			s.NeedWitnesses()
+			return page{verdict: soon}
+		}
 	}
 	// A replica that has diverged would spoil every copy that it sends a page of.
 	s.NeedWitnesses()
@@ -172,7 +182,10 @@ func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
 	if p.end = f.end; f.since == 0 {
 		p.Page, err = s.Store.ReadStripe(offer.Space, f.from, f.end, f.maxBytes)
 	} else {
-		p.Page, err = s.Store.ReadChanges(offer.Space, f.since, f.from, f.end, f.maxBytes)
+		p.Page, err = s.Store.ReadChanges(offer.Space, f.since, f.upTo, f.from, f.end, f.maxBytes)
+	}
+	if err == nil && offer.InRounds && f.upTo == 0 {
+		p.total, err = s.Store.TotalAt(offer.Space, p.Index)
 	}
 	switch _, still := s.stocked().Offers[f.move]; {
 	case still && errors.Is(err, store.ErrForgotten):
@@ -180,7 +193,7 @@ func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
 	case !still || err != nil:
 		return page{verdict: unknown}
 	}
-	p.outranked = s.best.outranks(f.relief, s.World.Elapsed(), s.Limits.GiveWayTime.Get())
+	p.unwrittenBytes, p.strain = s.unwritten.Load(), s.Strain.get(s.Limits, s.World.Elapsed())
 	return p
 }
 

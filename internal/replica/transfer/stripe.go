@@ -20,7 +20,7 @@ type nextStripe struct {
 
 // mayStripe reports whether a copy may have a second sender. One that is held back or in trouble has no use for it.
 func (p *Puller) mayStripe(l *pull) bool {
-	return l.Copy.Move != 0 && !l.borrowing && l.BytesPerSecond == 0 && !l.outranked && l.refusals < p.Replicas-1
+	return l.Copy.Move != 0 && !l.borrowing && l.BytesPerSecond == 0 && l.refusals < p.Replicas-1
 }
 
 // stripeBytes is short enough for all of a stripe's pages to be in flight at once, though its sender can only estimate.
@@ -42,7 +42,7 @@ func (p *Puller) openStripe(l *pull) {
 // mayAskAhead reports whether the second sender may be asked for another page.
 func (p *Puller) mayAskAhead(l *pull) bool {
 	s := l.ahead
-	if s == nil || l.outranked || s.taken > 0 && s.endsAt(s.next) {
+	if s == nil || s.taken > 0 && s.endsAt(s.next) {
 		return false
 	}
 	return !p.Limits.PagesAhead.Exceeded(len(s.pages)+s.inFlight) && (s.inFlight == 0 || s.taken > 0)

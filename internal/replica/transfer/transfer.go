@@ -10,11 +10,11 @@ package transfer
 
 import (
 	"bytes"
-	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/storage/store"
@@ -29,12 +29,12 @@ type fetch struct {
 	move        grid.MoveID   // or 0 for the whole store
 	image       store.ImageID // of the whole store; zero for a new one
 	since       uint64        // for a move, the index after which it wants the changes, or 0 for all pairs
+	upTo        uint64        // the index of the round's earlier pages, beyond which no change is needed; or 0
 	atLeast     uint64        // the lowest index of which a page is of any use
 	insist      bool          // even if the sender leads, and has better things to do
 	unshared    bool          // a new image need not be one that other replicas have pinned too
 	unconfirmed bool          // a move's page need not be from a confirmed state: a takeover waits, or all have refused
 	missed      Wait          // at which the receiver gave up its own state, once all have refused it another
-	relief      float64       // that the copy brings for each byte, or 0 if it neither gives way nor is given way to
 	maxBytes    int           // of each page
 	from        []byte
 	end         []byte // of the window's stripe, or nil
@@ -50,7 +50,7 @@ func (f *fetch) frame() []byte {
 	b := wire.Fixed([]byte{byte(grid.FrameFetch)}, f.nonce)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, f.first), f.pages), f.askedAt), f.move)
 	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendImageID(b, f.image), f.since), f.atLeast), f.insist), f.unshared)
-	b = wire.Bytes(wire.Uint(wire.Fixed(wire.Bool(b, f.unconfirmed), math.Float64bits(f.relief)), f.maxBytes), f.from)
+	b = wire.Bytes(wire.Uint(wire.Uint(wire.Bool(b, f.unconfirmed), f.upTo), f.maxBytes), f.from)
 	return wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, f.end), f.stripeBytes), f.missed.Move), f.missed.Index)
 }
 
@@ -59,7 +59,7 @@ func decodeFetch(content []byte) (fetch, error) {
 	return fetch{
 		nonce: r.Fixed(), first: r.Uint(), pages: min(r.Uint(), maxPages), askedAt: time.Duration(r.Uint()),
 		move: grid.MoveID(r.Uint()), image: readImageID(&r), since: r.Uint(), atLeast: r.Uint(), insist: r.Bool(),
-		unshared: r.Bool(), unconfirmed: r.Bool(), relief: math.Float64frombits(r.Fixed()), maxBytes: int(min(r.Uint(), maxPageBytes)), from: r.Bytes(),
+		unshared: r.Bool(), unconfirmed: r.Bool(), upTo: r.Uint(), maxBytes: int(min(r.Uint(), maxPageBytes)), from: r.Bytes(),
 		end: keyOrNil(r.Bytes()), stripeBytes: int(min(r.Uint(), maxPages*maxPageBytes)), missed: Wait{grid.MoveID(r.Uint()), r.Uint()},
 	}, r.Err()
 }
@@ -85,15 +85,17 @@ const (
 
 // A page is one of the answers to a fetch. Any verdict but served is the last answer.
 type page struct {
-	nonce        uint64
-	number       uint64
-	askedAt      time.Duration // of the fetch
-	from         []byte        // the key at which it starts
-	end          []byte        // of its stripe, or nil
-	verdict      verdict
-	image        store.ImageID
-	changedBytes int64 // of the changes that are kept since the index that was asked for
-	outranked    bool  // the sender is serving a copy that brings more relief, so this one should wait
+	nonce          uint64
+	number         uint64
+	askedAt        time.Duration // of the fetch
+	from           []byte        // the key at which it starts
+	end            []byte        // of its stripe, or nil
+	verdict        verdict
+	image          store.ImageID
+	changedBytes   int64          // of the changes that are kept since the index that was asked for
+	unwrittenBytes int64          // of the sender's whole state
+	total          store.Sum      // with a round's first page: that of the space at the page's index, or empty
+	strain         control.Strain // of the sender's group
 	store.Page
 }
 
@@ -101,7 +103,9 @@ type page struct {
 func (p *page) frame() []byte {
 	head := wire.Bytes(wire.Uint(wire.Uint(wire.Fixed(nil, p.nonce), p.number), p.askedAt), p.from)
 	head = appendImageID(wire.Uint(wire.Bytes(head, p.end), p.verdict), p.image)
-	head = wire.Uint(wire.Bytes(wire.Bool(wire.Uint(head, p.changedBytes), p.outranked), p.Next), p.Index)
+	head = wire.Uint(wire.Uint(wire.Uint(head, p.changedBytes), p.unwrittenBytes), uint64(p.strain))
+	head = wire.Uint(wire.Uint(wire.Fixed(head, p.total.Digest), p.total.Bytes), p.total.Keys)
+	head = wire.Uint(wire.Bytes(head, p.Next), p.Index)
 	sum := wire.Fixed([]byte{byte(grid.FramePage)}, xxh3.HashSeed(p.Pairs, xxh3.Hash(head)))
 	return bytes.Join([][]byte{sum, head, p.Pairs}, nil)
 }
@@ -111,7 +115,8 @@ func decodePage(content []byte) (page, error) {
 	sum := r.Fixed()
 	p := page{
 		nonce: r.Fixed(), number: r.Uint(), askedAt: time.Duration(r.Uint()), from: r.Bytes(), end: keyOrNil(r.Bytes()),
-		verdict: verdict(r.Uint()), image: readImageID(&r), changedBytes: int64(r.Uint()), outranked: r.Bool(),
+		verdict: verdict(r.Uint()), image: readImageID(&r), changedBytes: int64(r.Uint()), unwrittenBytes: int64(r.Uint()),
+		strain: control.Strain(r.Uint()), total: store.Sum{Digest: r.Fixed(), Bytes: int64(r.Uint()), Keys: int64(r.Uint())},
 		Page: store.Page{Next: keyOrNil(r.Bytes()), Index: r.Uint(), Pairs: r.Rest()},
 	}
 	if r.Err() != nil || sum != xxh3.HashSeed(p.Pairs, xxh3.Hash(content[8:len(content)-len(p.Pairs)])) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
@@ -48,20 +47,6 @@ func FuzzFrames(f *testing.F) {
 			t.Errorf("a fetch may ask for %d bytes", f.maxBytes)
 		}
 	})
-}
-
-func TestACopyGivesWayOnlyWhileABetterOneIsBeingServed(t *testing.T) {
-	const hot, idle, exempt = 2.0, 1.0, 0
-	var best bestCopy
-	for _, fetch := range []struct {
-		at        time.Duration
-		relief    float64
-		outranked bool
-	}{{0, idle, false}, {1, hot, false}, {2, idle, true}, {3, exempt, false}, {4, hot, false}, {13, idle, true}, {14, idle, false}} {
-		if got := best.outranks(fetch.relief, fetch.at, 10); got != fetch.outranked {
-			t.Errorf("%+v: got %v", fetch, got)
-		}
-	}
 }
 
 // A recordingWorld keeps the pages that a server sends.

@@ -2,7 +2,9 @@ package transfer
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"meridian/internal/platform/limits"
@@ -13,13 +15,79 @@ import (
 
 // A Verifier reads copies back from the replica's own disk, and compares them with the sums that their sources
 // claim for them. That checks the whole path: the source's checkpoints, every page, the ingests and the changes.
+//
+// A large copy has been read back while it was fetched (store/readback.go). Then only the keys that have changed since are read.
 type Verifier struct {
 	Store     *store.Store
 	Lane      world.Lane
 	Limits    *limits.Transfer
 	StepBytes int // that it reads before it lets other work have the lane
+	Event     func(name string)
 
 	read atomic.Int64
+
+	mu      sync.Mutex
+	fetched map[store.SpaceID]*fetched
+}
+
+// fetched is a copy as it was when its last page had landed.
+type fetched struct {
+	snapshot *store.Snapshot
+	sum      store.Sum
+}
+
+// Remember keeps a copy that has just been fetched as it is, for a while, since a checkpoint may add to it before it is verified.
+func (v *Verifier) Remember(space store.SpaceID, at store.Progress) {
+	if !at.HasSum || !v.Limits.RememberVerifiedBytes.Exceeded(at.Sum.Bytes) {
+		return
+	}
+	snapshot, err := v.Store.PinSpace(space)
+	if err != nil {
+		return
+	}
+	f := &fetched{snapshot, at.Sum}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.fetched == nil {
+		v.fetched = map[store.SpaceID]*fetched{}
+	}
+	v.fetched[space] = f
+	v.Lane.After(v.Limits.ImageTimeout.Get(), func() {
+		snapshot.Close()
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if v.fetched[space] == f {
+			delete(v.fetched, space)
+		}
+	})
+}
+
+// addsUp reports whether a claim is true by what was read back while its copy was fetched. If not, only reading all of it can tell.
+func (v *Verifier) addsUp(claim host.Claim) bool {
+	v.mu.Lock()
+	f := v.fetched[claim.Space]
+	v.mu.Unlock()
+	if f == nil {
+		return false
+	}
+	defer f.snapshot.Close()
+	changed, added := sumChanges(claim.Changes)
+	replaced, err := f.snapshot.SumOfKeys(claim.Space, slices.Sorted(maps.Keys(changed)))
+	return err == nil && claim.Whole && f.sum.Plus(added).Minus(replaced) == claim.Sum
+}
+
+// Scrub reads every block of a copy, and calls done on its own lane if none is damaged. It may be called from any lane.
+func (v *Verifier) Scrub(space store.SpaceID, done func()) {
+	scrub := &store.Scrub{Store: v.Store, Space: space}
+	var step func()
+	step = func() {
+		if more, err := scrub.Step(v.Limits.ScrubStepBytes.Use()); more {
+			v.Lane.Do(step)
+		} else if err == nil {
+			done()
+		}
+	}
+	v.Lane.Do(step)
 }
 
 // BytesRead returns how much it has ever read. It may be called from any lane.
@@ -33,20 +101,32 @@ func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done fu
 	var total store.Sum
 	var from []byte
 	var changed map[string]store.Sum
-	var step func()
-	step = func() {
+	conclude := func(matches bool) {
 		claim := claims[0]
+		if done(claim, matches); matches && v.Limits.RememberVerifiedBytes.Exceeded(claim.Sum.Bytes) {
+			_ = snapshot.MarkVerified(claim.Space) // without the mark, a restart only costs another reading
+		}
+		claims = claims[1:]
+	}
+	read := func(claim host.Claim) error {
 		if from == nil {
 			changed, total = sumChanges(claim.Changes)
 		}
 		sum, next, err := snapshot.Sum(claim.Space, from, v.stepBytes(claim), changed)
 		v.read.Add(sum.Bytes)
 		if total, from = total.Plus(sum), next; err == nil && next == nil {
-			done(claim, total == claim.Sum)
-			if total == claim.Sum && v.Limits.RememberVerifiedBytes.Exceeded(total.Bytes) {
-				_ = snapshot.MarkVerified(claim.Space) // without the mark, a restart only costs another reading
-			}
-			claims = claims[1:]
+			conclude(total == claim.Sum)
+		}
+		return err
+	}
+	var step func()
+	step = func() {
+		var err error
+		if from == nil && v.addsUp(claims[0]) {
+			v.Event("copy verified by its changes alone")
+			conclude(true)
+		} else {
+			err = read(claims[0])
 		}
 		if err != nil || len(claims) == 0 {
 			snapshot.Close()

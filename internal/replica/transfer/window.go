@@ -92,6 +92,9 @@ func (w *window) isNext(got page, from []byte) bool {
 
 // count notes that a window's next page has come.
 func (p *Puller) count(l *pull, w *window, got page) {
+	if l.Copy.Move != 0 {
+		p.adjustRates(l, got)
+	}
 	expected := w.charged / int64(w.inFlight)
 	p.charge(l, int64(len(got.Pairs))-expected)
 	w.taken, w.inFlight, w.charged, w.silentSince = w.taken+1, w.inFlight-1, w.charged-expected, p.World.Elapsed()
@@ -102,7 +105,7 @@ func (p *Puller) count(l *pull, w *window, got page) {
 
 // hasRoom reports whether a copy may ask for another page. Each may have one in flight, and they share the room for more.
 func (p *Puller) hasRoom(l *pull) bool {
-	if l.inFlight == 0 || l.taken == 0 || l.outranked {
+	if l.inFlight == 0 || l.taken == 0 {
 		return l.inFlight == 0
 	}
 	ahead := 0
@@ -125,5 +128,5 @@ func (p *Puller) closeWindow(l *pull) {
 // copies, a page may take longer than FetchTimeout, so it is given twice as long as the last from that group took.
 func (p *Puller) timeoutAt(l *pull) time.Duration {
 	usual := p.Limits.FetchTimeout.Get()
-	return l.silentSince + min(max(usual<<min(3, l.refusals/p.Replicas), 2*p.latencies[p.senders(l)]), usual<<3)
+	return l.silentSince + min(max(usual<<min(3, l.refusals/p.Replicas), 2*p.end(p.senders(l)).latency), usual<<3)
 }

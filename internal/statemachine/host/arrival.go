@@ -1,13 +1,14 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/storage/diskspace"
+	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
 )
 
@@ -25,7 +26,8 @@ type arrival struct {
 	load           float64
 	paused         bool
 	inRounds       bool
-	stage          arrivalStage
+	urgent         bool
+	state          movestate.Destination
 	inLog          bool   // the service is so small that all of it comes as Changes
 	through        uint64 // the source's index up to which its writes have come
 	recordBytes    int    // that the service brings, once it is sealed
@@ -34,29 +36,9 @@ type arrival struct {
 	copy    localCopy
 }
 
-type arrivalStage uint8
-
-const (
-	expecting      arrivalStage = iota // the replicas are fetching rounds, if there are to be any
-	awaitingMirror                     // the source has been told that little is left
-	finishingCopy                      // the replicas are bringing their copies up to the mirror's start
-	verifying                          // the source's writes are being applied, and the replicas verify their copies
-	awaitingSeal                       // enough of them have
-	sealed                             // the registry has been told that the move is prepared
-	refused                            // the registry has been asked to abort
-)
-
-// following reports whether the source's writes are arriving through the log, or all have.
-func (a *arrival) following() bool { return verifying <= a.stage && a.stage <= sealed }
-
 func (h *Host) onExpect(m *control.Expect) {
 	move := grid.MoveID(m.Move)
-	reserved := m.Bytes
-	for _, a := range h.arrivals {
-		reserved += a.bytes
-	}
-	// A quarter more, for compactions and for what the service writes meanwhile.
-	if spare := h.disk.usage().Spare(diskspace.Growth); reserved+reserved/4 > spare {
+	if spare, ok := h.reserveDisk(m); !ok {
 		h.env.Note("destination full")
 		h.giveUp(move, fmt.Sprintf("group %v has only %d MiB of disk to spare", h.env.Group, max(0, spare)>>20))
 		return
@@ -64,32 +46,42 @@ func (h *Host) onExpect(m *control.Expect) {
 	h.env.Note("destination expecting")
 	a := &arrival{
 		move: move, source: grid.GroupID(m.Source), bytes: m.Bytes, bytesPerSecond: m.BytesPerSecond, load: m.Load, inRounds: m.InRounds,
+		urgent: m.Urgent, state: movestate.Fetching,
 		service: h.newService(grid.ServiceID(m.Service), h.placeByModule(arrivedSpace(move), m.Module)),
 	}
 	h.arrivals[move], h.tasksChanged = a, true
 	h.pinModule(a, m.Module)
-	if !m.InRounds {
-		h.reach(a, awaitingMirror, control.Ready_NEAR)
+	if m.Staged {
+		a.state = movestate.FetchingAhead
+	} else if !m.InRounds {
+		h.reach(a, movestate.AwaitingMirror, control.Ready_NEAR)
 	}
 }
 
-// reach enters a stage, and tells the source.
-func (h *Host) reach(a *arrival, stage arrivalStage, word control.Ready_Stage) {
-	a.stage, h.tasksChanged = stage, true
+// reach enters a state, and tells the source.
+func (h *Host) reach(a *arrival, state movestate.Destination, word control.Ready_Stage) {
+	a.state.Enter(state)
+	h.tasksChanged = true
 	h.env.Tell(a.source, &control.Message{Kind: &control.Message_Ready{Ready: &control.Ready{Move: uint64(a.move), Stage: word}}})
 }
 
 func (h *Host) paceArrival(m *control.Pace) {
-	if a := h.arrivals[grid.MoveID(m.Move)]; a != nil {
-		a.bytesPerSecond, a.paused, h.tasksChanged = m.BytesPerSecond, m.Paused, true
+	a := h.arrivals[grid.MoveID(m.Move)]
+	if a == nil {
+		return
+	}
+	a.bytesPerSecond, a.paused, a.urgent, a.load, h.tasksChanged = m.BytesPerSecond, m.Paused, m.Urgent, cmp.Or(m.Load, a.load), true
+	if a.state.IsStaged() && !m.Staged {
+		h.env.Note("staged move finished")
+		a.state.Enter(movestate.Fetching)
 	}
 }
 
-// arrivalsAt yields the arrivals of these moves that are at a stage.
-func (h *Host) arrivalsAt(stage arrivalStage, moves []uint64) iter.Seq[*arrival] {
+// arrivalsAt yields the arrivals of these moves that are in a state.
+func (h *Host) arrivalsAt(state movestate.Destination, moves []uint64) iter.Seq[*arrival] {
 	return func(yield func(*arrival) bool) {
 		for _, move := range moves {
-			if a := h.arrivals[grid.MoveID(move)]; a != nil && a.stage == stage && !yield(a) {
+			if a := h.arrivals[grid.MoveID(move)]; a != nil && a.state == state && !yield(a) {
 				return
 			}
 		}
@@ -99,25 +91,28 @@ func (h *Host) arrivalsAt(stage arrivalStage, moves []uint64) iter.Seq[*arrival]
 // advanceArrivals acts on what the leader has heard from the replicas.
 func (h *Host) advanceArrivals(observations *control.Observations) {
 	for _, p := range observations.Copying {
-		if a := h.arrivals[grid.MoveID(p.Move)]; a != nil && a.stage <= verifying {
+		if a := h.arrivals[grid.MoveID(p.Move)]; a != nil && a.state <= movestate.Verifying {
 			h.tellRegistry(&control.Message{Kind: &control.Message_Progress{Progress: p}})
 		}
 	}
-	for a := range h.arrivalsAt(expecting, observations.Near) {
-		h.reach(a, awaitingMirror, control.Ready_NEAR)
+	for a := range h.arrivalsAt(movestate.FetchingAhead, observations.Staged) {
+		h.announceStaged(a)
 	}
-	for a := range h.arrivalsAt(finishingCopy, observations.Copied) {
+	for a := range h.arrivalsAt(movestate.Fetching, observations.Near) {
+		h.reach(a, movestate.AwaitingMirror, control.Ready_NEAR)
+	}
+	for a := range h.arrivalsAt(movestate.FinishingCopy, observations.Copied) {
 		h.env.Note("destination copied")
-		h.reach(a, verifying, control.Ready_COPIED)
+		h.reach(a, movestate.Verifying, control.Ready_COPIED)
 		if !h.openCopy(a) {
 			h.env.Note("copy late")
 		}
 	}
-	for a := range h.arrivalsAt(verifying, observations.Verified) {
-		h.reach(a, awaitingSeal, control.Ready_VERIFIED)
+	for a := range h.arrivalsAt(movestate.Verifying, observations.Verified) {
+		h.reach(a, movestate.AwaitingSeal, control.Ready_VERIFIED)
 	}
-	for _, stage := range [...]arrivalStage{verifying, awaitingSeal} {
-		for a := range h.arrivalsAt(stage, observations.Invalid) {
+	for _, state := range [...]movestate.Destination{movestate.FetchingAhead, movestate.KeepingFresh, movestate.Verifying, movestate.AwaitingSeal} {
+		for a := range h.arrivalsAt(state, observations.Invalid) {
 			h.refuseArrival(a, "too few of its replicas have a copy that they can use: the others have yet to fetch one "+
 				"from the source, or have one that doesn't match its digest")
 		}
@@ -137,7 +132,8 @@ func (h *Host) advanceArrivals(observations *control.Observations) {
 
 func (h *Host) refuseArrival(a *arrival, reason string) {
 	h.env.Note("destination gave up")
-	a.stage, a.copy.batches, a.copy.saved, h.tasksChanged = refused, nil, 0, true
+	a.state.Enter(movestate.Refused)
+	a.copy.batches, a.copy.saved, h.tasksChanged = nil, 0, true
 	h.giveUp(a.move, reason)
 }
 
@@ -147,15 +143,17 @@ func sumOf(seal *control.Seal) store.Sum {
 
 func (h *Host) onMirror(from grid.GroupID, m *control.Mirror) {
 	a := h.arrivals[grid.MoveID(m.Move)]
-	if a == nil || a.source != from || a.stage != awaitingMirror {
+	if a == nil || a.source != from || a.state != movestate.AwaitingMirror {
 		return
 	}
 	a.service.sum, a.inLog, h.tasksChanged = sumOf(m.Start), m.NoCopy, true
 	if start := m.Start.GetSourceIndex(); a.inLog {
-		a.stage, a.copy = verifying, localCopy{state: copyUnverified, newest: start}
+		a.state.Enter(movestate.Verifying)
+		a.copy = localCopy{state: copyUnverified, newest: start}
 		h.env.Store.StartCopy(a.service.space, start)
 	} else {
-		a.stage, a.through, a.copy.until = finishingCopy, start, start
+		a.state.Enter(movestate.FinishingCopy)
+		a.through, a.copy.until = start, start
 	}
 }
 
@@ -163,7 +161,7 @@ func (h *Host) onMirror(from grid.GroupID, m *control.Mirror) {
 // The sum is therefore only a claim, until the replica has read its whole copy back.
 func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 	a := h.arrivals[grid.MoveID(m.Move)]
-	if a == nil || a.source != from || a.stage < verifying || a.stage >= sealed {
+	if a == nil || a.source != from || a.state < movestate.Verifying || a.state >= movestate.Prepared {
 		return
 	}
 	if !h.mayGrowBy(len(m.Pairs)) {
@@ -174,7 +172,7 @@ func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 	if m.Seal != nil {
 		h.seal(a, m.Seal, int(m.RecordBytes))
 	}
-	if len(m.Pairs) > 0 && a.following() {
+	if len(m.Pairs) > 0 && a.state.IsFollowing() {
 		h.takeBatch(a, m.Pairs)
 	}
 }
@@ -191,7 +189,8 @@ func (h *Host) seal(a *arrival, seal *control.Seal, recordBytes int) {
 		return
 	}
 	h.env.Note("destination sealed")
-	a.stage, a.recordBytes, h.tasksChanged = sealed, recordBytes, true
+	a.state.Enter(movestate.Prepared)
+	a.recordBytes, h.tasksChanged = recordBytes, true
 	h.expectCopies(a)
 	prepared := &control.Prepared{Move: uint64(a.move), Seal: seal, DestinationIndex: h.env.Index}
 	h.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})

@@ -5,6 +5,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
 )
 
@@ -17,21 +18,21 @@ func TestAnArrivalThatIsRefusedBetweenTwoCheckpointsIsSaved(t *testing.T) {
 	g.host.Save()
 	g.host.advanceArrivals(&control.Observations{Invalid: []uint64{1}})
 	g.restart()
-	g.expect(g.host.arrivals[1].stage == refused, "true")
+	g.expect(g.host.arrivals[1].state == movestate.Refused, "true")
 }
 
 func TestAMoveIsRefusedIfItsRecordsWouldOverfillTheDestination(t *testing.T) {
 	g, size := newBench(t), int64(defaults.Host.RecordBytes.Get())
 	for i, c := range []struct {
 		records int64
-		want    arrivalStage
-	}{{size, sealed}, {size, sealed}, {size / 8, refused}, {size / 128, sealed}} {
+		want    movestate.Destination
+	}{{size, movestate.Prepared}, {size, movestate.Prepared}, {size / 8, movestate.Refused}, {size / 128, movestate.Prepared}} {
 		move := uint64(i + 1)
 		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Expect{Expect: &control.Expect{Move: move, Service: uint32(10 + i), Source: 1}}}).Encode())
 		g.stream(1,
 			(&control.Message{Kind: &control.Message_Mirror{Mirror: &control.Mirror{Move: move, NoCopy: true, Start: &control.Seal{SourceIndex: 9}}}}).Encode(),
 			encodeChanges(&control.Changes{Move: move, Seal: &control.Seal{}, RecordBytes: c.records}))
 		g.restart()
-		g.expect(g.host.arrivals[grid.MoveID(move)].stage == c.want, "true")
+		g.expect(g.host.arrivals[grid.MoveID(move)].state == c.want, "true")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
 )
 
@@ -25,6 +26,7 @@ type localCopy struct {
 	batches   [][]byte
 	heldBytes int64
 	saved     int
+	whole     bool // no batch has been dropped since the copy was fetched
 
 	remembered bool // only its record says that it is verified, and TakeClaims has yet to tell of it
 }
@@ -45,9 +47,9 @@ func (h *Host) takeBatch(a *arrival, pairs []byte) {
 	if c.state != copyWrong {
 		c.batches = append(c.batches, pairs)
 	}
-	if c.state != copyFetching {
+	if c.heldBytes += int64(len(pairs)); c.state != copyFetching {
 		a.service.applyChanges(pairs)
-	} else if c.heldBytes += int64(len(pairs)); h.moves.RoundsAboveBytes.Exceeded(c.heldBytes) && !h.openCopy(a) {
+	} else if h.moves.RoundsAboveBytes.Exceeded(c.heldBytes) && !h.openCopy(a) {
 		h.env.Note("held writes dropped")
 		h.fetchAnew(a)
 	}
@@ -56,14 +58,14 @@ func (h *Host) takeBatch(a *arrival, pairs []byte) {
 // fetchAnew has the copy fetched up to an index at which it needs none of the batches that have come so far.
 func (h *Host) fetchAnew(a *arrival) {
 	a.copy, h.tasksChanged = localCopy{until: a.through}, true
-	if a.stage != sealed {
+	if a.state != movestate.Prepared {
 		a.copy.until++ // a batch may end in the middle of the source's next entry
 	}
 }
 
 // Fetched says, between entries, that a copy may be complete.
 func (h *Host) Fetched(move grid.MoveID) {
-	if a := h.arrivals[move]; a != nil && a.following() && a.copy.state == copyFetching && h.openCopy(a) {
+	if a := h.arrivals[move]; a != nil && a.state.IsFollowing() && a.copy.state == copyFetching && h.openCopy(a) {
 		h.env.Note("copy fetched late")
 	}
 }
@@ -79,7 +81,7 @@ func (h *Host) openCopy(a *arrival) bool {
 	if err != nil || !progress.Covers(c.until) {
 		return false
 	}
-	c.state, c.until, c.newest, h.tasksChanged = copyUnverified, 0, progress.Newest, true
+	c.state, c.until, c.newest, c.whole, h.tasksChanged = copyUnverified, 0, progress.Newest, progress.HasSum, true
 	h.env.Store.Adopt(a.service.space)
 	a.service.loadRecords()
 	for _, pairs := range c.batches {
@@ -118,6 +120,7 @@ type Claim struct {
 	Space   store.SpaceID
 	Changes [][]byte // oldest first; the disk may have the first of them already
 	Sum     store.Sum
+	Whole   bool // the changes are all that have come since the copy was fetched
 	// Remembered says that the copy was verified before the machine was loaded, so the claim needs no answer.
 	Remembered bool
 }
@@ -125,11 +128,11 @@ type Claim struct {
 // TakeClaims returns, once, the claim about each copy that the changes have caught up with.
 func (h *Host) TakeClaims() (claims []Claim) {
 	for move, a := range h.arrivals {
-		if c := &a.copy; c.state == copyUnverified && a.following() && (a.through >= c.newest || a.stage == sealed) {
-			claims = append(claims, Claim{move, a.service.space, slices.Clone(c.batches), a.service.sum, false})
+		if c := &a.copy; c.state == copyUnverified && a.state.IsFollowing() && (a.through >= c.newest || a.state == movestate.Prepared) {
+			claims = append(claims, Claim{move, a.service.space, slices.Clone(c.batches), a.service.sum, c.whole, false})
 			c.state = copyVerifying
 		} else if c.remembered {
-			claims = append(claims, Claim{move, a.service.space, nil, a.service.sum, true})
+			claims = append(claims, Claim{move, a.service.space, nil, a.service.sum, false, true})
 			c.remembered = false
 		}
 	}
@@ -152,7 +155,7 @@ func (h *Host) Verified(move grid.MoveID, matches bool) {
 // HoldsVerified reports whether a move's copy has been verified, and is waiting for the commit.
 func (h *Host) HoldsVerified(move grid.MoveID) bool {
 	a := h.arrivals[move]
-	return a != nil && a.following() && a.copy.state == copyVerified
+	return a != nil && a.state.IsFollowing() && a.copy.state == copyVerified
 }
 
 // TakeFinals returns, once, each service that has been taken over, as it was when it arrived.
@@ -171,7 +174,9 @@ type Awaited struct {
 
 // Awaits returns a copy without which the next entry must not be applied, because it commits that move.
 func (h *Host) Awaits(entry machine.Opened) Awaited {
-	lacks := func(a *arrival) bool { return a != nil && a.stage == sealed && a.copy.state != copyVerified }
+	lacks := func(a *arrival) bool {
+		return a != nil && a.state == movestate.Prepared && a.copy.state != copyVerified
+	}
 	lacksAny := false
 	for _, a := range h.arrivals {
 		lacksAny = lacksAny || lacks(a)
@@ -193,7 +198,7 @@ func (h *Host) Awaits(entry machine.Opened) Awaited {
 // the saved state from one replica and such a copy from another only if this is the same on both.
 func (h *Host) LateCopies() (digest uint64) {
 	for _, move := range inOrder(h.arrivals) {
-		if a := h.arrivals[move]; a.following() && a.copy.state == copyFetching {
+		if a := h.arrivals[move]; a.state.IsFollowing() && a.copy.state == copyFetching {
 			digest = machine.Mix(digest, uint64(move))
 		}
 	}
@@ -207,7 +212,9 @@ func (c *localCopy) save(h *Host, b []byte) []byte {
 	if c.state == copyFetching {
 		return h.appendMessages(b, c.batches)
 	}
-	c.batches = slices.Delete(c.batches, 0, c.saved)
+	if c.whole = c.whole && c.state == copyUnverified && !h.moves.RoundsAboveBytes.Exceeded(c.heldBytes); !c.whole {
+		c.batches = slices.Delete(c.batches, 0, c.saved)
+	}
 	c.saved = len(c.batches)
 	return h.appendMessages(b, nil)
 }
@@ -220,8 +227,9 @@ func (h *Host) loadCopy(a *arrival, r *wire.Reader) {
 	for _, pairs := range a.copy.batches {
 		a.copy.heldBytes += int64(len(pairs))
 	}
-	if a.following() && !h.openCopy(a) && !fetching {
+	if a.state.IsFollowing() && !h.openCopy(a) && !fetching {
 		h.env.Note("copy lost")
 		h.fetchAnew(a)
 	}
+	a.copy.whole = a.copy.whole && fetching
 }

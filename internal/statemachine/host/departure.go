@@ -8,6 +8,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
 )
 
@@ -26,12 +27,11 @@ type departure struct {
 	move        grid.MoveID
 	service     *service
 	destination grid.GroupID
-	stage       departureStage
-	since       grid.Time // when it entered this stage, or was resumed
+	state       movestate.Source
+	since       grid.Time // when it began to send, was verified, was frozen or was resumed
 	paused      bool
-	sealed      bool // the seal has been sent, so the move may have been committed
 	offer       Offer
-	mirror      *mirror   // from the stage mirroring on
+	mirror      *mirror   // from the state Mirroring on
 	mirroredAt  grid.Time // when that began, for the receipt
 	copied      parked    // the held messages of which the destination has been sent copies: see held.go
 
@@ -43,8 +43,6 @@ type departure struct {
 	credit    int64
 	slowed    bool // it has run out of credit at some time
 	sentBytes int64
-	// caughtUp is set once the backlog has been empty. From then on the destination reports progress, until it has verified its copies.
-	caughtUp bool
 	// unacked is what the move has sent since the destination had acknowledged all that it sent, and mark is the
 	// stream's number for the last of that.
 	unacked  int64
@@ -52,19 +50,7 @@ type departure struct {
 	reportAt grid.Time
 }
 
-type departureStage uint8
-
-const (
-	copying   departureStage = iota // the destination's replicas are fetching rounds
-	near                            // little is left, and the mirror waits for an entry with time to start it
-	mirroring                       // writes are recorded, and held until the copies have reached the mirror's start
-	following                       // they are being sent, and the destination is verifying its copies
-	verified                        // the copies match: the next batch that empties the backlog is the last
-	frozen                          // once the seal is out, only the registry's decision ends this stage
-	abandoned                       // the source has asked the registry to abort, and will never freeze
-)
-
-func (s *service) frozen() bool { return s.leaving != nil && s.leaving.stage == frozen }
+func (s *service) frozen() bool { return s.leaving != nil && s.leaving.state.IsFrozen() }
 
 // mirrored returns the service's mirror, or nil.
 func (s *service) mirrored() *mirror {
@@ -80,10 +66,8 @@ func (s *service) tracked() bool { return s.leaving != nil && s.leaving.offer.In
 
 func (s *service) slowed() bool {
 	d := s.leaving
-	return s.mirrored() != nil && d.credit < 0 && !(d.sending() && s.shard.stalled(d.destination)) // see supervise
+	return s.mirrored() != nil && d.credit < 0 && !(d.state.IsSending() && s.shard.stalled(d.destination)) // see supervise
 }
-
-func (d *departure) sending() bool { return d.stage == following || d.stage == verified }
 
 // size is about that of the service's space. Unlike that, it is the same on all replicas at every index.
 func (s *service) size() int64 {
@@ -101,9 +85,12 @@ func (h *Host) onBegin(m *control.Begin) {
 	for s.deletion != nil { // a move needs the space to stay the same
 		h.buryPage(s)
 	}
-	offer := Offer{Space: s.space, Since: h.env.Index, Bytes: s.size(), InRounds: h.moves.RoundsAboveBytes.Exceeded(s.size())}
+	offer := Offer{Space: s.space, Since: h.env.Index, Bytes: s.size(), InRounds: m.Staged || h.moves.RoundsAboveBytes.Exceeded(s.size())}
 	offer.Reader = grid.GroupID(m.Destination)
-	s.leaving = &departure{move: move, service: s, destination: grid.GroupID(m.Destination), offer: offer}
+	s.leaving = &departure{move: move, service: s, destination: grid.GroupID(m.Destination), offer: offer, state: movestate.Offering}
+	if m.Staged {
+		s.leaving.state = movestate.Staging
+	}
 	h.departures[move], h.tasksChanged = s.leaving, true
 	if offer.InRounds {
 		h.track()
@@ -118,21 +105,32 @@ func (h *Host) giveUp(move grid.MoveID, reason string) {
 func (h *Host) onReady(from grid.GroupID, m *control.Ready) {
 	switch d := h.departures[grid.MoveID(m.Move)]; {
 	case d == nil || d.destination != from:
-	case d.stage == copying && m.Stage == control.Ready_NEAR:
-		d.stage = near
-	case d.stage == mirroring && m.Stage == control.Ready_COPIED:
+	case d.state == movestate.Staging && m.Stage == control.Ready_STAGED:
+		h.step(d, movestate.Staged)
+	case d.state <= movestate.Offering && m.Stage == control.Ready_NEAR:
+		h.step(d, movestate.Near)
+	case d.state == movestate.Mirroring && m.Stage == control.Ready_COPIED:
 		h.follow(d)
-	case d.stage == following && m.Stage == control.Ready_VERIFIED:
-		d.stage, d.since = verified, h.env.Now
+	case (d.state == movestate.Draining || d.state == movestate.Following) && m.Stage == control.Ready_VERIFIED:
+		d.state.Enter(movestate.Verified)
+		d.since = h.env.Now
 	}
+}
+
+// step takes a step that changes the replicas' tasks.
+func (h *Host) step(d *departure, next movestate.Source) {
+	d.state.Enter(next)
+	h.tasksChanged = true
 }
 
 func (h *Host) paceDeparture(m *control.Pace) {
 	if d := h.departures[grid.MoveID(m.Move)]; d != nil {
-		if d.paused && d.sending() {
+		if d.paused && d.state.IsSending() {
 			d.since = h.env.Now
 		}
-		d.paused = m.Paused
+		if d.paused = m.Paused; d.state.IsStaged() && !m.Staged {
+			h.step(d, movestate.Offering)
+		}
 	}
 }
 
@@ -141,7 +139,8 @@ func (h *Host) startMirror(d *departure) (records int) {
 	h.env.Note("source mirroring")
 	s := d.service
 	s.save()
-	d.stage, d.offer.Mirrored, h.tasksChanged = mirroring, h.env.Index, true
+	h.step(d, movestate.Mirroring)
+	d.offer.Mirrored = h.env.Index
 	d.mirror, d.mirroredAt, d.credit = &mirror{space: backlogSpace(d)}, h.env.Now, h.firstCredit()
 	message := &control.Mirror{Move: uint64(d.move), Start: h.describe(s.sum)}
 	records = 16 + s.callers.len() + s.sessions.len() + s.pending.len()
@@ -166,7 +165,8 @@ func (h *Host) describe(sum store.Sum) *control.Seal {
 
 func (h *Host) follow(d *departure) {
 	h.env.Note("source following")
-	if d.stage, d.since = following, h.env.Now; !d.slowed {
+	d.state.Enter(movestate.Draining)
+	if d.since = h.env.Now; !d.slowed {
 		d.credit = h.firstCredit()
 	}
 	h.report(d)
@@ -192,11 +192,11 @@ func (h *Host) shareCredit(elapsed time.Duration) {
 	}
 	parts := max(1, long)
 	for _, d := range h.departures {
-		if d.stage == mirroring {
+		if d.state == movestate.Mirroring {
 			h.becomesSlowed(d)
 			d.credit += d.earnedBy(h.moves.DrainBytesPerMs.Get() * min(elapsed, h.moves.ReportInterval.Get()).Microseconds() / 1000 / parts)
 		}
-		if d.mirror != nil && (d.stage == mirroring || long > 1) {
+		if d.mirror != nil && (d.state == movestate.Mirroring || long > 1) {
 			d.credit = min(d.credit, h.firstCredit()/parts)
 		}
 	}
@@ -240,12 +240,12 @@ func (h *Host) advanceDepartures(observations *control.Observations) grid.Time {
 	moves := inOrder(h.departures)
 	for _, move := range moves {
 		d := h.departures[move]
-		if d.stage == near && h.moves.StartRecords.Reached(started) {
+		if d.state == movestate.Near && h.moves.StartRecords.Reached(started) {
 			wake = min(wake, h.env.Now.Add(h.moves.DrainInterval.Use()))
-		} else if d.stage == near {
+		} else if d.state == movestate.Near {
 			started += h.startMirror(d)
 		}
-		if d.mirror == nil || d.stage == frozen {
+		if d.mirror == nil || d.state.IsFrozen() {
 			continue
 		}
 		if h.env.Streams.Acked(d.destination) >= d.mark {
@@ -259,7 +259,7 @@ func (h *Host) advanceDepartures(observations *control.Observations) grid.Time {
 		}
 		// Records are otherwise written back at moments of each replica's choosing, which a mirror must not see.
 		d.service.save()
-		if d.sending() {
+		if d.state.IsSending() {
 			// Each move may send half as much again as this entry wrote. Beyond that they share what the group can spare.
 			spare += d.mirror.written * 3 / 2
 			spare -= h.sendChanges(d, spare, ready, mayFreeze)
@@ -272,7 +272,7 @@ func (h *Host) advanceDepartures(observations *control.Observations) grid.Time {
 	h.fitBacklogs(moves)
 	h.overdrawn = max(0, -spare)
 	for _, move := range moves { // behind all of this entry's last batches
-		if d := h.departures[move]; d.stage == frozen {
+		if d := h.departures[move]; d.state.IsFrozen() {
 			h.copyHeld(d)
 			wake = min(wake, h.awaitSeal(d))
 		}
@@ -283,7 +283,7 @@ func (h *Host) advanceDepartures(observations *control.Observations) grid.Time {
 // awaitSeal thaws a service whose seal has not gone out in time, and returns when it needs an entry. Without the seal
 // the move can't be committed, so this takes nobody's word. The seal waits until the registry has been heard from.
 func (h *Host) awaitSeal(d *departure) (wake grid.Time) {
-	if d.sealed {
+	if d.state == movestate.Sealed {
 		return grid.Never
 	}
 	waitLimit := &h.env.Limits.Registry.MaxFrozen // a registry that is up aborts the move first
@@ -301,9 +301,10 @@ func (h *Host) awaitSeal(d *departure) (wake grid.Time) {
 // the replica that sends it. A new leader may log it again, and the destination ignores a second seal.
 func (h *Host) sendSeals(shared []*control.Frozen) {
 	for _, f := range shared {
-		if d := h.departures[grid.MoveID(f.Move)]; d != nil && d.stage == frozen {
+		if d := h.departures[grid.MoveID(f.Move)]; d != nil && d.state.IsFrozen() {
 			seal := h.describe(d.service.sum)
-			seal.Digest, d.sealed = f.Digest, true
+			seal.Digest = f.Digest
+			d.state.Enter(movestate.Sealed)
 			batch := &control.Changes{Move: f.Move, Through: h.env.Index, Seal: seal, RecordBytes: int64(d.service.recordBytes())}
 			h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Changes{Changes: batch}})
 		}
@@ -321,7 +322,7 @@ func (h *Host) drainRate() int64 {
 	for _, d := range h.departures {
 		if d.slowed {
 			return h.moves.DrainBytesPerMs.Use()
-		} else if d.sending() {
+		} else if d.state.IsSending() {
 			backlog += d.mirror.backlog()
 		}
 	}
@@ -331,7 +332,7 @@ func (h *Host) drainRate() int64 {
 // mayFreeze is given the groups that have lately been heard. A freeze ends only when the registry and the
 // destination have both answered, so it starts only if both are among them.
 func (d *departure) mayFreeze(reachable []uint32) bool {
-	return d.stage == verified && !d.paused && slices.Contains(reachable, uint32(grid.Registry)) && slices.Contains(reachable, uint32(d.destination))
+	return d.state == movestate.Verified && !d.paused && slices.Contains(reachable, uint32(grid.Registry)) && slices.Contains(reachable, uint32(d.destination))
 }
 
 // sendChanges sends about this many bytes of the backlog, as far as the stream has room, and returns how many it
@@ -346,15 +347,19 @@ func (h *Host) sendChanges(d *departure, budget int64, ready, mayFreeze bool) (s
 	if m.hasFull() || !mayFreeze && !h.hasRoomFor(d) {
 		return sent
 	}
+	if d.state == movestate.Draining {
+		d.state.Enter(movestate.Following)
+	}
 	// With new credit, a service that is about to be frozen could make a new backlog first, and do so each time.
-	if d.caughtUp = true; !ready {
+	if !ready {
 		d.credit = h.firstCredit()
 	}
 	batch := d.closeBatch(h.env.Index)
 	switch {
 	case mayFreeze:
 		h.env.Note("source frozen")
-		d.stage, d.since, h.tasksChanged = frozen, h.env.Now, true
+		h.step(d, movestate.Frozen)
+		d.since = h.env.Now
 		d.service.delist()
 		d.service.endLines()
 		h.report(d)
@@ -379,7 +384,7 @@ func (d *departure) earnedBy(sent int64) int64 {
 
 // supervise keeps the registry informed of a move that is sending changes, and returns when the move next needs an entry.
 func (h *Host) supervise(d *departure) (wake grid.Time) {
-	if d.stage == frozen {
+	if d.state.IsFrozen() {
 		return grid.Never
 	}
 	if h.desk().stalled(d.destination) {
@@ -392,7 +397,7 @@ func (h *Host) supervise(d *departure) (wake grid.Time) {
 		// This entry was due then. The time since, in which this group did not run, doesn't count toward FollowTime.
 		d.since = min(d.since.Add(h.env.Now.Sub(d.reportAt)), h.env.Now)
 		// A move that reports nothing is aborted by the registry, so only real progress is reported.
-		if d.sentBytes > 0 && (!d.caughtUp || d.stage == verified) {
+		if d.sentBytes > 0 && d.state != movestate.Following { // then it is the destination that reports
 			h.report(d)
 		}
 		d.reportAt, d.sentBytes = h.env.Now.Add(h.moves.ReportInterval.Use()), 0
@@ -400,7 +405,7 @@ func (h *Host) supervise(d *departure) (wake grid.Time) {
 	switch {
 	case d.mirror.hasFull() && h.hasRoomFor(d):
 		return h.env.Now.Add(h.moves.DrainInterval.Use())
-	case d.stage == verified && !d.paused:
+	case d.state == movestate.Verified && !d.paused:
 		return h.env.Now.Add(h.moves.FreezeInterval.Use()) // to hear whether the registry and the destination answer
 	}
 	return d.reportAt
@@ -409,12 +414,12 @@ func (h *Host) supervise(d *departure) (wake grid.Time) {
 // giveUpIfHopeless bounds both the disk and the time that a mirror takes.
 func (h *Host) giveUpIfHopeless(d *departure) {
 	switch backlog := d.mirror.backlog(); {
-	case d.stage == frozen:
+	case d.state.IsFrozen():
 	case backlog > d.service.size() && h.moves.MirrorBytes.Exceeded(backlog):
 		h.abandon(d, fmt.Sprintf("%d MiB of the service's writes were waiting to be sent", backlog>>20))
-	case d.stage == following && d.caughtUp:
+	case d.state == movestate.Following:
 		// Reading the copies back takes as long as they are large, and the registry sees to it that it gets on.
-	case d.sending() && !d.paused && h.moves.FollowTime.Exceeded(h.env.Now.Sub(d.since)):
+	case d.state.IsSending() && !d.paused && h.moves.FollowTime.Exceeded(h.env.Now.Sub(d.since)):
 		h.abandon(d, fmt.Sprintf("the destination did not catch up with the service's writes within %v", h.moves.FollowTime.Get()))
 	}
 }
@@ -422,13 +427,13 @@ func (h *Host) giveUpIfHopeless(d *departure) {
 func (h *Host) abandon(d *departure, reason string) {
 	h.giveUp(d.move, reason)
 	h.env.Note("source gave up")
-	d.stage = abandoned
+	h.step(d, movestate.Abandoned)
 	d.stopMirror()
 }
 
 func (h *Host) report(d *departure) {
 	p := &control.Progress{Move: uint64(d.move), Stage: control.Progress_FOLLOWING, BacklogBytes: d.mirror.backlog(), Slowed: d.slowed}
-	if d.stage == frozen {
+	if d.state.IsFrozen() {
 		p.Stage = control.Progress_FROZEN
 	}
 	h.tellRegistry(&control.Message{Kind: &control.Message_Progress{Progress: p}})
@@ -439,7 +444,7 @@ func (h *Host) abortDeparture(move grid.MoveID) {
 	if d == nil {
 		return
 	}
-	if d.stage == frozen {
+	if d.state.IsFrozen() {
 		h.env.Note("source thawed")
 		d.restoreOriginals()
 		for _, m := range [...]*mailbox{&d.service.mail, &d.service.clients} {
@@ -449,7 +454,7 @@ func (h *Host) abortDeparture(move grid.MoveID) {
 	d.stopMirror()
 	delete(h.departures, move)
 	d.service.leaving, h.tasksChanged = nil, true
-	if s := d.service; d.stage == frozen {
+	if s := d.service; d.state.IsFrozen() {
 		s.excuse(s.clock, h.env.Now.Add(s.shift))
 	}
 	d.service.hasten()

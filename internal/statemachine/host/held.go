@@ -71,7 +71,7 @@ func (h *Host) expectCopies(a *arrival) {
 }
 
 func (h *Host) onHeld(from grid.GroupID, m *control.Held) {
-	if a := h.arrivals[grid.MoveID(m.Move)]; a != nil && a.source == from && a.following() {
+	if a := h.arrivals[grid.MoveID(m.Move)]; a != nil && a.source == from && a.state.IsFollowing() {
 		h.expectCopies(a)
 	}
 	c := h.heldCopies[grid.MoveID(m.Move)]

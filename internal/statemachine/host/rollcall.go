@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/diskspace"
 )
 
@@ -70,7 +71,7 @@ func (h *Host) holdsUp() bool {
 		return true
 	}
 	for d := range maps.Values(h.departures) {
-		if d.stage == frozen && h.env.Now.Sub(d.since) > h.limits.ReplyGap.Get() {
+		if d.state.IsFrozen() && h.env.Now.Sub(d.since) > h.limits.ReplyGap.Get() {
 			return true
 		}
 	}
@@ -88,7 +89,7 @@ func (h *Host) holdsUp() bool {
 // move speaks too until it is told that the service has arrived, for the destination is on no roll of a group that missed the commit.
 func (h *Host) awaitsRegistry() bool {
 	for a := range maps.Values(h.arrivals) {
-		if a.stage == sealed {
+		if a.state == movestate.Prepared {
 			return true
 		}
 	}

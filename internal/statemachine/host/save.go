@@ -11,6 +11,7 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
 )
 
@@ -290,14 +291,14 @@ func (o Offer) append(b []byte) []byte {
 }
 
 func readOffer(r *wire.Reader) Offer {
-	return Offer{store.SpaceID(r.Uint()), r.Uint(), int64(r.Uint()), r.Bool(), r.Uint(), grid.GroupID(r.Uint())}
+	return Offer{Space: store.SpaceID(r.Uint()), Since: r.Uint(), Bytes: int64(r.Uint()), InRounds: r.Bool(), Mirrored: r.Uint(), Reader: grid.GroupID(r.Uint())}
 }
 
 func (d *departure) append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.service.id), d.destination), d.stage), d.since)
-	b = d.offer.append(wire.Bool(wire.Bool(b, d.paused), d.sealed))
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.service.id), d.destination), d.state), d.since)
+	b = d.offer.append(wire.Bool(b, d.paused))
 	b = wire.Uint(wire.Uint(wire.Bool(wire.Int(b, d.credit), d.slowed), d.sentBytes), d.reportAt)
-	b = wire.Uint(wire.Uint(wire.Uint(wire.Bool(b, d.caughtUp), d.unacked), d.mark), d.mirroredAt)
+	b = wire.Uint(wire.Uint(wire.Uint(b, d.unacked), d.mark), d.mirroredAt)
 	b = d.service.shard.host.appendMessages(b, d.copied.messages)
 	m := d.mirror
 	if b = wire.Bool(b, m != nil); m == nil {
@@ -309,9 +310,9 @@ func (d *departure) append(b []byte) []byte {
 
 func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 	d := &departure{
-		move: move, service: h.readService(r), destination: grid.GroupID(r.Uint()), stage: departureStage(r.Uint()), since: grid.Time(r.Uint()),
-		paused: r.Bool(), sealed: r.Bool(), offer: readOffer(r), credit: r.Int(), slowed: r.Bool(), sentBytes: int64(r.Uint()), reportAt: grid.Time(r.Uint()),
-		caughtUp: r.Bool(), unacked: int64(r.Uint()), mark: r.Uint(), mirroredAt: grid.Time(r.Uint()),
+		move: move, service: h.readService(r), destination: grid.GroupID(r.Uint()), state: min(movestate.Source(r.Uint()), movestate.Abandoned), since: grid.Time(r.Uint()),
+		paused: r.Bool(), offer: readOffer(r), credit: r.Int(), slowed: r.Bool(), sentBytes: int64(r.Uint()), reportAt: grid.Time(r.Uint()),
+		unacked: int64(r.Uint()), mark: r.Uint(), mirroredAt: grid.Time(r.Uint()),
 	}
 	if d.service == nil {
 		r.Fail()
@@ -331,14 +332,14 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 
 func (a *arrival) append(b []byte) []byte {
 	b = wire.Fixed(wire.Uint(wire.Uint(wire.Uint(b, a.source), a.bytes), a.bytesPerSecond), math.Float64bits(a.load))
-	b = wire.Uint(wire.Bool(wire.Uint(wire.Bool(wire.Bool(b, a.paused), a.inRounds), a.stage), a.inLog), a.through)
+	b = wire.Uint(wire.Bool(wire.Uint(wire.Bool(wire.Bool(wire.Bool(b, a.urgent), a.paused), a.inRounds), a.state), a.inLog), a.through)
 	return a.copy.save(a.service.shard.host, wire.Uint(appendSum(wire.Uint(b, a.service.id), a.service.sum), a.recordBytes))
 }
 
 func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 	a := &arrival{
 		move: move, source: grid.GroupID(r.Uint()), bytes: int64(r.Uint()), bytesPerSecond: int64(r.Uint()), load: math.Float64frombits(r.Fixed()),
-		paused: r.Bool(), inRounds: r.Bool(), stage: arrivalStage(r.Uint()), inLog: r.Bool(), through: r.Uint(),
+		urgent: r.Bool(), paused: r.Bool(), inRounds: r.Bool(), state: min(movestate.Destination(r.Uint()), movestate.Refused), inLog: r.Bool(), through: r.Uint(),
 		service: h.newService(grid.ServiceID(r.Uint()), h.loadPin(move)),
 	}
 	a.service.sum, a.recordBytes = readSum(r), int(r.Uint())

@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 )
@@ -64,12 +65,14 @@ func (h *Host) onDiskCredit(credit *control.DiskCredit) {
 	before := h.disk.usage()
 	h.disk = diskCredit{h.disk.written, credit.Limit, credit.Reserve, credit.Compaction}
 	usage := h.disk.usage()
-	h.hastenIfFreed(before)
+	if h.hastenIfFreed(before); usage.Low() {
+		h.dropStagedMoves()
+	}
 	if usage.Allows(diskspace.Growth) {
 		return
 	}
 	for _, move := range inOrder(h.arrivals) {
-		if a := h.arrivals[move]; a.stage < sealed {
+		if a := h.arrivals[move]; a.state < movestate.Prepared {
 			h.refuseForDisks(a)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 )
@@ -17,6 +18,7 @@ type Tasks struct {
 	Compile [][sha256.Size]byte
 	Copies  []Copy
 	Offers  map[grid.MoveID]Offer
+	Moving  bool // some move is under way, and not only kept fresh
 	// Kept says, from a move's takeover until it is settled, where a replica may keep the service as it arrived, for its peers.
 	Kept map[grid.MoveID]store.SpaceID
 	// Sealed has, from a move's seal until its takeover, the service as it will arrive, if this replica has verified that.
@@ -47,6 +49,9 @@ type Copy struct {
 	Until uint64
 	// Sealed says that the move may be committed at any time, so the copy is needed.
 	Sealed bool
+	Urgent bool // see control.Pace
+	// Staged says that the copy is made ahead of its order, and KeptFresh that enough replicas have had it.
+	Staged, KeptFresh bool
 }
 
 // An Offer is a space that a destination may read, as it is at index Since or any later one.
@@ -94,10 +99,14 @@ func (h *Host) track() {
 	for _, move := range inOrder(offers) {
 		if o := offers[move]; o.InRounds {
 			keep := max(o.Bytes, h.moves.KeptChangesBytes.Use())
-			if d := h.departures[move]; d != nil && d.paused || !disk.Allows(diskspace.LargeReply) {
+			d := h.departures[move]
+			if d != nil && d.state == movestate.Staged { // only a replica that has been away needs more than the last few
+				keep = min(max(o.Bytes, h.moves.KeptChangesBytes.Get()/8), h.moves.KeptChangesBytes.Get())
+			}
+			if d != nil && d.paused || !disk.Allows(diskspace.LargeReply) {
 				keep = min(keep, disk.Room()/int64(len(offers)))
 			}
-			spaces = append(spaces, store.Tracked{Space: o.Space, KeepBytes: keep})
+			spaces = append(spaces, store.Tracked{Space: o.Space, KeepBytes: keep, Staged: d != nil && d.state.IsStaged()})
 		}
 	}
 	h.env.Store.Track(spaces)
@@ -112,25 +121,32 @@ func (h *Host) Tasks() *Tasks {
 	c := &Tasks{Compile: h.compilingInOrder(), Offers: h.offers(), Kept: map[grid.MoveID]store.SpaceID{}, Sealed: map[grid.MoveID]*store.Duplicate{}}
 	for _, move := range inOrder(h.departures) {
 		d := h.departures[move]
-		if c.Reach = append(c.Reach, grid.Registry, d.destination); d.stage == frozen {
+		if c.Moving = c.Moving || d.state != movestate.Staged; d.state.IsStaged() {
+			continue
+		}
+		if c.Reach = append(c.Reach, grid.Registry, d.destination); d.state.IsFrozen() {
 			c.Frozen = append(c.Frozen, &control.Frozen{Move: uint64(move), Digest: d.service.sum.Digest})
 		}
 	}
 	for _, move := range inOrder(h.arrivals) {
 		a := h.arrivals[move]
+		c.Moving = c.Moving || a.state != movestate.KeepingFresh
 		fetching, wrong := a.copy.state == copyFetching, a.copy.state == copyWrong
-		if fetching && a.stage != refused && (a.stage >= finishingCopy || a.inRounds) {
-			c.Copies = append(c.Copies, Copy{move, a.source, a.service.space, a.bytes, a.bytesPerSecond, a.paused, a.load, a.copy.until, a.stage == sealed})
+		if fetching && a.state != movestate.Refused && (a.state >= movestate.FinishingCopy || a.inRounds) {
+			c.Copies = append(c.Copies, Copy{
+				Move: move, Source: a.source, Space: a.service.space, Bytes: a.bytes, BytesPerSecond: a.bytesPerSecond, Paused: a.paused, Load: a.load,
+				Until: a.copy.until, Sealed: a.state == movestate.Prepared, Urgent: a.urgent, Staged: a.state.IsStaged(), KeptFresh: a.state == movestate.KeepingFresh,
+			})
 		}
-		if a.following() && a.copy.state != copyVerified {
+		if a.state.IsFollowing() && a.copy.state != copyVerified {
 			c.Lacking = append(c.Lacking, uint64(move))
-		} else if a.stage == sealed {
+		} else if a.state == movestate.Prepared {
 			c.Sealed[move] = a.final(math.MaxUint64)
 		}
-		if a.stage == verifying || a.stage == awaitingSeal {
+		if a.state == movestate.Verifying || a.state == movestate.AwaitingSeal {
 			// Once the source may freeze, there is no time to fetch a copy again: the group would wait for it at the takeover.
-			invalid := wrong || fetching && a.stage == awaitingSeal
-			c.Checks = append(c.Checks, Check{move, a.bytes, a.copy.state == copyVerified, fetching || wrong, invalid, a.stage == awaitingSeal, a.paused, h.residences.awaitedBy(move) != nil})
+			invalid := wrong || fetching && a.state == movestate.AwaitingSeal
+			c.Checks = append(c.Checks, Check{move, a.bytes, a.copy.state == copyVerified, fetching || wrong, invalid, a.state == movestate.AwaitingSeal, a.paused, h.residences.awaitedBy(move) != nil})
 		}
 	}
 	for move, index := range h.settling {

@@ -24,6 +24,7 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 )
@@ -351,7 +352,7 @@ func (p *play) entry(g *twins) {
 	for i := range g.replicas {
 		r := &g.replicas[i]
 		for move, a := range r.host.arrivals {
-			if a.stage == sealed {
+			if a.state == movestate.Prepared {
 				r.host.Verified(move, true)
 			}
 		}

@@ -91,7 +91,7 @@ var destinationSteps = [...][]Destination{
 	Fetching:       {AwaitingMirror, Refused},
 	AwaitingMirror: {FinishingCopy, Verifying, Refused}, // a small service has no copy: all of it comes as writes
 	FinishingCopy:  {Verifying, Refused},
-	Verifying:      {AwaitingSeal, Refused},
+	Verifying:      {AwaitingSeal, Prepared, Refused}, // a seal that comes early must not stop the group: a replica verifies its copy before it uses it
 	AwaitingSeal:   {Prepared, Refused},
 	Prepared:       nil,
 	Refused:        nil,

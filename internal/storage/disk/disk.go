@@ -41,14 +41,14 @@ const (
 )
 
 // yield returns how many times as long as a writer has had to wait for the disk it then leaves the disk alone.
-// Calls wait for checkpoints once the cache is full, an operator waits for a copy, and a compaction can be put off.
+// Calls wait for checkpoints once the cache is full, a copy has a rate that follows their waits, and a compaction can be put off.
 func (d *disk) yield(category vfs.DiskWriteCategory) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
-	case category == store.CategoryCheckpoint:
+	case category == store.CategoryCheckpoint || category == store.CategoryIngest:
 		return 0
-	case category == store.CategoryIngest || time.Now().Before(d.unpacedTo):
+	case time.Now().Before(d.unpacedTo):
 		return 2
 	}
 	return 16

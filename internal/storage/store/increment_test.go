@@ -33,7 +33,7 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 		restart := func(r *replicaOfSource) {
 			r.fs = r.fs.CrashClone(vfs.CrashCloneCfg{})
 			r.Store = openSmall(t, r.fs)
-			r.Track([]Tracked{{trackedSpace, math.MaxInt64}})
+			r.Track([]Tracked{{Space: trackedSpace, KeepBytes: math.MaxInt64}})
 		}
 		var all [4]*replicaOfSource
 		for i := range all {

@@ -124,6 +124,9 @@ type Scrub struct {
 	left     []run
 }
 
+// Scrub begins one as of the snapshot, which its last step closes. Any other is as of its first step.
+func (p *Snapshot) Scrub(sp SpaceID) *Scrub { return &Scrub{p.store, sp, p, p.runs} }
+
 // Step reads tables until it has read maxBytes, and reports whether any are left. A scrub must be stepped until none is.
 func (c *Scrub) Step(maxBytes int64) (more bool, err error) {
 	s, keys := c.Store, spaceRange(c.Space)
@@ -131,10 +134,11 @@ func (c *Scrub) Step(maxBytes int64) (more bool, err error) {
 		if !s.copies.has(c.Space) {
 			return false, s.Err()
 		}
-		if c.snapshot, err = s.PinSpace(c.Space); err != nil {
+		snapshot, err := s.PinSpace(c.Space)
+		if err != nil {
 			return false, err
 		}
-		c.left = c.snapshot.runs
+		*c = *snapshot.Scrub(c.Space)
 	}
 	err = c.snapshot.read(func(*pebble.Iterator) {
 		for ; len(c.left) > 0 && maxBytes > 0; c.left = c.left[1:] {

@@ -1,0 +1,68 @@
+package transfer
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/control"
+	"meridian/internal/statemachine/host"
+)
+
+func defaultLimits() *limits.Transfer { return &(*limits.Set)(nil).OrDefault().Transfer }
+
+// runCopy runs a copy for ten seconds beside a leader whose entries wait by how fast the copy goes, and returns the mean rate of the last five.
+func runCopy(wait func(mibPerSecond int64) time.Duration) (mibPerSecond int64) {
+	const step = 5 * time.Millisecond
+	l := defaultLimits()
+	waits, rate := Waits{Limits: l}, Rate{}
+	for now := step; now < 2*time.Second; now += step {
+		waits.Add(now, wait(0), false, false)
+	}
+	var total int64
+	for now := 2 * time.Second; now < 12*time.Second; now += step {
+		speed := min(rate.BytesPerSecond(l, now), 1000<<20) // what the link carries
+		waits.Add(now, wait(speed>>20), false, true)
+		rate.Add(l, now, speed/int64(time.Second/step), waits.Strain() != control.Strain_CALM)
+		if now >= 7*time.Second {
+			total += speed / int64(time.Second/step)
+		}
+	}
+	return total / 5 >> 20
+}
+
+func TestTheRateSettlesWhereCallsBeginToWait(t *testing.T) {
+	for _, c := range []struct{ knee, least, most int64 }{{0, 31, 32}, {80, 55, 90}, {500, 350, 560}, {5000, 999, 1000}} {
+		got := runCopy(func(mibPerSecond int64) time.Duration {
+			if mibPerSecond > c.knee {
+				return 30 * time.Millisecond
+			}
+			return 5 * time.Millisecond
+		})
+		if got < c.least || got > c.most {
+			t.Errorf("calls wait above %d MiB/s, and the copy went at %d", c.knee, got)
+		}
+	}
+}
+
+func TestOnlyACopyThatRelievesItsSourceGoesAheadOfItsCalls(t *testing.T) {
+	for _, c := range []struct {
+		copy   host.Copy
+		strain control.Strain
+		rates  int
+	}{
+		{host.Copy{}, control.Strain_DELAYED, 2},
+		{host.Copy{}, control.Strain_OVERLOADED, 1},
+		{host.Copy{Staged: true}, control.Strain_OVERLOADED, 2},
+		{host.Copy{Urgent: true}, control.Strain_DELAYED, 1},
+	} {
+		p, rates := &Puller{World: stillWorld{}, Limits: defaultLimits()}, 0
+		c.copy.Source, p.end(1).strain = 1, c.strain
+		for range p.paces(p.newPull(c.copy)) {
+			rates++
+		}
+		if rates != c.rates {
+			t.Errorf("%+v: it follows %d rates", c, rates)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package host
+
+import (
+	"fmt"
+	"slices"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/statemachine/movestate"
+	"meridian/internal/storage/diskspace"
+)
+
+// A staged move is one that is copied ahead of its order. It always goes in rounds, and the destination withholds its word that
+// little is left, so the source starts no mirror and neither log carries anything for it. The service runs only at the source, and
+// nothing depends on the copy. So either end may give the move up at any time, and does so before its disks refuse anything else.
+// See journal/staged-moves.md.
+
+// announceStaged tells the source and the registry that enough replicas have verified a staged copy.
+func (h *Host) announceStaged(a *arrival) {
+	h.env.Note("destination staged")
+	h.reach(a, movestate.KeepingFresh, control.Ready_STAGED)
+	staged := &control.Progress{Move: uint64(a.move), Stage: control.Progress_STAGED, Bytes: a.bytes}
+	h.tellRegistry(&control.Message{Kind: &control.Message_Progress{Progress: staged}})
+}
+
+// reserveDisk reports whether the disks have room for another copy, and otherwise how much they have. Staged copies give way
+// to one that has been ordered, newest first.
+func (h *Host) reserveDisk(m *control.Expect) (spare int64, ok bool) {
+	rank, needed := diskspace.Growth, m.Bytes
+	if m.Staged {
+		rank = diskspace.KeptLog
+	}
+	spare = h.disk.usage().Spare(rank)
+	fits := func() bool { return needed+needed/4 <= spare } // a quarter more, for compactions and for what is written meanwhile
+	var yielding []*arrival
+	for _, a := range h.arrivals {
+		if a.state != movestate.KeepingFresh { // that is on the disks already
+			needed += a.bytes
+		}
+	}
+	for _, move := range slices.Backward(inOrder(h.arrivals)) {
+		switch a := h.arrivals[move]; {
+		case m.Staged || fits():
+		case a.state == movestate.KeepingFresh:
+			yielding, spare = append(yielding, a), spare+a.bytes
+		case a.state == movestate.FetchingAhead:
+			yielding, needed = append(yielding, a), needed-a.bytes
+		}
+	}
+	if !fits() {
+		return spare, false
+	}
+	for _, a := range yielding {
+		h.env.Note("staged copy gave way to a move")
+		h.refuseArrival(a, fmt.Sprintf("the staged copy was dropped, because move %d needed its disk space", m.Move))
+	}
+	return spare, true
+}
+
+// dropStagedMoves is for disks that are low on space.
+func (h *Host) dropStagedMoves() {
+	const reason = "the staged copy was dropped, because the group's disks are low on space"
+	for _, move := range inOrder(h.arrivals) {
+		if a := h.arrivals[move]; a.state.IsStaged() {
+			h.env.Note("staged copy gave way to a full disk")
+			h.refuseArrival(a, reason)
+		}
+	}
+	for _, move := range inOrder(h.departures) {
+		if d := h.departures[move]; d.state.IsStaged() {
+			h.abandon(d, reason)
+		}
+	}
+}
