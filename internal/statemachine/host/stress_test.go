@@ -128,7 +128,7 @@ func (s *stress) land(g *bench, space store.SpaceID, rounds []store.Page, until 
 	}
 	defer ingest.Close()
 	if kind := rand.IntN(3); kind > 0 {
-		ingest.Warm(kind == 1)
+		ingest.Warm(map[bool]store.Caching{true: store.CacheValues}[kind == 1])
 	}
 	for _, page := range rounds {
 		if err := ingest.Add(page, until); err != nil {

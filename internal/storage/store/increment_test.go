@@ -69,6 +69,7 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 			if index < last {
 				write()
 			}
+			in.KeepSum()
 			r, at := sources[rng.IntN(len(sources))], in.Progress()
 			if r.saved < index && (r.saved == 0 || r.saved < at.Since || rng.IntN(3) == 0) {
 				if r.save(t, index); rng.IntN(8) == 0 {
@@ -77,7 +78,7 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 			}
 			page, err := r.ReadPage(trackedSpace, at.Next, 3000)
 			if at.Since != 0 {
-				page, err = r.ReadChanges(trackedSpace, at.Since, 0, at.Next, nil, 3000)
+				page, err = r.ReadChanges(trackedSpace, at.Since, at.Oldest*uint64(min(1, len(at.Next))), at.Next, nil, 3000)
 			}
 			must(t, err)
 			must(t, in.Add(page, last))
@@ -89,6 +90,13 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 		}
 		if got := readAll(t, space(destination.Store, 9)); !maps.Equal(got, want) {
 			t.Fatalf("seed %d: the copy has %d pairs, the source %d, or they differ", seed, len(got), len(want))
+		}
+		var sum Sum
+		for key, value := range want {
+			sum = sum.Plus(SumOf([]byte(key), []byte(value)))
+		}
+		if kept, err := destination.Arrived(9); err != nil || !kept.HasSum || kept.Sum != sum {
+			t.Fatalf("seed %d: the copy adds up to %+v, and its record is %+v: %v", seed, sum, kept, err)
 		}
 		// The cache that the ingest filled must agree, and go when its space does.
 		destination.Adopt(9)

@@ -44,8 +44,8 @@ var mutants = []mutant{
 	}}},
 	{"thaw-on-a-timeout", []edit{{
 		"internal/statemachine/host/departure.go",
-		"func (s *service) frozen() bool { return s.leaving != nil && s.leaving.stage == frozen }",
-		"func (s *service) frozen() bool {\n	return s.leaving != nil && s.leaving.stage == frozen && (s.shard.env.Now.Sub(s.leaving.since).Seconds() < 1 || s.shard.host.rows[s.id].Owner != s.shard.env.Group)\n}",
+		"func (s *service) frozen() bool { return s.leaving != nil && s.leaving.state.IsFrozen() }",
+		"func (s *service) frozen() bool {\n	return s.leaving != nil && s.leaving.state.IsFrozen() && (s.shard.env.Now.Sub(s.leaving.since).Seconds() < 1 || s.shard.host.rows[s.id].Owner != s.shard.env.Group)\n}",
 	}}},
 	{"leave-client-records-behind", []edit{{
 		"internal/statemachine/host/arrival.go",
