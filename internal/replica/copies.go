@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/transfer"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/machine"
@@ -207,4 +208,17 @@ func (r *Replica) missedCopy() bool {
 	}
 	r.inquire()
 	return r.outdated()
+}
+
+// longestRoundTrip is to a replica of this group or of some others. A mirror's batch is acknowledged after a commit at each end.
+func (r *Replica) longestRoundTrip(groups []grid.GroupID) (longest time.Duration) {
+	for _, group := range groups {
+		if group == grid.Registry { // which is always among them, and takes no batches
+			group = r.cfg.Self.Group
+		}
+		for i := range r.cfg.Replicas {
+			longest = max(longest, r.world.RoundTrip(grid.NodeID{Group: group, Index: uint16(i)}))
+		}
+	}
+	return longest
 }

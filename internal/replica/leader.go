@@ -383,7 +383,7 @@ func (l *leader) gatherObservations() *control.Observations {
 	verified := l.r.state.agreement.verified
 	f.VerifiedIndex, f.VerifiedTrace = verified.index, verified.trace
 	if reach := l.r.state.tasks.Reach; len(reach) > 0 {
-		f.Reachable = l.streamSender.reachable(reach)
+		f.Reachable, f.RoundTripMicros = l.streamSender.reachable(reach), uint32(l.r.longestRoundTrip(reach).Microseconds())
 	}
 	if l.budget.work > l.r.cfg.Limits.Host.DefaultWork.Get() {
 		f.WorkMicros = uint32(l.budget.work.Microseconds())

@@ -31,11 +31,12 @@ var fixed = map[string]string{
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.longestRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.stepWork host.calleeWork
 		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
 		host.gapsBefore host.gapsAfter host.maxTrials host.hopsPerGap host.leastToAsk host.momentsPerGap host.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
-		schedule.hotLoad schedule.muchBetter schedule.nextWaveAt moves.nearlyCopied registry.addressShare registry.moduleShare placement.BudgetShare transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
+		schedule.hotLoad schedule.muchBetter schedule.nextWaveAt moves.nearlyCopied registry.addressShare registry.moduleShare placement.BudgetShare transfer.caching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
 		replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures replica.keptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.peerBytes host.sessionBytes host.ticketBytes
 		host.timerBytes host.callBytes host.keptReplyBytes replica.readBytes`,
-	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed`,
+	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.rateStep transfer.firstRate transfer.catchUpBytesPerSecond replica.guessedSpeed`,
+	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.usualIntervals transfer.usualIntervalsWhileCopying transfer.staleIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,
 	"tenants': a key's layout, the size of a list, or a weight": `host.rowKeyBytes host.ringQueues host.maxLead registry.maxAudience registry.maxOrigins registry.minCores registry.tokenShare`,
 	"a lease's, which only real gateways have":                  `router.renewals`,

@@ -17,6 +17,8 @@ type Move struct {
 	BatchBytes Bytes `default:"48KiB" draw:"1B.."`
 	// WindowBytes is the backlog toward a destination at which its Changes are held back.
 	WindowBytes Bytes `default:"2MiB" draw:"1KiB.."`
+	// WindowRoundTrip is the round trip for which that is enough. With a longer one, the window grows in proportion.
+	WindowRoundTrip Duration `default:"12ms" draw:"100us.."`
 	// HeldCopyBytes is how much of a frozen service's held messages is copied to the destination before the commit.
 	HeldCopyBytes Bytes `default:"128KiB" draw:"1B.."`
 	// CreditWindows is how many times WindowBytes a service's writes may run ahead of what is sent, before it is slowed.

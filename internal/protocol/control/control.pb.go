@@ -22,12 +22,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A Strain is a leader's verdict on its callers' waits, by which copies are paced.
+type Strain int32
+
+const (
+	Strain_CALM       Strain = 0
+	Strain_DELAYED    Strain = 1 // entries take noticeably longer than usual
+	Strain_OVERLOADED Strain = 2 // every entry leaves calls waiting
+)
+
+// Enum value maps for Strain.
+var (
+	Strain_name = map[int32]string{
+		0: "CALM",
+		1: "DELAYED",
+		2: "OVERLOADED",
+	}
+	Strain_value = map[string]int32{
+		"CALM":       0,
+		"DELAYED":    1,
+		"OVERLOADED": 2,
+	}
+)
+
+func (x Strain) Enum() *Strain {
+	p := new(Strain)
+	*p = x
+	return p
+}
+
+func (x Strain) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Strain) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_control_control_proto_enumTypes[0].Descriptor()
+}
+
+func (Strain) Type() protoreflect.EnumType {
+	return &file_internal_protocol_control_control_proto_enumTypes[0]
+}
+
+func (x Strain) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Strain.Descriptor instead.
+func (Strain) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{0}
+}
+
 type Ready_Stage int32
 
 const (
 	Ready_NEAR     Ready_Stage = 0
 	Ready_COPIED   Ready_Stage = 1
 	Ready_VERIFIED Ready_Stage = 2
+	Ready_STAGED   Ready_Stage = 3
 )
 
 // Enum value maps for Ready_Stage.
@@ -36,11 +87,13 @@ var (
 		0: "NEAR",
 		1: "COPIED",
 		2: "VERIFIED",
+		3: "STAGED",
 	}
 	Ready_Stage_value = map[string]int32{
 		"NEAR":     0,
 		"COPIED":   1,
 		"VERIFIED": 2,
+		"STAGED":   3,
 	}
 )
 
@@ -55,11 +108,11 @@ func (x Ready_Stage) String() string {
 }
 
 func (Ready_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[0].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[1].Descriptor()
 }
 
 func (Ready_Stage) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[0]
+	return &file_internal_protocol_control_control_proto_enumTypes[1]
 }
 
 func (x Ready_Stage) Number() protoreflect.EnumNumber {
@@ -110,11 +163,11 @@ func (x Progress_Stage) String() string {
 }
 
 func (Progress_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[1].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[2].Descriptor()
 }
 
 func (Progress_Stage) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[1]
+	return &file_internal_protocol_control_control_proto_enumTypes[2]
 }
 
 func (x Progress_Stage) Number() protoreflect.EnumNumber {
@@ -162,11 +215,11 @@ func (x Canvass_Step) String() string {
 }
 
 func (Canvass_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[2].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[3].Descriptor()
 }
 
 func (Canvass_Step) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[2]
+	return &file_internal_protocol_control_control_proto_enumTypes[3]
 }
 
 func (x Canvass_Step) Number() protoreflect.EnumNumber {
@@ -221,11 +274,11 @@ func (x Refused_Cause) String() string {
 }
 
 func (Refused_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[3].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[4].Descriptor()
 }
 
 func (Refused_Cause) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[3]
+	return &file_internal_protocol_control_control_proto_enumTypes[4]
 }
 
 func (x Refused_Cause) Number() protoreflect.EnumNumber {
@@ -276,11 +329,11 @@ func (x BlockedService_Cause) String() string {
 }
 
 func (BlockedService_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[4].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[5].Descriptor()
 }
 
 func (BlockedService_Cause) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[4]
+	return &file_internal_protocol_control_control_proto_enumTypes[5]
 }
 
 func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
@@ -300,6 +353,7 @@ func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
 //	registry -> source       Begin      from now on the source keeps what its checkpoints change
 //	source -> registry       Begun
 //	registry -> destination  Expect     each replica copies the state in rounds, outside the logs
+//	destination -> source    Ready      STAGED, only for a staged move: it goes on when a Pace finishes it
 //	destination -> source    Ready      NEAR: little is left to copy
 //	source -> destination    Mirror     the source records every write after this index
 //	destination -> source    Ready      COPIED: the copies have everything up to that index
@@ -2707,6 +2761,12 @@ type Observations struct {
 	// Moves whose copy they have nearly fetched, and those whose copy they have verified.
 	Near     []uint64 `protobuf:"varint,10,rep,packed,name=near,proto3" json:"near,omitempty"`
 	Verified []uint64 `protobuf:"varint,11,rep,packed,name=verified,proto3" json:"verified,omitempty"`
+	// Staged moves whose copy they have verified.
+	Staged []uint64 `protobuf:"varint,300,rep,packed,name=staged,proto3" json:"staged,omitempty"`
+	// How the group's callers are doing, while it has copies to give or take.
+	Strain Strain `protobuf:"varint,301,opt,name=strain,proto3,enum=meridian.control.Strain" json:"strain,omitempty"`
+	// The longest round trip to a replica of this group or of a move's destination, while it has a service to give away.
+	RoundTripMicros uint32 `protobuf:"varint,302,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	// Moves of which so many replicas have an invalid copy that no majority can verify one.
 	Invalid []uint64 `protobuf:"varint,12,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`
 	// Services that a majority has frozen in the same state.
@@ -2821,6 +2881,27 @@ func (x *Observations) GetVerified() []uint64 {
 		return x.Verified
 	}
 	return nil
+}
+
+func (x *Observations) GetStaged() []uint64 {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+func (x *Observations) GetStrain() Strain {
+	if x != nil {
+		return x.Strain
+	}
+	return Strain_CALM
+}
+
+func (x *Observations) GetRoundTripMicros() uint32 {
+	if x != nil {
+		return x.RoundTripMicros
+	}
+	return 0
 }
 
 func (x *Observations) GetInvalid() []uint64 {
@@ -3075,6 +3156,7 @@ type Standing struct {
 	Copying       []*Progress            `protobuf:"bytes,6,rep,name=copying,proto3" json:"copying,omitempty"`
 	Near          []uint64               `protobuf:"varint,14,rep,packed,name=near,proto3" json:"near,omitempty"`
 	Verified      []uint64               `protobuf:"varint,15,rep,packed,name=verified,proto3" json:"verified,omitempty"`
+	Staged        []uint64               `protobuf:"varint,300,rep,packed,name=staged,proto3" json:"staged,omitempty"`
 	Invalid       []uint64               `protobuf:"varint,17,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`                           // its copy doesn't match the source's digest, or is missing when the source may freeze
 	Lacking       []uint64               `protobuf:"varint,83,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`                           // the source's writes are coming, or all have, and it has no verified copy
 	Frozen        []*Frozen              `protobuf:"bytes,70,rep,name=frozen,proto3" json:"frozen,omitempty"`                                     // the services that it has frozen
@@ -3225,6 +3307,13 @@ func (x *Standing) GetNear() []uint64 {
 func (x *Standing) GetVerified() []uint64 {
 	if x != nil {
 		return x.Verified
+	}
+	return nil
+}
+
+func (x *Standing) GetStaged() []uint64 {
+	if x != nil {
+		return x.Staged
 	}
 	return nil
 }
@@ -6119,15 +6208,17 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x17\n" +
 	"\x06staged\x18\xac\x02 \x01(\bR\x06staged\x12\x17\n" +
 	"\x06urgent\x18\xad\x02 \x01(\bR\x06urgent\x12\x13\n" +
-	"\x04load\x18\xae\x02 \x01(\x01R\x04load\"}\n" +
+	"\x04load\x18\xae\x02 \x01(\x01R\x04load\"\x89\x01\n" +
 	"\x05Ready\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x123\n" +
-	"\x05stage\x18\x02 \x01(\x0e2\x1d.meridian.control.Ready.StageR\x05stage\"+\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x1d.meridian.control.Ready.StageR\x05stage\"7\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04NEAR\x10\x00\x12\n" +
 	"\n" +
 	"\x06COPIED\x10\x01\x12\f\n" +
-	"\bVERIFIED\x10\x02\"c\n" +
+	"\bVERIFIED\x10\x02\x12\n" +
+	"\n" +
+	"\x06STAGED\x10\x03\"c\n" +
 	"\x06Mirror\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12,\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.meridian.control.SealR\x05start\x12\x17\n" +
@@ -6184,7 +6275,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\x86\x06\n" +
+	"\x06STAGED\x10\xac\x02\"\xff\x06\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -6196,7 +6287,10 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\acopying\x18\x04 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x12\n" +
 	"\x04near\x18\n" +
 	" \x03(\x04R\x04near\x12\x1a\n" +
-	"\bverified\x18\v \x03(\x04R\bverified\x12\x18\n" +
+	"\bverified\x18\v \x03(\x04R\bverified\x12\x17\n" +
+	"\x06staged\x18\xac\x02 \x03(\x04R\x06staged\x121\n" +
+	"\x06strain\x18\xad\x02 \x01(\x0e2\x18.meridian.control.StrainR\x06strain\x12+\n" +
+	"\x11round_trip_micros\x18\xae\x02 \x01(\rR\x0froundTripMicros\x12\x18\n" +
 	"\ainvalid\x18\f \x03(\x04R\ainvalid\x120\n" +
 	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x1a\n" +
@@ -6227,7 +6321,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\x99\n" +
+	"compaction\"\xb2\n" +
 	"\n" +
 	"\bStanding\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x1d\n" +
@@ -6243,7 +6337,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06copied\x18\x05 \x03(\x04R\x06copied\x124\n" +
 	"\acopying\x18\x06 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x12\n" +
 	"\x04near\x18\x0e \x03(\x04R\x04near\x12\x1a\n" +
-	"\bverified\x18\x0f \x03(\x04R\bverified\x12\x18\n" +
+	"\bverified\x18\x0f \x03(\x04R\bverified\x12\x17\n" +
+	"\x06staged\x18\xac\x02 \x03(\x04R\x06staged\x12\x18\n" +
 	"\ainvalid\x18\x11 \x03(\x04R\ainvalid\x12\x18\n" +
 	"\alacking\x18S \x03(\x04R\alacking\x120\n" +
 	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12%\n" +
@@ -6528,7 +6623,12 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\timporting\x18\x06 \x01(\bR\timporting\x12\x16\n" +
 	"\x06timers\x18\a \x01(\rR\x06timers\x12\x14\n" +
 	"\x05calls\x18\b \x01(\rR\x05calls\x12\x18\n" +
-	"\areplies\x18\t \x01(\rR\arepliesB$Z\"meridian/internal/protocol/controlb\x06proto3"
+	"\areplies\x18\t \x01(\rR\areplies*/\n" +
+	"\x06Strain\x12\b\n" +
+	"\x04CALM\x10\x00\x12\v\n" +
+	"\aDELAYED\x10\x01\x12\x0e\n" +
+	"\n" +
+	"OVERLOADED\x10\x02B$Z\"meridian/internal/protocol/controlb\x06proto3"
 
 var (
 	file_internal_protocol_control_control_proto_rawDescOnce sync.Once
@@ -6542,167 +6642,169 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_control_control_proto_rawDescData
 }
 
-var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_internal_protocol_control_control_proto_goTypes = []any{
-	(Ready_Stage)(0),            // 0: meridian.control.Ready.Stage
-	(Progress_Stage)(0),         // 1: meridian.control.Progress.Stage
-	(Canvass_Step)(0),           // 2: meridian.control.Canvass.Step
-	(Refused_Cause)(0),          // 3: meridian.control.Refused.Cause
-	(BlockedService_Cause)(0),   // 4: meridian.control.BlockedService.Cause
-	(*Message)(nil),             // 5: meridian.control.Message
-	(*Rows)(nil),                // 6: meridian.control.Rows
-	(*Row)(nil),                 // 7: meridian.control.Row
-	(*Access)(nil),              // 8: meridian.control.Access
-	(*Quota)(nil),               // 9: meridian.control.Quota
-	(*QuotaUse)(nil),            // 10: meridian.control.QuotaUse
-	(*TenantRecord)(nil),        // 11: meridian.control.TenantRecord
-	(*Retire)(nil),              // 12: meridian.control.Retire
-	(*Flush)(nil),               // 13: meridian.control.Flush
-	(*Module)(nil),              // 14: meridian.control.Module
-	(*ModuleReady)(nil),         // 15: meridian.control.ModuleReady
-	(*DropModule)(nil),          // 16: meridian.control.DropModule
-	(*ModuleGone)(nil),          // 17: meridian.control.ModuleGone
-	(*Begin)(nil),               // 18: meridian.control.Begin
-	(*Begun)(nil),               // 19: meridian.control.Begun
-	(*Expect)(nil),              // 20: meridian.control.Expect
-	(*Pace)(nil),                // 21: meridian.control.Pace
-	(*Ready)(nil),               // 22: meridian.control.Ready
-	(*Mirror)(nil),              // 23: meridian.control.Mirror
-	(*Changes)(nil),             // 24: meridian.control.Changes
-	(*Held)(nil),                // 25: meridian.control.Held
-	(*Seal)(nil),                // 26: meridian.control.Seal
-	(*Frozen)(nil),              // 27: meridian.control.Frozen
-	(*Prepared)(nil),            // 28: meridian.control.Prepared
-	(*Left)(nil),                // 29: meridian.control.Left
-	(*Settled)(nil),             // 30: meridian.control.Settled
-	(*Release)(nil),             // 31: meridian.control.Release
-	(*Abort)(nil),               // 32: meridian.control.Abort
-	(*Failed)(nil),              // 33: meridian.control.Failed
-	(*Progress)(nil),            // 34: meridian.control.Progress
-	(*Observations)(nil),        // 35: meridian.control.Observations
-	(*Overtime)(nil),            // 36: meridian.control.Overtime
-	(*DiskCredit)(nil),          // 37: meridian.control.DiskCredit
-	(*Standing)(nil),            // 38: meridian.control.Standing
-	(*Canvass)(nil),             // 39: meridian.control.Canvass
-	(*Delay)(nil),               // 40: meridian.control.Delay
-	(*Ping)(nil),                // 41: meridian.control.Ping
-	(*SlowReplica)(nil),         // 42: meridian.control.SlowReplica
-	(*Squeeze)(nil),             // 43: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),         // 44: meridian.control.SpaceAdvice
-	(*Question)(nil),            // 45: meridian.control.Question
-	(*UsageQuestion)(nil),       // 46: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),         // 47: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),        // 48: meridian.control.ServiceUsage
-	(*Lives)(nil),               // 49: meridian.control.Lives
-	(*TimelineQuestion)(nil),    // 50: meridian.control.TimelineQuestion
-	(*Timeline)(nil),            // 51: meridian.control.Timeline
-	(*Addresses)(nil),           // 52: meridian.control.Addresses
-	(*LoadQuestion)(nil),        // 53: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),      // 54: meridian.control.ExportQuestion
-	(*Report)(nil),              // 55: meridian.control.Report
-	(*Health)(nil),              // 56: meridian.control.Health
-	(*Clock)(nil),               // 57: meridian.control.Clock
-	(*GatewayClock)(nil),        // 58: meridian.control.GatewayClock
-	(*Backlog)(nil),             // 59: meridian.control.Backlog
-	(*Load)(nil),                // 60: meridian.control.Load
-	(*ModuleLoad)(nil),          // 61: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 62: meridian.control.LongWait
-	(*Pool)(nil),                // 63: meridian.control.Pool
-	(*Refused)(nil),             // 64: meridian.control.Refused
-	(*CalendarLead)(nil),        // 65: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 66: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 67: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 68: meridian.control.ExportPage
-	(*v1.SnapshotRequest)(nil),  // 69: meridian.v1.SnapshotRequest
-	(*v1.SnapshotResponse)(nil), // 70: meridian.v1.SnapshotResponse
+	(Strain)(0),                 // 0: meridian.control.Strain
+	(Ready_Stage)(0),            // 1: meridian.control.Ready.Stage
+	(Progress_Stage)(0),         // 2: meridian.control.Progress.Stage
+	(Canvass_Step)(0),           // 3: meridian.control.Canvass.Step
+	(Refused_Cause)(0),          // 4: meridian.control.Refused.Cause
+	(BlockedService_Cause)(0),   // 5: meridian.control.BlockedService.Cause
+	(*Message)(nil),             // 6: meridian.control.Message
+	(*Rows)(nil),                // 7: meridian.control.Rows
+	(*Row)(nil),                 // 8: meridian.control.Row
+	(*Access)(nil),              // 9: meridian.control.Access
+	(*Quota)(nil),               // 10: meridian.control.Quota
+	(*QuotaUse)(nil),            // 11: meridian.control.QuotaUse
+	(*TenantRecord)(nil),        // 12: meridian.control.TenantRecord
+	(*Retire)(nil),              // 13: meridian.control.Retire
+	(*Flush)(nil),               // 14: meridian.control.Flush
+	(*Module)(nil),              // 15: meridian.control.Module
+	(*ModuleReady)(nil),         // 16: meridian.control.ModuleReady
+	(*DropModule)(nil),          // 17: meridian.control.DropModule
+	(*ModuleGone)(nil),          // 18: meridian.control.ModuleGone
+	(*Begin)(nil),               // 19: meridian.control.Begin
+	(*Begun)(nil),               // 20: meridian.control.Begun
+	(*Expect)(nil),              // 21: meridian.control.Expect
+	(*Pace)(nil),                // 22: meridian.control.Pace
+	(*Ready)(nil),               // 23: meridian.control.Ready
+	(*Mirror)(nil),              // 24: meridian.control.Mirror
+	(*Changes)(nil),             // 25: meridian.control.Changes
+	(*Held)(nil),                // 26: meridian.control.Held
+	(*Seal)(nil),                // 27: meridian.control.Seal
+	(*Frozen)(nil),              // 28: meridian.control.Frozen
+	(*Prepared)(nil),            // 29: meridian.control.Prepared
+	(*Left)(nil),                // 30: meridian.control.Left
+	(*Settled)(nil),             // 31: meridian.control.Settled
+	(*Release)(nil),             // 32: meridian.control.Release
+	(*Abort)(nil),               // 33: meridian.control.Abort
+	(*Failed)(nil),              // 34: meridian.control.Failed
+	(*Progress)(nil),            // 35: meridian.control.Progress
+	(*Observations)(nil),        // 36: meridian.control.Observations
+	(*Overtime)(nil),            // 37: meridian.control.Overtime
+	(*DiskCredit)(nil),          // 38: meridian.control.DiskCredit
+	(*Standing)(nil),            // 39: meridian.control.Standing
+	(*Canvass)(nil),             // 40: meridian.control.Canvass
+	(*Delay)(nil),               // 41: meridian.control.Delay
+	(*Ping)(nil),                // 42: meridian.control.Ping
+	(*SlowReplica)(nil),         // 43: meridian.control.SlowReplica
+	(*Squeeze)(nil),             // 44: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),         // 45: meridian.control.SpaceAdvice
+	(*Question)(nil),            // 46: meridian.control.Question
+	(*UsageQuestion)(nil),       // 47: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),         // 48: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),        // 49: meridian.control.ServiceUsage
+	(*Lives)(nil),               // 50: meridian.control.Lives
+	(*TimelineQuestion)(nil),    // 51: meridian.control.TimelineQuestion
+	(*Timeline)(nil),            // 52: meridian.control.Timeline
+	(*Addresses)(nil),           // 53: meridian.control.Addresses
+	(*LoadQuestion)(nil),        // 54: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),      // 55: meridian.control.ExportQuestion
+	(*Report)(nil),              // 56: meridian.control.Report
+	(*Health)(nil),              // 57: meridian.control.Health
+	(*Clock)(nil),               // 58: meridian.control.Clock
+	(*GatewayClock)(nil),        // 59: meridian.control.GatewayClock
+	(*Backlog)(nil),             // 60: meridian.control.Backlog
+	(*Load)(nil),                // 61: meridian.control.Load
+	(*ModuleLoad)(nil),          // 62: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 63: meridian.control.LongWait
+	(*Pool)(nil),                // 64: meridian.control.Pool
+	(*Refused)(nil),             // 65: meridian.control.Refused
+	(*CalendarLead)(nil),        // 66: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 67: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 68: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 69: meridian.control.ExportPage
+	(*v1.SnapshotRequest)(nil),  // 70: meridian.v1.SnapshotRequest
+	(*v1.SnapshotResponse)(nil), // 71: meridian.v1.SnapshotResponse
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
-	6,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	14, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	15, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	18, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	19, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	20, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	22, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	24, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	28, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	29, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	30, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	31, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	32, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	33, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	34, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	21, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	12, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	13, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
-	23, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	25, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
-	16, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	17, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
-	9,  // 22: meridian.control.Message.quota:type_name -> meridian.control.Quota
-	10, // 23: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
-	7,  // 24: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	8,  // 25: meridian.control.Row.access:type_name -> meridian.control.Access
-	9,  // 26: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	0,  // 27: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	26, // 28: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	26, // 29: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	26, // 30: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	1,  // 31: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	34, // 32: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	27, // 33: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	37, // 34: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	36, // 35: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	34, // 36: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	27, // 37: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
-	37, // 38: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	40, // 39: meridian.control.Standing.delay:type_name -> meridian.control.Delay
-	41, // 40: meridian.control.Standing.ping:type_name -> meridian.control.Ping
-	44, // 41: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	43, // 42: meridian.control.Standing.squeeze:type_name -> meridian.control.Squeeze
-	39, // 43: meridian.control.Standing.canvass:type_name -> meridian.control.Canvass
-	2,  // 44: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	40, // 45: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	52, // 46: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	53, // 47: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	54, // 48: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	69, // 49: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	49, // 50: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	50, // 51: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	46, // 52: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	48, // 53: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	6,  // 54: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	56, // 55: meridian.control.Report.health:type_name -> meridian.control.Health
-	60, // 56: meridian.control.Report.load:type_name -> meridian.control.Load
-	68, // 57: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	70, // 58: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	51, // 59: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	47, // 60: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	59, // 61: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	57, // 62: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	58, // 63: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	62, // 64: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	42, // 65: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	42, // 66: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	62, // 67: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	57, // 68: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	67, // 69: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	66, // 70: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	65, // 71: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	63, // 72: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	63, // 73: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	63, // 74: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	64, // 75: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	62, // 76: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	61, // 77: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	3,  // 78: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	4,  // 79: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	7,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
+	15, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	16, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	19, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	20, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	21, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	23, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	25, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	29, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	30, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	31, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	32, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	33, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	34, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	35, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	22, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	13, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	14, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	24, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	26, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
+	17, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	18, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	10, // 22: meridian.control.Message.quota:type_name -> meridian.control.Quota
+	11, // 23: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
+	8,  // 24: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	9,  // 25: meridian.control.Row.access:type_name -> meridian.control.Access
+	10, // 26: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	1,  // 27: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	27, // 28: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	27, // 29: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	27, // 30: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	2,  // 31: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	35, // 32: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	0,  // 33: meridian.control.Observations.strain:type_name -> meridian.control.Strain
+	28, // 34: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	38, // 35: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	37, // 36: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	35, // 37: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	28, // 38: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
+	38, // 39: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	41, // 40: meridian.control.Standing.delay:type_name -> meridian.control.Delay
+	42, // 41: meridian.control.Standing.ping:type_name -> meridian.control.Ping
+	45, // 42: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	44, // 43: meridian.control.Standing.squeeze:type_name -> meridian.control.Squeeze
+	40, // 44: meridian.control.Standing.canvass:type_name -> meridian.control.Canvass
+	3,  // 45: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	41, // 46: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	53, // 47: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	54, // 48: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	55, // 49: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	70, // 50: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	50, // 51: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	51, // 52: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	47, // 53: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	49, // 54: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	7,  // 55: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	57, // 56: meridian.control.Report.health:type_name -> meridian.control.Health
+	61, // 57: meridian.control.Report.load:type_name -> meridian.control.Load
+	69, // 58: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	71, // 59: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	52, // 60: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	48, // 61: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	60, // 62: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	58, // 63: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	59, // 64: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	63, // 65: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	43, // 66: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	43, // 67: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	63, // 68: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	58, // 69: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	68, // 70: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	67, // 71: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	66, // 72: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	64, // 73: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	64, // 74: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	64, // 75: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	65, // 76: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	63, // 77: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	62, // 78: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	4,  // 79: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	5,  // 80: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -6759,7 +6861,7 @@ func file_internal_protocol_control_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,

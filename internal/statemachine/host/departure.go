@@ -219,8 +219,11 @@ func (h *Host) hasRoomFor(d *departure) bool {
 		return false
 	}
 	window := &h.moves.WindowBytes
-	return !window.Reached(h.env.Streams.Backlog(d.destination)) || d.unacked*ownWindowShare < int64(window.Get())
+	return !window.Reached(h.env.Streams.Backlog(d.destination)/h.windows) || d.unacked*ownWindowShare < int64(window.Get()*h.windows)
 }
+
+// maxWindows bounds how many times WindowBytes a long round trip makes the window.
+const maxWindows = 8
 
 // ownWindowShare is how many times that window is smaller than the stream's.
 const ownWindowShare = 8
@@ -233,6 +236,8 @@ func (h *Host) sendBatch(d *departure, batch []byte) {
 // advanceDepartures ends an entry for each move, and returns when it wants the next entry.
 func (h *Host) advanceDepartures(observations *control.Observations) grid.Time {
 	wake, started := grid.Never, 0
+	roundTrip := time.Duration(observations.GetRoundTripMicros()) * time.Microsecond
+	h.windows = min(max(int(roundTrip/h.moves.WindowRoundTrip.Use()), 1), maxWindows)
 	spare := h.drainRate()*h.moves.DrainBurst.Clamp(h.env.Now.Sub(h.pumpedAt)).Microseconds()/1000 - h.overdrawn
 	h.shareCredit(h.env.Now.Sub(h.pumpedAt))
 	h.pumpedAt = h.env.Now

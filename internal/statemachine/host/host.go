@@ -90,6 +90,7 @@ type Host struct {
 	settling   map[grid.MoveID]uint64 // the index of the commit
 	finals     []*store.Duplicate     // see TakeFinals
 	pumpedAt   grid.Time
+	windows    int   // how many times Move.WindowBytes the mirrors' window is, in this entry
 	overdrawn  int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
 	disk       diskCredit
 	overflows  map[grid.ServiceID]overflow

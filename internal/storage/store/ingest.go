@@ -50,6 +50,8 @@ func (p Progress) After(page Page, until uint64) Progress {
 // take further rounds.
 func (p Progress) Covers(index uint64) bool { return p.Done && p.Since >= index }
 
+func (p Progress) empty() bool { return p.Next == nil && p.Since == 0 && !p.Done }
+
 // Exact reports whether the copy is the source's state at one index, which is Since.
 func (p Progress) Exact() bool { return p.Next == nil && p.Since != 0 && p.Since == p.Newest }
 
@@ -294,7 +296,7 @@ func (in *Ingest) add(page Page, p Progress) error {
 			return err
 		}
 	}
-	onePage := !in.whole && p.Done && in.progress.Newest == 0 && !p.HasSum
+	onePage := !in.whole && p.Done && in.progress.empty() && !p.HasSum
 	if onePage { // so the record can share its table
 		in.writeRecord(p)
 	}

@@ -13,7 +13,7 @@ import (
 
 // KeepSum has the ingest keep Progress.Sum, if the copy has yet to take its first page.
 func (in *Ingest) KeepSum() {
-	in.progress.HasSum = in.progress.HasSum || in.progress.Newest == 0
+	in.progress.HasSum = in.progress.HasSum || in.progress.empty()
 }
 
 // withoutReplaced notes the pairs that a page of a later round replaces. It returns the page's changes, less the deletions of

@@ -17,6 +17,8 @@ const (
 	phaseBegun     = "begun"
 	phaseExpect    = "expect"
 	phaseCopying   = "copying"
+	phaseStaged    = "staged"
+	phaseFinishing = "finishing"
 	phaseNear      = "near"
 	phaseMirroring = "mirroring"
 	phaseCopied    = "copied"
@@ -35,7 +37,8 @@ var (
 		phaseBegin, phaseBegun, phaseExpect, phaseCopying, phaseNear, phaseMirroring, phaseCopied, phaseFollowing, phaseChecked,
 		phaseFrozen, phasePrepared, phaseCommitted, phaseSettled, phaseReleased, phaseAborted,
 	}
-	roles = [...]string{"source", "destination", "registry"}
+	allPhases = append([]string{phaseStaged, phaseFinishing}, phases...) // with those that only a staged move has
+	roles     = [...]string{"source", "destination", "registry"}
 )
 
 // A watch follows the moves by listening to the streams.
@@ -50,6 +53,7 @@ type sighting struct {
 	move                uint64
 	source, destination grid.GroupID
 	phases              []string // that it has reached
+	staged              bool     // when it began
 	inLog               bool     // all of its state travels in the logs
 }
 
@@ -78,7 +82,7 @@ func aimedFaults() []fault {
 // layAmbushes sets n faults to wait for a phase, from some moment within d.
 func (s *simulation) layAmbushes(n int, d time.Duration) {
 	for range n {
-		phase, role, f := pick(s.Rand, phases...), s.Rand.IntN(len(roles)), pick(s.Rand, aimedFaults()...)
+		phase, role, f := pick(s.Rand, allPhases...), s.Rand.IntN(len(roles)), pick(s.Rand, aimedFaults()...)
 		spring := func(m *sighting) bool {
 			target := s.group([...]grid.GroupID{m.source, m.destination, grid.Registry}[role])
 			if !s.hostile || !s.strike(f, target, s.faultLength()) {
@@ -96,7 +100,7 @@ func (s *simulation) layAmbushes(n int, d time.Duration) {
 		})
 	}
 	if s.Chance(0.5) {
-		s.when(pick(s.Rand, phases...), func(m *sighting) { s.cancelMove(m.move) })
+		s.when(pick(s.Rand, allPhases...), func(m *sighting) { s.cancelMove(m.move) })
 	}
 }
 
@@ -126,7 +130,7 @@ func (s *simulation) overhearControl(to grid.GroupID, message *control.Message) 
 	switch m := message.Kind.(type) {
 	case *control.Message_Begin:
 		if s.watch.moves[m.Begin.Move] == nil {
-			s.watch.moves[m.Begin.Move] = &sighting{move: m.Begin.Move, source: to, destination: grid.GroupID(m.Begin.Destination)}
+			s.watch.moves[m.Begin.Move] = &sighting{move: m.Begin.Move, source: to, destination: grid.GroupID(m.Begin.Destination), staged: m.Begin.Staged}
 		}
 		s.sight(m.Begin.Move, phaseBegin)
 	case *control.Message_Begun:
@@ -136,7 +140,11 @@ func (s *simulation) overhearControl(to grid.GroupID, message *control.Message) 
 			s.watch.copying = append(s.watch.copying, s.watch.moves[m.Expect.Move])
 		}
 	case *control.Message_Ready:
-		s.sight(m.Ready.Move, [...]string{phaseNear, phaseCopied, phaseChecked}[m.Ready.Stage])
+		s.sight(m.Ready.Move, [...]string{phaseNear, phaseCopied, phaseChecked, phaseStaged}[m.Ready.Stage])
+	case *control.Message_Pace:
+		if seen := s.watch.moves[m.Pace.Move]; seen != nil && seen.staged && !m.Pace.Staged {
+			s.sight(seen.move, phaseFinishing)
+		}
 	case *control.Message_Mirror:
 		if s.sight(m.Mirror.Move, phaseMirroring) && m.Mirror.NoCopy {
 			s.watch.moves[m.Mirror.Move].inLog = true

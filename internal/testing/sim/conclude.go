@@ -209,6 +209,7 @@ func (s *simulation) resumeMoves() {
 	}
 }
 
+// awaitMoves finishes each staged move, once that has become ready by itself.
 func (s *simulation) awaitMoves(limit time.Duration) {
 	s.await(limit, func() string {
 		if pending := s.operator.pending(); pending != "" {
@@ -217,6 +218,11 @@ func (s *simulation) awaitMoves(limit time.Duration) {
 		active := s.listMoves(&apiv1.ListMovesRequest{Active: true})
 		if len(active) == 0 {
 			return ""
+		}
+		for _, m := range active {
+			if m.Ready {
+				s.finishStaged(m)
+			}
 		}
 		m := active[0]
 		return fmt.Sprintf("%d moves have not ended; move %d, of %s from %d to %d, is %v and waits for %q",

@@ -79,24 +79,32 @@ func (s *simulation) forge(g *group, change func(from, to grid.NodeID, frame []b
 // forgePages has a replica send the stray value in the pages of every move.
 func (s *simulation) forgePages(m *member) (stop func()) {
 	return s.forge(m.group, func(from, _ grid.NodeID, frame []byte) []byte {
-		at := bytes.Index(frame, wire.Fixed([]byte("dx"), 0))
-		if from != m.id || grid.FrameKind(frame[0]) != grid.FramePage || at < 0 {
+		if from != m.id {
 			return frame
 		}
-		// A checksum of the page's head and its pairs comes first, and shows where the one ends.
-		sum := func(frame []byte, pairs int) []byte {
-			return wire.Fixed(nil, xxh3.HashSeed(frame[pairs:], xxh3.Hash(frame[9:pairs])))
-		}
-		for pairs := 9; pairs < at; pairs++ {
-			if bytes.HasPrefix(frame[1:], sum(frame, pairs)) {
-				frame = slices.Clone(frame)
-				frame[at+2] = 1
-				copy(frame[1:], sum(frame, pairs))
-				break
-			}
-		}
-		return frame
+		return withStrayValue(frame)
 	})
+}
+
+// withStrayValue changes a frame if it is a page.
+func withStrayValue(frame []byte) []byte {
+	at := bytes.Index(frame, wire.Fixed([]byte("dx"), 0))
+	if grid.FrameKind(frame[0]) != grid.FramePage || at < 0 {
+		return frame
+	}
+	// A checksum of the page's head and its pairs comes first, and shows where the one ends.
+	sum := func(frame []byte, pairs int) []byte {
+		return wire.Fixed(nil, xxh3.HashSeed(frame[pairs:], xxh3.Hash(frame[9:pairs])))
+	}
+	for pairs := 9; pairs < at; pairs++ {
+		if bytes.HasPrefix(frame[1:], sum(frame, pairs)) {
+			frame = slices.Clone(frame)
+			frame[at+2] = 1
+			copy(frame[1:], sum(frame, pairs))
+			break
+		}
+	}
+	return frame
 }
 
 // misleadFetchers has some replicas of a move's destination take their pages from a replica of the source that has

@@ -309,6 +309,10 @@ func (s *simulation) meddle() {
 		s.survey()
 	case n < 40:
 		s.bounce(c, 2+s.Rand.IntN(3))
+	case n < 52:
+		s.stageSome()
+	case n < 56:
+		s.orderWave()
 	default:
 		s.order(s.drawOrder(), s.secondThoughts)
 	}

@@ -140,7 +140,7 @@ func (s *Summary) WriteCoverage(w io.Writer) error {
 	faults := aimedFaults()
 	fmt.Fprintf(table, "\nambushes: all (kinds of fault, of %d; the rarest)\n", len(faults))
 	fmt.Fprintln(table, "phase\tat the "+strings.Join(roles[:], "\tat the "))
-	for _, phase := range phases {
+	for _, phase := range allPhases {
 		fmt.Fprint(table, phase)
 		for _, role := range roles {
 			all, kinds, rarest := 0, 0, int(^uint(0)>>1)

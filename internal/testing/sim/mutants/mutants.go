@@ -269,7 +269,7 @@ var wideMutants = []mutant{
 		"	if false {",
 	}, {
 		"internal/statemachine/host/space.go",
-		"a.stage < sealed {",
+		"a.state < movestate.Prepared {",
 		"a.stage < verifying {",
 	}}},
 	{"lead-on-without-commits", []edit{{ // S6
