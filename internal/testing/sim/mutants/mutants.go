@@ -270,7 +270,7 @@ var wideMutants = []mutant{
 	}, {
 		"internal/statemachine/host/space.go",
 		"a.state < movestate.Prepared {",
-		"a.stage < verifying {",
+		"a.state < movestate.Verifying {",
 	}}},
 	{"lead-on-without-commits", []edit{{ // S6
 		"internal/replica/consensus/election.go",
