@@ -136,15 +136,14 @@ func (s *simulation) overhearControl(to grid.GroupID, message *control.Message) 
 	case *control.Message_Begun:
 		s.sight(m.Begun.Move, phaseBegun)
 	case *control.Message_Expect:
+		s.sightFinishing(m.Expect.Move, m.Expect.Staged)
 		if s.sight(m.Expect.Move, phaseExpect) {
 			s.watch.copying = append(s.watch.copying, s.watch.moves[m.Expect.Move])
 		}
 	case *control.Message_Ready:
 		s.sight(m.Ready.Move, [...]string{phaseNear, phaseCopied, phaseChecked, phaseStaged}[m.Ready.Stage])
 	case *control.Message_Pace:
-		if seen := s.watch.moves[m.Pace.Move]; seen != nil && seen.staged && !m.Pace.Staged {
-			s.sight(seen.move, phaseFinishing)
-		}
+		s.sightFinishing(m.Pace.Move, m.Pace.Staged)
 	case *control.Message_Mirror:
 		if s.sight(m.Mirror.Move, phaseMirroring) && m.Mirror.NoCopy {
 			s.watch.moves[m.Mirror.Move].inLog = true
@@ -172,6 +171,12 @@ func (s *simulation) overhearControl(to grid.GroupID, message *control.Message) 
 	}
 }
 
+func (s *simulation) sightFinishing(move uint64, stillStaged bool) {
+	if m := s.watch.moves[move]; m != nil && m.staged && !stillStaged {
+		s.sight(move, phaseFinishing)
+	}
+}
+
 func (w *watch) awaitNoFetch(move uint64) {
 	w.copying = slices.DeleteFunc(w.copying, func(m *sighting) bool { return m.move == move })
 }
@@ -181,6 +186,9 @@ func (s *simulation) sight(move uint64, phase string) bool {
 	m := s.watch.moves[move]
 	if m == nil || slices.Contains(m.phases, phase) {
 		return false
+	}
+	if phase == phaseMirroring && m.staged && !slices.Contains(m.phases, phaseFinishing) {
+		s.fail("move %d is only staged, and its mirror has started", move)
 	}
 	m.phases = append(m.phases, phase)
 	s.say("move %d: %s", move, phase)

@@ -135,12 +135,12 @@ func TestAStagedCopyIsTheFirstThingThatAFullDiskGivesUp(t *testing.T) {
 				services, members := s.deployOn(0, 1), s.groups[end].members
 				s.hoard(services[0], 8)
 				id := s.stage(services[0], 1)
-				members[0].fill(crampedReserve*3/4, 32)
+				members[0].fill(crampedReserve*7/4, 32)
 				if s.pass(5 * time.Second); end == 1 {
 					s.expect(!members[0].disk.HasCopy(id) && members[1].disk.HasCopy(id), "just the disk that is low should have erased its copy")
 				}
 				s.expect(s.stateOf(id).Ready, "a minority has ended the move")
-				members[1].fill(crampedReserve*3/4, 32)
+				members[1].fill(crampedReserve*7/4, 32)
 				reason := s.expectAborted(id).AbortReason
 				s.expect(strings.Contains(reason, "low on space"), "the reason is %q", reason)
 				s.expect(s.outcomeOf(s.ask(services[end], hoard)).status == grid.Replied, "services may no longer grow")
@@ -159,7 +159,8 @@ func TestAStagedCopyThatIsLostOrDamagedIsFetchedAgainBeforeTheOrder(t *testing.T
 		s.awaitCalls()
 		id := s.stage(mover, 1)
 		for _, m := range s.groups[1].members {
-			m.disk.DamageCopy(id, simdisk.Footer)
+			m.excused = true
+			m.damageLiveCopy(id)
 		}
 		fetched := s.countPages()
 		s.await(3*waitLimit, func() string { return unless(*fetched > 3<<20, "the damage has not been found") })

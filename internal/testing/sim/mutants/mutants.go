@@ -52,6 +52,16 @@ var mutants = []mutant{
 		"	h.adopt(a.service)\n",
 		"	var ids []sessionID\n	for id := range a.service.sessions.rows.all {\n		ids = append(ids, id)\n	}\n	for _, id := range ids {\n		a.service.sessions.remove(a.service, id)\n	}\n	h.adopt(a.service)\n",
 	}}},
+	{"mirror-a-staged-move", []edit{{
+		"internal/statemachine/host/staged.go",
+		"control.Ready_STAGED",
+		"control.Ready_NEAR",
+	}}},
+	{"count-a-replaced-pair-in-a-copys-sum", []edit{{
+		"internal/storage/store/readback.go",
+		"Sum{}.Minus(in.replaced)",
+		"Sum{}",
+	}}},
 	{"leave-timers-behind", []edit{{
 		"internal/statemachine/host/arrival.go",
 		"	h.adopt(a.service)\n",
