@@ -7,7 +7,7 @@ from that service for minutes, also after the token had been revoked.
 
 **The fix.** 32 bits of a session's id are now a hash of its subject alone, and a gateway lends a session only to the subject that it was made for. A session's record
 says what its outcomes take. The limits are as they were, but a subject that holds under an eighth of the service's sessions, or of its outcomes, may go beyond them
-(`host/subjects.go`). So a service with one busy client loses nothing. The sums by subject are worked out when a service first reaches a limit.
+(`host/sessions/subjects.go`). So a service with one busy client loses nothing. The sums by subject are worked out when a service first reaches a limit.
 
 A gateway keeps a call that was told `Busy` at the head of its service's queue, where it would shut others out just the same. So this refusal has a status of its own,
 `OverShare`. It ends the call with `busy` at once if other subjects are calling the service through that gateway, and is otherwise tried again as before.

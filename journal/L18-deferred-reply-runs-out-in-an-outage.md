@@ -44,7 +44,7 @@ There are two new kinds of message: the protocol's version, and `entryFormat`.
 **Attacked again.** No way was found to keep a forgotten reply from ending, short of an outage that lasts. Two ways to end one by faults were made into tests.
 
 *An outcome in a group that its caller has left.* If that group was down, the callee saw nothing amiss, and the time ran out. Now a service with tickets asks its callees once, at its first pulse after a move, for
-[their copies](../internal/statemachine/host/given.go) of the outcomes that it lacks (`recall`). That is an inquiry with no number, which settles nothing. So the reply is given during the outage
+[their copies](../internal/statemachine/host/calls/retained.go) of the outcomes that it lacks (`recall`). That is an inquiry with no number, which settles nothing. So the reply is given during the outage
 (`TestADeferredReplyOutlastsAnOutageOfAGroupThatItsServiceHasLeft`, `TestAskingForCopiesSettlesNoCall`). Outcomes that are on their way just then are sent twice. It changes `savedFormat`, `entryFormat` and the protocol's version.
 
 *That didn't help* if the callee had no copy, if the callee's group didn't hear the registry and so went on answering by the old route, or if it was the callee that had left the group which is down. The time now stands still in all three.
@@ -86,7 +86,7 @@ With pulses at random points, word of an outage went up a chain of nine. On real
 ## A time of the service's own
 
 **The problem.** Whenever the platform ends a call, it guesses that the service has forgotten it. No measure of time makes that guess always right. So the service gets the last word:
-`defer_until` names a time and a handler, and only that handler ends the call ([`host/timeouts.go`](../internal/statemachine/host/timeouts.go)). It then doesn't matter what counted toward the time.
+`defer_until` names a time and a handler, and only that handler ends the call ([`host/timers.go`](../internal/statemachine/host/timers.go)). It then doesn't matter what counted toward the time.
 
 | option | |
 |---|---|

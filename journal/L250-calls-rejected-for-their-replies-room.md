@@ -6,13 +6,13 @@ With no fault at all, a move that slowed such a caller had 3 to 26 of 170 reject
 **The cause.** Large replies must not pile up on a stream or in a mailbox, so `Reply` stopped the handler. A timer or an outcome was then tried again, but a call had the reject as its outcome.
 A call whose handler gave a reply that had been put off got `ErrNoRoom`, and either passed that on or lost the reply.
 
-**The fix** ([`host/aside.go`](../internal/statemachine/host/aside.go)). Such a call is undone, as after a trial, and set aside until there is room. Its caller's later calls, and the inquiries that would give them up as lost, join its line.
+**The fix** ([`host/postponed.go`](../internal/statemachine/host/postponed.go)). Such a call is undone, as after a trial, and set aside until there is room. Its caller's later calls, and the inquiries that would give them up as lost, join its line.
 All else goes on, and lines don't count against the share by which the service's clients are refused and its other callers told to stop. A client's call that would give a service such a reply is told `busy`, and may be sent again.
 Room never waits for a call, so there is no circle. For that, a caller in the same group is now judged by its outcomes alone: two services whose mailboxes were full of each other's calls would have waited for ever.
 
 Having the whole callee sit out its turns was simpler, but one group's outage would stop services on all the others. Letting the replies wait on the disk would let a megabyte of calls take all of it.
 
-**The tests** are in `host/aside_test.go`: an outage with small calls and with more large ones than memory holds, an inquiry, a freeze, two services that flood each other, and a call that brings a deferred reply.
+**The tests** are in `host/postponed_test.go`: an outage with small calls and with more large ones than memory holds, an inquiry, a freeze, two services that flood each other, and a call that brings a deferred reply.
 `TestLargeRepliesDoNotPileUpInAMailbox` and `TestACallerWithNoRoomIsGivenNoLargeReplyForAWhile` used to allow or demand the rejects, and now demand replies within the same bounds. The twins and the simulation have lost their excuse for them.
 On real processes all 150 calls got replies in 4 runs of 4, and all of 300 with and without a move.
 

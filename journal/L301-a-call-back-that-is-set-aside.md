@@ -5,13 +5,13 @@ All groups were up. After 2 minutes the client was told `no_reply`. It was shown
 
 **The cause.** A service's own lines stop the time of its own tickets, and a group that is down stops that of all ([L251](L251-a-call-back-through-an-outage.md)). But `holdsUp` didn't look at lines, so the roll call didn't hear of this one.
 
-**The fix** (`waitsLongInLine`, in [`host/aside.go`](../internal/statemachine/host/aside.go)). A group answers the roll while some call has been in a line for over a second. A line marks the messages that it has, with the time, and marks anew when those have gone. So no message needs a time of its own.
+**The fix** (`waitsLongInLine`, in [`host/postponed.go`](../internal/statemachine/host/postponed.go)). A group answers the roll while some call has been in a line for over a second. A line marks the messages that it has, with the time, and marks anew when those have gone. So no message needs a time of its own.
 
 Reporting any line would stop the time for lines in which nobody waits long. Reporting only a line whose *first* call has waited long would miss the case that a real grid can have: a long line that moves.
 
 It had a sibling: the call back may be made by a timer or an outcome that is stopped, and tried again, for the same want of room. A group now answers while it has one of those too (`TestADeferredReplyWaitsForAHandlerThatLacksRoomElsewhere`).
 
-**The tests** are in `host/aside_test.go`. `TestADeferredReplyWaitsForACallThatIsSetAsideElsewhere` has a line that stands, and `TestADeferredReplyWaitsForACallInALongLineThatMoves` one that moves, with restarts and early calls.
+**The tests** are in `host/postponed_test.go`. `TestADeferredReplyWaitsForACallThatIsSetAsideElsewhere` has a line that stands, and `TestADeferredReplyWaitsForACallInALongLineThatMoves` one that moves, with restarts and early calls.
 `TestAForgottenReplyEndsBesideALineInWhichNoCallWaitsLong` and `TestAForgottenReplyEndsOnceALongLineHasGone` hold the other side.
 
 **What it costs.** A service that keeps its line long keeps every forgotten reply in the grid from ending: [S400](S400-a-long-line-keeps-forgotten-replies.md). A wait in a line of under a second or two still counts, as short pauses do ([L18](L18-deferred-reply-runs-out-in-an-outage.md)).

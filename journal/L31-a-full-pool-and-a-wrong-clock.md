@@ -9,11 +9,11 @@ and that share is 0 once neighbours have filled it, though the service still has
 **The fix.** It is short when its sessions take half of what it may really have (`shortOfSessions`, in `host/sweep.go`).
 
 **A service that is truly short** must forget or refuse, and after 12 hours any service takes a wrong time for the true one (P11's W13). What shut out fresh calls was that forgetting a session raised
-one watermark for all. Now a forgotten session leaves a *mark* in the service's space: its name and its newest stamp, 51 bytes on disk and none in memory ([`host/shelf.go`](../internal/statemachine/host/shelf.go)). A mark
+one watermark for all. Now a forgotten session leaves a *mark* in the service's space: its name and its newest stamp, 51 bytes on disk and none in memory ([`host/sessions/history.go`](../internal/statemachine/host/sessions/history.go)). A mark
 stops only its own session. A call that is told `expired` for its age leaves one too. The watermark rises only when a mark has to go for its room, lowest stamp first, or when the service is deleted.
 
 **More sessions than there is room for marks.** That is 16 MiB, or over 300,000 sessions that ended while the time was wrong; on nearly full disks it is 16 KiB. The watermark then refused every call until the wrong time had come.
-It is now a set of spans ([`host/stamps.go`](../internal/statemachine/host/stamps.go)). A service notes each stamp that it is sent, in at most 24 spans. When a mark has to go, the stamps that it has *seen* up to that one are forgotten, and not all
+It is now a set of spans ([`host/sessions/stamps.go`](../internal/statemachine/host/sessions/stamps.go)). A service notes each stamp that it is sent, in at most 24 spans. When a mark has to go, the stamps that it has *seen* up to that one are forgotten, and not all
 lower ones. So the gap that a jump leaves stays open, even if one session spans it. With too many spans a gap is closed, which only refuses more. That is the one that is shortest for its distance from the wall time: the true time
 can only be in the gap of a jump that is longer than the time since. Clients that scatter stamps all over that gap can still close it, and then the service refuses what it did before.
 

@@ -5,7 +5,7 @@ its 600 repeating timers. Nobody was told.
 
 **The cause.** The host took the timer or the unanswered call away before it ran the handler, and put it back only on full disks.
 
-**The fix** ([`host/failures.go`](../internal/statemachine/host/failures.go)). A run now has a verdict. Only success or the handler's own reject ends a timer or an outcome.
+**The fix** ([`host/retries.go`](../internal/statemachine/host/retries.go)). A run now has a verdict. Only success or the handler's own reject ends a timer or an outcome.
 
 - A reject that follows `ErrNoRoom` is not the handler's own: `return c.Call(...)` is the usual way to write it, and neighbours can cause it.
 - The SDK traps on a timer or an outcome whose handler it doesn't know, so an upgrade that renames one loses nothing. A module that was built with an

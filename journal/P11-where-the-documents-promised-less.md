@@ -20,14 +20,14 @@ Only taking deferred replies out of the API would end it.
 
 **W5.** A client that is cut off looks like one that has gone for good, and a client need never say that it has its outcome. On finite disks a service must in the end forget such outcomes, or refuse all new calls.
 So some bound stays, and `expired` is true: the call doesn't run again, and its effects stay. But the bound is now one of space. After its 5 minutes an outcome goes to a shelf on disk
-([`host/shelf.go`](../internal/statemachine/host/shelf.go)), under its call's stamp, session and number. It no longer counts against new calls there, and outlasts its session. The oldest go when a service has 16 MiB of them, and
+([`host/sessions/history.go`](../internal/statemachine/host/sessions/history.go)), under its call's stamp, session and number. It no longer counts against new calls there, and outlasts its session. The oldest go when a service has 16 MiB of them, and
 nearly all when the disks are low or the service is deleted. An outcome now names its call's stamp, so a late resend is never given that of a later session with the same name.
 Tests: `TestAClientThatWasCutOffForLongStillGetsItsOutcome`, `TestAShelvedOutcomeMovesWithItsService`, and in `host` `TestAnUnacknowledgedOutcomeStaysUntilItsRoomIsNeeded` and
 `TestALateResendIsNotTakenForACallOfTheNextSessionWithItsName`. It costs 9 bytes for each outcome, a second write of one that is never acknowledged, and up to 16 MiB more to store and to move (`entryFormat`, `savedFormat`).
 
 **W6.** A resend to a deleted service of a dead group is now told `expired`, not "deleted" ([L22](L22-resend-to-a-lost-service.md)), and an outcome that still exists is waited for ([L15](L15-real-outcomes-became-lost.md)).
 `Lost` now takes the destruction of a whole group. If that owned the callee, nothing is left that knows the outcome, and no fix is possible. If it was only passing the outcome on, the callee now has a copy, which it sends
-when the caller inquires ([`host/given.go`](../internal/statemachine/host/given.go)). Each call says up to which number its caller has had all outcomes, so most copies go before they reach the disk.
+when the caller inquires ([`host/calls/retained.go`](../internal/statemachine/host/calls/retained.go)). Each call says up to which number its caller has had all outcomes, so most copies go before they reach the disk.
 Tests: `TestAnOutcomeOutlivesTheGroupThatWasToPassItOn`, and in `host` `TestACalleeKeepsAnOutcomeUntilItsCallerHasIt` and `TestACallSaysWhichOutcomesItsCallerHasHad`.
 With handlers that do nothing, a call between two services took 2.1 to 2.3 µs of CPU in place of 0.8 to 1.3 (three runs each, on a busy machine). Copies move with their service, and go through its mirror. Calls have a new field
 (the protocol's version, `entryFormat`, `savedFormat`).

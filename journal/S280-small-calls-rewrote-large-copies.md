@@ -6,7 +6,7 @@ until it was given space. Nothing was lost.
 **The cause.** A callee asks its caller which outcomes it lacks ([P11](P11-where-the-documents-promised-less.md), W6). The places of its copies have no gaps, so each copy that was still needed was written anew at the back.
 There it counted as not yet asked about, so on full disks the next outcome asked again.
 
-**The fix.** A copy that is needed stays where it is ([`host/given.go`](../internal/statemachine/host/given.go)). One that isn't goes from the front or the back, or the last copy takes its place. So an answer writes at most one copy for each that it drops.
+**The fix.** A copy that is needed stays where it is ([`host/calls/retained.go`](../internal/statemachine/host/calls/retained.go)). One that isn't goes from the front or the back, or the last copy takes its place. So an answer writes at most one copy for each that it drops.
 On full disks no copy of over 8 KiB is moved into a smaller one's place: that one waits for a later answer. Only counting the moved copies as asked was not built, since every tenth call would still have rewritten them all.
 
 **The test.** `TestSmallCallsOnFullDisksDoNotRewriteTheCopiesThatTheirCallerLacks`, in `internal/statemachine/host`, counts the bytes that are written, and then asks for each copy. Under the tester's calls the state no longer grows, the reserve stays whole, and reads are answered.

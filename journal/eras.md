@@ -14,7 +14,7 @@ That page shows that nothing which a client chooses alone can help. So a call ne
 That clock is replicated, never goes back and moves with the service. And a session's record already stays for 10 minutes of it after the last call. So every forgotten call has an era that is 10 minutes old, and nothing has to be
 stored to know that. Sessions that were stored before there were eras need no conversion.
 
-**Why no call runs twice** ([`host/eras.go`](../internal/statemachine/host/eras.go)).
+**Why no call runs twice** ([`host/sessions/eras.go`](../internal/statemachine/host/sessions/eras.go)).
 
 1. Every attempt at a call has the same era. Only whoever made the identity gives it one, and gives it another only when every attempt has been refused. A gateway never adds one to a client's identity.
 2. A call runs only once its era has begun. One from the future is refused, whether it is made up or comes from the service that this one was exported from.

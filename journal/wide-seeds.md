@@ -93,7 +93,7 @@ L15's mutant also takes out the callees' copies of outcomes. With those in place
 
 Seed 3172 found a bug that two changes made together, before either was merged. A handler that was cut short put its caller's record back as it had been, though the copies of
 outcomes that this record names had been erased. They were erased again, so the service's digest was wrong for good, and no move of it could be verified.
-`internal/statemachine/host/given_test.go` has the case.
+`internal/statemachine/host/retained_test.go` has the case.
 
 About 3,700 wide seeds were run while the code changed, and none showed lost data or a wrong answer. At `a9434d1`, seeds 1 to 200 and 329 from 5,000 pass. One takes about 2 s.
 

@@ -12,29 +12,30 @@ import (
 
 // simulated are the packages whose bounds and timeouts belong in this one.
 var simulated = strings.Fields("gateway/router replica replica/consensus replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream " +
-	"statemachine/registry/moves statemachine/registry/moves/schedule statemachine/registry/placement statemachine/registry/record")
+	"statemachine/registry/moves statemachine/registry/moves/schedule statemachine/registry/placement statemachine/registry/record " +
+	"statemachine/host/budgets statemachine/host/calls statemachine/host/executor statemachine/host/record statemachine/host/sessions statemachine/host/tickets statemachine/host/timers")
 
 // fixed lists their numeric constants, and their functions with a duration or a size written out, by the reason
 // why no seed needs to change them.
 var fixed = map[string]string{
 	"backups': a space's name, a check of a request, or a hint": `machine.cutSpace replica.maxBackupPageBytes replica.splitBytes`,
-	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
-		host.eraLength host.outcomeKeyBytes host.savedFormat host.shelfKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
+	"a name, a version or part of a format": `consensus.learnerIDs sessions.Deferred host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
+		sessions.eraLength sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
 		host.shed host.spilledCall host.spilledOutcome host.spillSpace replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds moves.View replica.link replica.onLost replica.due replica.gatherObservations
 		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
-	"the size of a buffer":               `host.keptBufferBytes host.keptHitches host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
-	"it shapes only what is reported": `host.maxBlockedReported host.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
+	"the size of a buffer":               `host.keptBufferBytes host.keptHitches host.sharedMessageBytes host.savedPartBytes record.minSlots executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
+	"it shapes only what is reported": `host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.send
 		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
-	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.longestRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.stepWork host.calleeWork
-		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
-		host.gapsBefore host.gapsAfter host.maxTrials host.hopsPerGap host.leastToAsk host.momentsPerGap host.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
+	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.longestRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare budgets.StepWork host.calleeWork
+		budgets.OutcomeWork budgets.RecordWork budgets.ReviewWork budgets.ReadByteWork budgets.UndoByteWork budgets.WriteByteWork host.tolerance
+		host.gapsBefore host.gapsAfter host.maxTrials host.hopsPerGap calls.LeastToAsk host.momentsPerGap sessions.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
 		schedule.hotLoad schedule.muchBetter schedule.nextWaveAt moves.nearlyCopied registry.addressShare registry.moduleShare placement.BudgetShare transfer.caching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
 		replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures replica.keptWeight replica.slowestLogShare`,
-	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.peerBytes host.sessionBytes host.ticketBytes
-		host.timerBytes host.callBytes host.keptReplyBytes replica.readBytes`,
+	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes
+		budgets.TimerBytes budgets.CallBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.rateStep transfer.firstRate transfer.catchUpBytesPerSecond replica.guessedSpeed`,
 	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.usualIntervals transfer.usualIntervalsWhileCopying transfer.staleIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,

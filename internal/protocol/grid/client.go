@@ -17,7 +17,7 @@ func (id SessionID) Subject() uint32 { return uint32(id[0] >> 32) }
 type AttemptID uint32
 
 // An Era is a rising number that a service gives its clients, and that they put in the identities of later calls. It proves that
-// such a call is too new to have run and been forgotten, whatever its stamp says: see host/eras.go. 0 is none.
+// such a call is too new to have run and been forgotten, whatever its stamp says: see host/sessions/eras.go. 0 is none.
 type Era uint64
 
 // A ClientCall is one attempt at a call from outside. Unlike a call between services it is in no group's

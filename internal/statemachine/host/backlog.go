@@ -133,7 +133,7 @@ func (h *Host) dropLapsedNotices() {
 func (h *Host) unansweredPool() admission.Pool {
 	pool := admission.Pool{Size: h.limits.UnansweredCalls.Get(), Reserve: h.limits.ReserveCalls.Get()}
 	for _, w := range h.shards {
-		pool.Used += w.unanswered
+		pool.Used += w.ledger.Unanswered
 	}
 	return pool
 }
@@ -158,7 +158,7 @@ const calleeWork = sandbox.FuelPerMicrosecond / 64
 // be long in coming, while other services keep it or its callees busy. So one client is let in after each LongestHold.
 func (s *service) holdsClients() bool {
 	h := s.shard.host
-	if pool := h.round.unanswered; pool.Admits(s.unanswered.calls, 0) || pool.Admits(s.backloggedCalls(), 0) {
+	if pool := h.round.unanswered; pool.Admits(s.outgoing.Unanswered().Calls, 0) || pool.Admits(s.backloggedCalls(), 0) {
 		return false
 	}
 	h.limits.UnansweredCalls.Use()
@@ -170,13 +170,13 @@ func (s *service) holdsClients() bool {
 func (s *service) backloggedCalls() (n int) {
 	h := s.shard.host
 	if s.longWait() > 0 {
-		return s.unanswered.calls
+		return s.outgoing.Unanswered().Calls
 	}
 	if len(h.noticed) > 0 {
-		s.debt += int64(s.callees.len()) * calleeWork
-		for id, c := range s.callees.rows.all {
+		s.debt += int64(s.outgoing.CalleeCount()) * calleeWork
+		for id, c := range s.outgoing.Callees {
 			if h.rows[id].backlogged() {
-				n += c.calls
+				n += c.Calls
 			}
 		}
 	}

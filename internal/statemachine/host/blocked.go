@@ -47,8 +47,8 @@ func (h *Host) sampleBlocked(period time.Duration, groupRan bool) {
 	}
 	for s := range h.services {
 		switch {
-		case s.kept.len() > 0 && !h.disk.usage().Allows(diskspace.Write):
-			add(s.id, control.BlockedService_DISK_FULL, s.kept.len())
+		case s.retries.Len() > 0 && !h.disk.usage().Allows(diskspace.Write):
+			add(s.id, control.BlockedService_DISK_FULL, s.retries.Len())
 		case s.meter.fuel > 0:
 		case s.frozen():
 			add(s.id, control.BlockedService_FROZEN, int(s.waiting()))

@@ -39,7 +39,7 @@ func TestWhatAllGroupsHoldThroughAnOutageIsNotShed(t *testing.T) {
 			g.client(n+1, g.now, "spray")
 			g.wait(100 * time.Millisecond)
 		}
-		held := g.host.rows[a].service.unanswered.calls
+		held := g.host.rows[a].service.outgoing.Unanswered().Calls
 
 		g.host.rows[b].service.restUntil = grid.Never
 		m := grid.Message{Kind: grid.KindCall, To: b, Epoch: 1, From: far, Method: []byte("set"), Body: body}
@@ -121,11 +121,10 @@ func TestOneSubjectLeavesRoomInAServiceForAnother(t *testing.T) {
 		for _, wait := range []time.Duration{0, 6 * time.Minute, time.Hour} {
 			g.wait(wait)
 			g.settle()
-			kept := fmt.Sprint(*g.host.rows[a].service.subjects)
+			kept := fmt.Sprint(g.host.rows[a].service.sessions.Holdings())
 			g.restart()
-			g.host.rows[a].service.holdingOf(sessionID{})
-			g.expect(*g.host.rows[a].service.subjects, kept)
+			g.expect(fmt.Sprint(g.host.rows[a].service.sessions.Holdings()), kept)
 		}
-		g.expect(g.host.rows[a].service.subjects.total, "{0 0}")
+		g.expect(fmt.Sprint(g.host.rows[a].service.sessions.Holdings()), "map[] {0 0}")
 	}
 }

@@ -13,7 +13,7 @@ import (
 // The time of the threads that run calls is charged to the service that causes it, in fuel. Charges decide the order of
 // turns, and so outcomes, so they are the same on all replicas. There are three parts to it:
 //
-//  1. Prices. A handler pays the sandbox's. What the host does for a service beside that is charged here, by counts and
+//  1. Prices. A handler pays the sandbox's. What the host does for a service beside that is charged to its ledger (package budgets), by counts and
 //     sizes that are replicated, and is cut into steps of about TaskWork.
 //  2. Overtime. No price can say whether a key is in this replica's cache, or a guest's code in the processor's. So each
 //     step is timed. If a service takes far longer than it is charged, the leader logs that. The service then
@@ -21,17 +21,6 @@ import (
 //  3. Long steps. A handler can't be interrupted. So a service that has had a long step counts as slow for a while, only
 //     one shard runs slow services in a round, and none does until the entries have made up for the last overrun. Others
 //     may be as long, so meanwhile they run on trial (trials.go).
-
-// The prices of the host's work, in fuel.
-const (
-	stepWork      = 1 * sandbox.FuelPerMicrosecond  // each message, beside its handler
-	outcomeWork   = 1 * sandbox.FuelPerMicrosecond  // reading or dropping a saved outcome
-	recordWork    = 2 * sandbox.FuelPerMicrosecond  // making a record that lasts, or ending or copying one
-	reviewWork    = sandbox.FuelPerMicrosecond / 16 // looking at a record
-	readByteWork  = 2
-	undoByteWork  = 4  // of a value that a handler replaces: it is read, summed, kept, and maybe put back
-	writeByteWork = 10 // that is stored or sent
-)
 
 // fuel returns the fuel that stands for this much of handlers' time.
 func fuel(d time.Duration) int64 { return d.Microseconds() * sandbox.FuelPerMicrosecond }
@@ -41,19 +30,13 @@ func timeOf(fuel int64) time.Duration {
 	return time.Duration(fuel / (sandbox.FuelPerMicrosecond / int64(time.Microsecond)))
 }
 
-// charge adds to the cost of the step at hand. Nothing that differs between replicas may go into it.
-func (w *shard) charge(work, byteWork int) { w.charged += int64(work + byteWork) }
-
-// tasksDone reports whether the step at hand should leave the rest of its housekeeping to a later one.
-func (w *shard) tasksDone() bool { return w.limits.TaskWork.Reached(timeOf(w.charged)) }
-
 // A conduct is what the group remembers of the time that a service has taken. It doesn't move with the service.
 type conduct struct {
 	slowUntil grid.Time // it has had a long step
 	restUntil grid.Time // it has held up the group
 	factor    int64     // that its charges were multiplied by at factorAt, or 0
 	factorAt  grid.Time
-	writtenBy grid.Time // when its recent writes will have been paid for: see chargeWrite
+	writtenBy grid.Time // when its recent writes will have been paid for: see ChargeWrite
 	trials    int       // that have been cut short: see trials.go
 }
 
@@ -66,10 +49,10 @@ func readConduct(r *wire.Reader) conduct {
 	return conduct{grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint()), int(min(r.Uint(), maxTrials))}
 }
 
-// chargeWrite accounts for the disk's time. When a replica has too much unwritten state, it applies no entry until a
+// ChargeWrite accounts for the disk's time. When a replica has too much unwritten state, it applies no entry until a
 // checkpoint has been written, and every service waits. So the leader logs that its store is behind before that, and the
 // services that have lately written most wait instead. At other times this charge has no effect.
-func (s *service) chargeWrite(bytes int) {
+func (s *service) ChargeWrite(bytes int) {
 	now, l := s.shard.env.Now, s.shard.limits
 	s.writtenBy = min(max(s.writtenBy, now).Add(l.KiBWriteTime.Get()*time.Duration(bytes)>>10), now.Add(writeMemory*l.WriteBurst.Get()))
 }

@@ -13,6 +13,9 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/sessions"
+	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
@@ -58,28 +61,19 @@ func (g *bench) atMost(what string, got, most int) {
 }
 
 func TestReplacedValuesAreChargedThoughTheHandlerRejects(t *testing.T) {
-	charged := func(read bool, transcript []byte) (time.Duration, []byte) {
-		g := newBench(t)
-		g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
-			return h.Put([]byte("k"), make([]byte, sandbox.MaxValue))
-		}
-		g.client(1, g.now, "put")
-		g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
-			_ = h.Delete([]byte("k"))
-			return sandbox.Reject("no")
-		}
-		if g.host.Record(); read {
-			g.host.Read(transcript)
-		}
-		before := g.host.Work()
-		g.expect(g.client(2, g.now, "undo"), "2 rejected no")
-		transcript, err := g.host.Transcribed()
-		g.expect(err, "<nil>")
-		return g.host.Work() - before, transcript
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
+		return h.Put([]byte("k"), make([]byte, sandbox.MaxValue))
 	}
-	ran, transcript := charged(false, nil)
-	if read, _ := charged(true, transcript); ran < timeOf(sandbox.MaxValue*undoByteWork) || read != ran {
-		t.Fatalf("it was charged %v where it ran, and %v where its transcript was read", ran, read)
+	g.client(1, g.now, "put")
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
+		_ = h.Delete([]byte("k"))
+		return sandbox.Reject("no")
+	}
+	before := g.host.Work()
+	g.expect(g.client(2, g.now, "undo"), "2 rejected no")
+	if ran := g.host.Work() - before; ran < timeOf(sandbox.MaxValue*budgets.UndoByteWork) {
+		t.Fatalf("it was charged %v", ran)
 	}
 }
 
@@ -103,15 +97,15 @@ func TestOneAcknowledgementDropsOutcomesInSteps(t *testing.T) {
 	s := g.host.rows[a].service
 	g.calls(calls, inOneSession)
 	g.drain(func() { g.atMost("bytes held in memory", s.shard.heldBytes, defaults.Host.HeldOutcomesBytes.Get()+200) })
-	if len(s.outcomes) == calls || g.store.Dirty() == 0 {
+	if s.sessions.UnsavedOutcomes() == calls || g.store.Dirty() == 0 {
 		t.Fatal("outcomes wait in memory, where nothing counts them toward a checkpoint")
 	}
 	for number, dropped := uint64(calls), uint64(0); dropped < calls; number++ {
 		g.calls(1, func(_ uint64, c *grid.ClientCall) { c.Number, c.Received = number+1, number })
 		g.drain(nil)
-		known, _ := s.sessions.get(sessionID{})
-		g.atMost("outcomes dropped in one step", int(known.dropped-dropped), int(defaults.Host.TaskWork.Get()/timeOf(outcomeWork)))
-		dropped = known.dropped
+		known, _ := s.sessions.Get(sessions.ID{})
+		g.atMost("outcomes dropped in one step", int(known.Dropped-dropped), int(defaults.Host.TaskWork.Get()/timeOf(budgets.OutcomeWork)))
+		dropped = known.Dropped
 	}
 }
 
@@ -130,11 +124,17 @@ func TestDeferredRepliesStopAtTheLimitOfSavedOutcomes(t *testing.T) {
 	}
 	g.expect(g.client(1, g.now, "defer"), "")
 	// A reply is put off only if there is room for a small one to each, within as much again as may be saved.
-	s.clientTickets = int(defaults.Host.MaxSavedBytes.Get()) / defaults.Host.SmallReplyBytes.Get()
+	others := tickets.ID(int(defaults.Host.MaxSavedBytes.Get())/defaults.Host.SmallReplyBytes.Get() - 1)
+	for id := range others {
+		s.tickets.Add(100+id, tickets.Ticket{Deadline: grid.Never}, false)
+	}
 	g.expect(g.client(2, g.now, "defer"), "2 rejected "+errTickets.Error())
-	s.clientTickets, s.savedBytes = 1, defaults.Host.MaxSavedBytes.Get()
+	for id := range others {
+		s.tickets.Take(100 + id)
+	}
+	s.SavedBytes = defaults.Host.MaxSavedBytes.Get()
 	g.expect(g.client(3, g.now, "defer"), "3 busy")
-	s.savedBytes = 2 * defaults.Host.MaxSavedBytes.Get()
+	s.SavedBytes = 2 * defaults.Host.MaxSavedBytes.Get()
 	g.stream(1, call(a, 1, 0, "reply"))
 	g.expect(fmt.Sprint(refusals, " ", g.told()), "1 1 replied small")
 }
@@ -149,12 +149,12 @@ func TestManyRecordsAreSavedAndExpiredInSteps(t *testing.T) {
 	}
 	s := g.host.rows[a].service
 	g.calls(calls, nil)
-	g.drain(func() { g.atMost("unsaved records", s.unsavedRecords, defaults.Host.MaxUnsavedRecords.Get()) })
-	left := s.tickets.len()
+	g.drain(func() { g.atMost("unsaved records", s.records.Unsaved, defaults.Host.MaxUnsavedRecords.Get()) })
+	left := s.tickets.Len()
 	g.expect(left, fmt.Sprint(calls))
 	inSteps := func() {
-		g.atMost("replies expired in one entry", left-s.tickets.len(), defaults.Host.SweepItems.Get())
-		left = s.tickets.len()
+		g.atMost("replies expired in one entry", left-s.tickets.Len(), defaults.Host.SweepItems.Get())
+		left = s.tickets.Len()
 	}
 	for end := g.now.Add(defaults.Client.MaxReplyWait.Get() + time.Minute); g.now < end; {
 		g.now = min(g.now.Add(time.Second), s.nextPulse())
@@ -183,7 +183,7 @@ func TestAServiceWithManyRecordsIsDeletedInStepsThroughARestart(t *testing.T) {
 		sum = sum.Plus(store.SumOf(key, value))
 		return true
 	})
-	g.expect(fmt.Sprint(sum, s.sessions.len(), len(g.store.ScanPage(old, nil, 100).Pairs)), fmt.Sprint(s.sum, calls, 0))
+	g.expect(fmt.Sprint(sum, s.sessions.Len(), len(g.store.ScanPage(old, nil, 100).Pairs)), fmt.Sprint(s.sum, calls, 0))
 }
 
 func TestSlowServicesRunOneAtATimeWithShortEntriesBetween(t *testing.T) {

@@ -81,7 +81,7 @@ type alarm struct{ steady, wall grid.Time }
 
 func (s *service) nextAlarm() (a alarm) {
 	due := min(s.sweepAt, s.nextPulse(), s.nextLook())
-	if at := min(s.nextTimer().at, s.nextKept().at); at != grid.Never {
+	if at := min(s.nextTimer(), s.nextRetry()); at != grid.Never {
 		wait := min(max(at.Sub(s.calendar), 0), grid.MaxSpan)
 		a.wall, due = at, min(due, s.clock.Add(wait+wait/(calendarSlack-1)+1))
 	}

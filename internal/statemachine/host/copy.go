@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
@@ -103,7 +104,7 @@ func (s *service) applyChanges(pairs []byte) {
 		} else {
 			st.Unset(s.space, key)
 		}
-		if len(key) > 0 && key[0] >= tagCallee {
+		if len(key) > 0 && key[0] >= record.TagCallee {
 			var sum store.Sum
 			if present {
 				sum = store.SumOf(key, value)

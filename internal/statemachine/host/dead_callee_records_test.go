@@ -42,7 +42,7 @@ func TestSmallCallsToAGroupThatIsDownDoNotStopTheirCallersOtherCalls(t *testing.
 		g.restart()
 		g.atMost("bytes of records", g.host.recordPool().Used, defaults.Host.RecordBytes.Get())
 		g.wait(time.Millisecond)
-		g.atMost("bytes of records that count against healthy calls", g.host.round.records.Used, defaults.Host.RecordBytes.Get()/16)
+		g.atMost("bytes of records that count against healthy calls", g.host.round.Records.Used, defaults.Host.RecordBytes.Get()/16)
 		g.answers = nil
 		g.clientOf(a, 2, 1, []byte("b"))
 		g.settle()

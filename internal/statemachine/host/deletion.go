@@ -1,12 +1,13 @@
 package host
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 )
@@ -17,7 +18,7 @@ import (
 // the service does nothing else meanwhile.
 //
 // The copy must fit on the disk. If its large outcomes don't, the service keeps its old space until they do, or have expired.
-// Its copies of outcomes (given.go) never expire, and a delete is how full disks get space back. So if those don't fit, the service is
+// Its copies of outcomes (calls/retained.go) never expire, and a delete is how full disks get space back. So if those don't fit, the service is
 // stripped first: what it keeps is only added up, and the rest is dropped from around it. It is buried when the copies fit, or have gone.
 type deletion struct {
 	from   []byte    // the next key to copy
@@ -27,9 +28,9 @@ type deletion struct {
 
 // unkept is all that scanKept leaves out, but for the head. A deleted service runs no handler and shelves nothing, so it never uses these keys.
 var unkept = []store.Range{
-	{From: []byte{tagBody}, To: []byte{tagBody + 1}},
-	{From: []byte{tagOverdue}, To: []byte{tagData + 1}},
-	{From: []byte{tagTimer}, To: []byte{tagTimeout + 1}},
+	{From: []byte{record.TagRetryBody}, To: []byte{record.TagRetryBody + 1}},
+	{From: []byte{record.TagOverdue}, To: []byte{record.TagData + 1}},
+	{From: []byte{record.TagTimer}, To: []byte{record.TagTimeout + 1}},
 }
 
 // bury begins to free a deleted service's data. Thousands may be deleted in one entry, so even the first page waits for a turn.
@@ -38,7 +39,7 @@ func (h *Host) bury(s *service) {
 	s.deleted = true
 	h.chargeBytes(s, -1)
 	s.updateTimes()
-	s.clearShelves()
+	s.sessions.ClearHistory()
 	h.beginDeletion(s)
 }
 
@@ -50,9 +51,9 @@ func (h *Host) beginDeletion(s *service) {
 		s.sweepAt = s.clock
 		return
 	}
-	s.deletion = &deletion{from: []byte{tagGiven}, strips: !s.shard.givenFit(s)}
+	s.deletion = &deletion{from: []byte{record.TagRetained}, strips: !s.shard.retainedFit(s)}
 	if !s.deletion.strips {
-		h.disk.written += s.largeBytes + s.givenBytes
+		h.disk.written += s.LargeBytes + s.retainedBytes
 	}
 	s.save()         // the records are copied from the store
 	s.unsaved = true // the entry at hand may yet change the head
@@ -60,15 +61,15 @@ func (h *Host) beginDeletion(s *service) {
 
 // mayBury reports whether the copy fits, or there is something to strip. The small outcomes always fit.
 func (w *shard) mayBury(s *service) bool {
-	return w.largeFit(s) && (!s.stripped || w.givenFit(s))
+	return w.largeFit(s) && (!s.stripped || w.retainedFit(s))
 }
 
 func (w *shard) largeFit(s *service) bool {
-	return s.largeBytes == 0 || w.host.disk.usage().Spare(diskspace.LargeReply)-w.written >= s.savedBytes
+	return s.LargeBytes == 0 || w.host.disk.usage().Spare(diskspace.LargeReply)-w.ledger.Written >= s.SavedBytes
 }
 
-func (w *shard) givenFit(s *service) bool {
-	return s.givenBytes == 0 || w.host.disk.usage().Spare(diskspace.SmallOutcome)-w.written >= s.savedBytes+s.givenBytes
+func (w *shard) retainedFit(s *service) bool {
+	return s.retainedBytes == 0 || w.host.disk.usage().Spare(diskspace.SmallOutcome)-w.ledger.Written >= s.SavedBytes+s.retainedBytes
 }
 
 // retryDeletion is part of a sweep, and returns when it wants the next.
@@ -98,7 +99,7 @@ func (h *Host) describeUnburied() []string {
 
 // buryPage takes a step of a deletion between rounds.
 func (h *Host) buryPage(s *service) {
-	s.shard.charged = 0
+	s.shard.ledger.Charged = 0
 	s.shard.buryPage(s)
 	h.merge(s.shard)
 }
@@ -108,14 +109,14 @@ func (w *shard) buryPage(s *service) {
 	var page, next []byte
 	var claimed int64
 	w.scanKept(s, b.from, func(key, value []byte) bool {
-		if len(page) > 0 && w.tasksDone() {
+		if len(page) > 0 && w.ledger.TasksDone() {
 			next = slices.Clone(key)
 			return false
 		}
-		w.charge(recordWork, len(value)*writeByteWork)
-		if key[0] == tagOutcome {
-			claimed += s.ifLarge(value)
-		} else if key[0] == tagGiven {
+		w.ledger.Charge(budgets.RecordWork, len(value)*budgets.WriteByteWork)
+		if key[0] == record.TagOutcome {
+			claimed += s.sessions.IfLarge(value)
+		} else if key[0] == record.TagRetained {
 			claimed += int64(len(key) + len(value))
 		}
 		page = wire.Bytes(wire.Bytes(page, key), value)
@@ -128,7 +129,7 @@ func (w *shard) buryPage(s *service) {
 		}
 	}
 	if !b.strips {
-		w.written += int64(len(page)) - claimed
+		w.ledger.Written += int64(len(page)) - claimed
 	}
 	if b.from = next; next != nil {
 		w.env.Note("deleted in pages")
@@ -142,10 +143,10 @@ func (w *shard) buryPage(s *service) {
 		s.space, s.storedHead, s.buried = deletedSpace(s), store.Sum{}, true
 	}
 	s.sum, s.data, s.deletion = b.sum.Plus(s.storedHead), store.Sum{}, nil
-	s.timers, s.timerOrder, s.timerBytes, s.timeouts, s.longCalls = records[timerName, timer]{}, nil, 0, 0, longCalls{}
-	s.kept, s.keptOrder, s.keptCharge, s.keptBytes, s.failedTimers = records[keptID, keptOutcome]{}, nil, 0, 0, 0
-	w.lackedRoom, s.lackedRoom = w.lackedRoom-s.lackedRoom, 0
-	s.chargeRecords(s.recordBytes())
+	s.timers.Clear()
+	s.retries.Clear()
+	s.tickets.ForgetTimeouts()
+	s.account.Settle()
 	s.sweepAt, s.unsaved = s.clock, true // which ends its deferred replies
 }
 
@@ -154,95 +155,23 @@ func (w *shard) buryPage(s *service) {
 // and finds each outcome by its session.
 func (w *shard) scanKept(s *service, from []byte, visit func(key, value []byte) bool) {
 	more := true
-	if from[0] == tagGiven {
-		more, from = w.scanGiven(s, from, visit), []byte{tagOutcome}
+	if from[0] == record.TagRetained {
+		more, from = s.incoming.ScanStored(from, visit), []byte{record.TagOutcome}
 	}
-	if more && from[0] == tagOutcome {
-		more, from = w.scanOutcomes(s, from, visit), []byte{tagCallee}
+	if more && from[0] == record.TagOutcome {
+		more, from = s.sessions.ScanOutcomes(from, visit), []byte{record.TagCallee}
 	}
-	for _, span := range [...][2]byte{{tagCallee, tagTimer}, {tagTicket, tagTicket + 1}} {
+	for _, span := range [...][2]byte{{record.TagCallee, record.TagTimer}, {record.TagTicket, record.TagTicket + 1}} {
 		if from[0] < span[0] {
 			from = span[:1]
 		}
 		if more {
 			w.store.Scan(s.space, from, span[1:], func(key, value []byte) bool {
-				more = key[0] == tagHead || visit(key, value)
+				more = key[0] == record.TagHead || visit(key, value)
 				return more
 			})
 		}
 	}
-}
-
-func (w *shard) callersWithCopies(s *service) (ids []callerID) {
-	w.charge(s.callers.len()*reviewWork, 0)
-	for id, c := range s.callers.rows.all {
-		if c.first < c.next {
-			ids = append(ids, id)
-		}
-	}
-	slices.Sort(ids)
-	return ids
-}
-
-// scanGiven reports whether it has visited them all.
-func (w *shard) scanGiven(s *service, from []byte, visit func(key, value []byte) bool) bool {
-	var first callerID
-	var start uint64
-	if len(from) > 1 {
-		first, start = callerID(binary.BigEndian.Uint32(from[1:])), binary.BigEndian.Uint64(from[5:])
-	}
-	for _, id := range w.callersWithCopies(s) {
-		c, _ := s.callers.get(id)
-		if id == first {
-			c.first = start
-		}
-		for place := c.first; place < c.next && id >= first; place++ {
-			key := w.givenKey(grid.ServiceID(id), place)
-			if value, _ := w.store.Get(s.space, key); !visit(key, value) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// scanOutcomes reports whether it has visited them all.
-func (w *shard) scanOutcomes(s *service, from []byte, visit func(key, value []byte) bool) bool {
-	var first clientCallID
-	if len(from) == outcomeKeyBytes {
-		r := wire.Read(from[1:])
-		first = clientCallID{readSessionID(&r), binary.BigEndian.Uint64(r.Rest())}
-	}
-	var key []byte
-	for start := first.session.appendKey(nil); start != nil; {
-		// A visit may not use the store, so the sessions are listed first.
-		var sessions []sessionID
-		at := start
-		start = nil
-		w.store.Scan(s.space, at, []byte{tagSession + 1}, func(key, _ []byte) bool {
-			if w.limits.SweepItems.Reached(len(sessions)) {
-				start = slices.Clone(key)
-				return false
-			}
-			r := wire.Read(key[1:])
-			sessions = append(sessions, readSessionID(&r))
-			return true
-		})
-		for _, id := range sessions {
-			known, _ := s.sessions.get(id)
-			next := clientCallID{id, known.dropped + 1}
-			if id == first.session {
-				next.number = max(next.number, first.number)
-			}
-			for ; next.number <= known.ran; next.number++ {
-				key = next.appendKey(key[:0])
-				if value, ok := w.store.Get(s.space, key); ok && !visit(key, value) {
-					return false
-				}
-			}
-		}
-	}
-	return true
 }
 
 func (b *deletion) append(to []byte) []byte {

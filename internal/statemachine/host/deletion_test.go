@@ -52,7 +52,7 @@ func TestReplicasAgreeWhenAMoveStripsADeletedService(t *testing.T) {
 			g.checkpoint()
 		}
 		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: 1, Destination: 1}}}).Encode())
-		g.expectGiven(200)
+		g.expectRetained(200)
 		g.expectShelvesCounted()
 		return fmt.Sprint(g.host.disk, g.host.rows[a].service.sum)
 	}
@@ -71,8 +71,8 @@ func TestServicesThatAreDeletedTogetherDoNotCountOnTheSameSpace(t *testing.T) {
 	g.drain(nil)
 	g.expect(g.host.disk.usage().Allows(diskspace.SmallOutcome), "true")
 	second := g.host.rows[b].service
-	g.expect(fmt.Sprint(g.host.rows[a].service.buried, second.buried, second.stripped, second.givenBytes > 2e6), "true false true true")
-	g.expectGiven(2000)
+	g.expect(fmt.Sprint(g.host.rows[a].service.buried, second.buried, second.stripped, second.retainedBytes > 2e6), "true false true true")
+	g.expectRetained(2000)
 }
 
 // At first there is room for the large replies of one service, or of none. The other gets it when the disks are measured again.

@@ -8,6 +8,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
 )
@@ -71,7 +72,7 @@ func (s *service) slowed() bool {
 
 // size is about that of the service's space. Unlike that, it is the same on all replicas at every index.
 func (s *service) size() int64 {
-	return s.data.Bytes + s.savedBytes + s.keptBytes + s.marks.bytes + s.overdueOutcomes.bytes + s.givenBytes
+	return s.data.Bytes + s.SavedBytes + s.retries.BodyBytes() + s.Watermarks.Bytes + s.Overdue.Bytes + s.retainedBytes
 }
 
 func (h *Host) onBegin(m *control.Begin) {
@@ -143,7 +144,7 @@ func (h *Host) startMirror(d *departure) (records int) {
 	d.offer.Mirrored = h.env.Index
 	d.mirror, d.mirroredAt, d.credit = &mirror{space: backlogSpace(d)}, h.env.Now, h.firstCredit()
 	message := &control.Mirror{Move: uint64(d.move), Start: h.describe(s.sum)}
-	records = 16 + s.callers.len() + s.sessions.len() + s.pending.len()
+	records = 16 + s.incoming.Len() + s.sessions.Len() + s.outgoing.Len()
 	if !d.offer.InRounds && !h.moves.SmallBytes.Exceeded(s.sum.Bytes) {
 		h.env.Store.Scan(s.space, nil, nil, func(key, value []byte) bool {
 			d.mirror.record(key, value, true)
@@ -310,7 +311,7 @@ func (h *Host) sendSeals(shared []*control.Frozen) {
 			seal := h.describe(d.service.sum)
 			seal.Digest = f.Digest
 			d.state.Enter(movestate.Sealed)
-			batch := &control.Changes{Move: f.Move, Through: h.env.Index, Seal: seal, RecordBytes: int64(d.service.recordBytes())}
+			batch := &control.Changes{Move: f.Move, Through: h.env.Index, Seal: seal, RecordBytes: int64(d.service.account.Total())}
 			h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Changes{Changes: batch}})
 		}
 	}
@@ -482,10 +483,7 @@ func (h *Host) depart(s *service) {
 	h.env.Note("source left")
 	d, r := s.leaving, &h.rows[s.id]
 	r.service = nil
-	s.shard.unanswered -= s.unanswered.calls
-	s.shard.lackedRoom -= s.lackedRoom
-	h.setAlarm(s, alarm{})
-	s.chargeRecords(0)
+	h.disown(s)
 	h.dropOriginals(d)
 	forward := func(message []byte) {
 		s.countMail(message, -1)
@@ -498,7 +496,7 @@ func (h *Host) depart(s *service) {
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
 		forward(s.early[key])
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), clientCallID.compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), sessions.CallID.Compare) {
 		for _, attempt := range s.endHold(id) {
 			forward(attempt)
 		}

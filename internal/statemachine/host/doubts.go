@@ -22,15 +22,15 @@ import (
 //
 // The same goes for a call that an early one waits for, if their caller was lost with the dead group, and so can't inquire.
 
-// A doubt is a call whose outcome is said to be lost. One with no number is for the calls that the second service made to the first.
-type doubt struct {
+// An inDoubtCall is one whose outcome is said to be lost. One with no number is for the calls that the second service made to the first.
+type inDoubtCall struct {
 	caller, callee grid.ServiceID
 	number         uint64
 	epoch          grid.Epoch // of the caller
 }
 
 type doubts struct {
-	all      []doubt
+	all      []inDoubtCall
 	flushing int  // how many of the first of those the flushes under way are for
 	second   bool // the flush under way is the second
 	// asked is empty until the registry has said whom it has asked. Some may have answered before that.
@@ -46,15 +46,15 @@ type owedFlush struct {
 
 // onLost takes a callee's word that an outcome is lost, or the result of the flushes.
 func (w *shard) onLost(s *service, m *grid.Message) int64 {
-	p, ok := s.pending.get(callNumber(m.Number))
+	p := s.outgoing.Find(m.Number)
 	epoch := w.host.rows[s.id].Epoch
 	if m.Kind == grid.KindLost && m.Number == 0 && m.CallersEpoch == epoch { // after a move they have come again, and been doubted again
 		w.env.Note("calls of a lost service dropped")
 		s.dropEarly(func(key earlyKey) bool { return key.from == m.From })
 	}
-	if ok && p.handler > 0 && !s.deleted && (m.Kind != grid.KindLost || m.CallersEpoch != epoch) {
+	if p != nil && p.Handler > 0 && !s.deleted && (m.Kind != grid.KindLost || m.CallersEpoch != epoch) {
 		w.env.Note("lost outcome doubted")
-		w.doubts = append(w.doubts, doubt{s.id, m.From, m.Number, epoch})
+		w.doubts = append(w.doubts, inDoubtCall{s.id, m.From, m.Number, epoch})
 		return 0
 	}
 	return w.onOutcome(s, &grid.Message{From: m.From, Number: m.Number, Status: grid.Lost, Body: []byte(reasonOutcomeLost)})
@@ -62,7 +62,7 @@ func (w *shard) onLost(s *service, m *grid.Message) int64 {
 
 // doubtCalls is for a caller with an early call.
 func (w *shard) doubtCalls(s *service, from grid.ServiceID) {
-	d := doubt{s.id, from, 0, w.host.rows[s.id].Epoch}
+	d := inDoubtCall{s.id, from, 0, w.host.rows[s.id].Epoch}
 	if w.host.rows[from].lost && !slices.Contains(w.doubts, d) && !slices.Contains(w.host.doubts.all, d) {
 		w.doubts = append(w.doubts, d)
 	}
@@ -172,7 +172,7 @@ func (d *doubts) append(b []byte) []byte {
 func readDoubts(r *wire.Reader) (d doubts) {
 	d.flushing, d.second = int(r.Uint()), r.Bool()
 	for range r.Count() {
-		d.all = append(d.all, doubt{grid.ServiceID(r.Uint()), grid.ServiceID(r.Uint()), r.Uint(), grid.Epoch(r.Uint())})
+		d.all = append(d.all, inDoubtCall{grid.ServiceID(r.Uint()), grid.ServiceID(r.Uint()), r.Uint(), grid.Epoch(r.Uint())})
 	}
 	for _, groups := range [...]*[]grid.GroupID{&d.asked, &d.answered} {
 		for range r.Count() {

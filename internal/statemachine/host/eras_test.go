@@ -49,7 +49,7 @@ func TestAnEraIsStaleByTheTimeThatItsSessionIsForgotten(t *testing.T) {
 	g.setWall(0)
 	c := g.freshCall(2, g.expectStatus(g.freshCall(1, 0), grid.Replied))
 	g.expectStatus(c, grid.Replied)
-	for g.host.rows[a].service.sessions.len() > 0 {
+	for g.host.rows[a].service.sessions.Len() > 0 {
 		g.wait(100 * time.Millisecond)
 	}
 	g.setWall(c.FirstSent.Sub(g.now))

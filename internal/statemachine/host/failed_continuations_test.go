@@ -12,6 +12,8 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/timers"
 )
 
 // A timer or an outcome continues what an earlier handler has committed, so it stays if its handler is stopped.
@@ -70,7 +72,7 @@ func TestATimerWhoseHandlerTrapsIsReportedAndRunsOnceTheHandlerIsMended(t *testi
 	g.restart()
 	broken = false // as after an upgrade
 	if g.passSeconds(10 * time.Minute); fired != 1 {
-		t.Errorf("the timer has run %d times, and the service has %d timers", fired, g.host.rows[a].service.timers.len())
+		t.Errorf("the timer has run %d times, and the service has %d timers", fired, g.host.rows[a].service.timers.Len())
 	}
 }
 
@@ -106,7 +108,7 @@ func TestNeighboursThatFillTheRecordsDoNotEndAServicesRepeatingTimers(t *testing
 				g.wait(time.Millisecond)
 			}
 		}
-		if left := g.host.rows[a].service.timers.len(); left != timers {
+		if left := g.host.rows[a].service.timers.Len(); left != timers {
 			t.Errorf("crowded=%v: minutes after its neighbours' timers have ended, the service has %d of its %d", crowded, left, timers)
 		}
 	}
@@ -191,38 +193,26 @@ func TestAFailedHandlerBacksOffHoldsUpNothingAndRunsAtAnUpgrade(t *testing.T) {
 	slices.Sort(ran)
 	g.expect(ran, "[bad: bad:one good: good:two]")
 	s := g.host.rows[a].service
-	g.expect(fmt.Sprint(g.stuck(), s.keptBytes, s.keptCharge, s.timerBytes, s.failedTimers), "0 0 0 0")
-	_, left := g.store.Get(s.space, keptID(1).bodyKey())
+	g.expect(fmt.Sprint(g.stuck(), s.retries.BodyBytes(), s.account.Held(budgets.Retries), s.account.Held(budgets.Timers), s.timers.Failed()), "0 0 0 0")
+	_, left := g.store.Get(s.space, timers.RetryID(1).BodyKey())
 	g.expect(left, "false")
 }
 
-// A handler that passes on ErrNoRoom has decided nothing. A replica that reads the transcript must see that too.
+// A handler that passes on ErrNoRoom has decided nothing.
 func TestOnlyAHandlersOwnErrorEndsItsTimerOrOutcome(t *testing.T) {
 	for refused, want := range map[bool]string{false: "0 0", true: "1 1"} {
-		scribe, reader := newBench(t), newBench(t)
-		scribe.continueBoth(func(h sandbox.Host, _ *sandbox.Message) (err error) {
+		g := newBench(t)
+		g.continueBoth(func(h sandbox.Host, _ *sandbox.Message) (err error) {
 			for refused && err == nil {
 				err = h.Call([]byte("far"), []byte("ask"), nil, nil, nil, 0)
 			}
 			return sandbox.Reject(fmt.Sprint(err))
 		})
-		for _, entry := range []func(*bench){
-			func(g *bench) { g.client(1, g.now, "both") },
-			func(g *bench) { g.stream(1, outcomeFromFar(1, grid.Replied, nil)) },
-			func(g *bench) { g.wait(2 * time.Second) },
-		} {
-			scribe.host.Record()
-			entry(scribe)
-			transcript, _ := scribe.host.Transcribed()
-			reader.host.Read(transcript)
-			entry(reader)
-			_, err := reader.host.Transcribed()
-			reader.expect(err, "<nil>")
-		}
-		for _, g := range []*bench{scribe, reader} {
-			s := g.host.rows[a].service
-			g.expect(fmt.Sprint(s.kept.len(), s.timers.len()), want)
-		}
+		g.client(1, g.now, "both")
+		g.stream(1, outcomeFromFar(1, grid.Replied, nil))
+		g.wait(2 * time.Second)
+		s := g.host.rows[a].service
+		g.expect(fmt.Sprint(s.retries.Len(), s.timers.Len()), want)
 	}
 }
 
@@ -271,7 +261,7 @@ func TestADeletedServiceKeepsNoFailures(t *testing.T) {
 	g.rows(&control.Row{Service: uint32(a), Address: "a", Epoch: 1, Deleted: true})
 	for range 2 {
 		s := g.host.rows[a].service
-		g.expect(fmt.Sprint(s.kept.len(), s.timers.len(), s.keptBytes, s.recordBytes()), fmt.Sprint(0, 0, 0, sessionBytes))
+		g.expect(fmt.Sprint(s.retries.Len(), s.timers.Len(), s.retries.BodyBytes(), s.account.Total()), fmt.Sprint(0, 0, 0, budgets.SessionBytes))
 		g.restart()
 	}
 }
@@ -296,6 +286,6 @@ func TestAnExportCountsTheOutcomesAndTimersThatAreKept(t *testing.T) {
 	g.expect(leftOut(), "3 calls, 3 timers")
 	g.stream(1, outcomeFromFar(1, grid.Replied, []byte("one")), outcomeFromFar(2, grid.Replied, nil))
 	g.passSeconds(10 * time.Second)
-	g.expect(g.host.rows[a].service.kept.len(), "2")
+	g.expect(g.host.rows[a].service.retries.Len(), "2")
 	g.expect(leftOut(), "3 calls, 3 timers")
 }

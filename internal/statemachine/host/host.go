@@ -108,8 +108,6 @@ type Host struct {
 	tidied       int
 	meters       meters
 	blocked      blockedServices
-	mode         mode
-	transcript   []byte
 	savedParts   [][]byte // during Save
 	key, value   []byte   // scratch for rows
 	message      []byte   // scratch for forwarding

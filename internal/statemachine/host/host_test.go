@@ -269,7 +269,7 @@ func TestAResendIsAnsweredFromItsRecordUntilThatExpires(t *testing.T) {
 	g.wait(grid.OutcomeTTL + time.Second)
 	g.expect(g.client(2, first, "set"), "2 expired")
 	g.wait(grid.SessionTTL)
-	g.expect(g.host.rows[a].service.sessions.len(), "0")
+	g.expect(g.host.rows[a].service.sessions.Len(), "0")
 	g.expect(g.client(1, first, "set"), "1 expired")
 	g.expect(g.ran, "[a:1 a:2]")
 }
@@ -442,41 +442,6 @@ func FuzzInputs(f *testing.F) {
 		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, input)))
 		g.restart()
 		g.wait(time.Hour)
-	})
-}
-
-// FuzzTranscript holds that a transcript is read to its end or refused, and never stops a replica otherwise.
-func FuzzTranscript(f *testing.F) {
-	calls := [][]byte{call(a, 1, 0, "set"), call(a, 2, 1, "trap"), call(b, 3, 0, "defer")}
-	scribe := newBench(f)
-	scribe.host.Record()
-	scribe.stream(1, calls...)
-	whole, _ := scribe.host.Transcribed()
-	f.Add(whole)
-	f.Add(whole[:len(whole)/2])
-	for _, effects := range []handler{
-		{calls: []stagedCall{{pendingCall: pendingCall{callee: far, handler: 1, note: []byte("on")}}}},
-		{replies: []stagedReply{{ticket: 9}}},
-		{timers: []stagedTimer{{name: timerName{text: "set"}, timer: timer{at: 1}}, {name: timerName{text: "unset"}, cancel: true}}},
-	} {
-		var transcript []byte
-		for range store.Parts {
-			transcript = wire.Bytes(transcript, effects.appendEffects(nil, 1))
-		}
-		f.Add(transcript)
-	}
-	f.Fuzz(func(t *testing.T, transcript []byte) {
-		g := newBench(t)
-		g.host.Read(transcript)
-		g.stream(1, calls...)
-		_, err := g.host.Transcribed()
-		if slices.Equal(transcript, whole) && (err != nil || g.machine.Trace() != scribe.machine.Trace()) {
-			t.Fatalf("reading differs from running: %v", err)
-		}
-		if err == nil {
-			g.restart()
-			g.wait(time.Hour)
-		}
 	})
 }
 

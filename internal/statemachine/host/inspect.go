@@ -11,6 +11,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/store"
 )
 
@@ -158,7 +159,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		load.Top = append(load.Top, &control.ServiceLoad{
 			Service: uint32(s.id), Address: h.rows[s.id].address, Busy: s.meter.demand, Module: moduleID(s.module),
 			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.data.Bytes, Waiting: s.waiting(),
-			WaitingBytes: int64(s.mailBytes), RecordBytes: int64(s.chargedBytes), WaitNanos: int64(s.expectedWait()),
+			WaitingBytes: int64(s.mailBytes), RecordBytes: int64(s.account.Total()), WaitNanos: int64(s.expectedWait()),
 		})
 	}
 	return load
@@ -175,7 +176,7 @@ func (s *service) expectedWait() time.Duration {
 
 func (s *service) waiting() int64 {
 	n := s.queued() + len(s.early) + len(s.earlyClients)
-	for l := range s.aside.lines.all {
+	for l := range s.postponed.lines.all {
 		n += l.len()
 	}
 	if s.leaving != nil {
@@ -216,7 +217,7 @@ func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes in
 	}
 	start := from
 	if len(from) == 0 {
-		start = []byte{tagData}
+		start = []byte{record.TagData}
 	}
 	page, err := image.ReadSpace(space, start, maxBytes)
 	if err != nil {
@@ -227,18 +228,18 @@ func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes in
 		for _, kind := range []struct {
 			tag   byte
 			count *uint32
-		}{{tagTimer, &export.Timers}, {tagPending, &export.Calls}, {tagKept, &export.Calls}, {tagTicket, &export.Replies}} {
+		}{{record.TagTimer, &export.Timers}, {record.TagPending, &export.Calls}, {record.TagRetry, &export.Calls}, {record.TagTicket, &export.Replies}} {
 			count, err := countRecords(image, space, kind.tag, maxBytes)
 			if *kind.count += count; err != nil {
 				return nil, err
 			}
 		}
 	}
-	if len(page.Next) > 0 && page.Next[0] <= tagData {
+	if len(page.Next) > 0 && page.Next[0] <= record.TagData {
 		export.Next = page.Next
 	}
 	return export, store.EachPair(page.Pairs, func(key, value []byte) error {
-		if key[0] == tagData {
+		if key[0] == record.TagData {
 			export.Pairs = store.AppendPair(export.Pairs, key, value)
 		}
 		return nil

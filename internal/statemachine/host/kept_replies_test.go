@@ -10,6 +10,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/diskspace"
 )
@@ -289,7 +290,7 @@ func TestAReplyThatWaitsForNewsOutlastsAPauseOfItsGroup(t *testing.T) {
 	g.client(1, g.now, "defer")
 	g.wait(time.Hour)
 	g.passSeconds(grid.MaxReplyWait * 11 / 12)
-	g.expect(g.host.rows[a].service.tickets.len(), "1")
+	g.expect(g.host.rows[a].service.tickets.Len(), "1")
 }
 
 // The wall time has gone back, so the calendar, in which the timer is overdue, runs slower than the ticket's clock.
@@ -328,9 +329,12 @@ func TestRepliesThatArePutOffDoNotKeepEachOtherFromBeingGiven(t *testing.T) {
 		return h.ReplyTo(1, make([]byte, 2*defaults.Host.SmallReplyBytes.Get()))
 	}
 	g.client(1, g.now, "later")
-	g.host.rows[a].service.clientTickets += 3 * int(defaults.Host.MaxSavedBytes.Get()) / defaults.Host.SmallReplyBytes.Get()
+	others, table := tickets.ID(3*int(defaults.Host.MaxSavedBytes.Get())/defaults.Host.SmallReplyBytes.Get()), &g.host.rows[a].service.tickets
+	for id := range others {
+		table.Add(100+id, tickets.Ticket{Deadline: g.now.Add(24 * time.Hour)}, false)
+	}
 	g.passSeconds(time.Hour)
-	g.expect(g.host.rows[a].service.tickets.len(), "0")
+	g.expect(table.Len()-int(others), "0")
 }
 
 // The flush would otherwise end, and Lost be believed, ahead of the real outcomes.

@@ -35,7 +35,7 @@ func TestATicketThatOutlivesItsSessionAnswersNoCallOfTheNext(t *testing.T) {
 		g.expect(g.client(1, g.now, "get"), "1 replied new")
 		g.expect(g.client(2, g.now, "get"), "2 replied new")
 		g.passSeconds(grid.OutcomeTTL + time.Minute)
-		g.expect(g.host.rows[a].service.savedBytes, "0")
+		g.expect(g.host.rows[a].service.SavedBytes, "0")
 	}
 }
 

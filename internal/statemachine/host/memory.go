@@ -2,12 +2,12 @@ package host
 
 import (
 	"slices"
-	"time"
 
 	"meridian/internal/platform/admission"
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/storage/diskspace"
 )
 
@@ -29,20 +29,15 @@ import (
 const (
 	messageBytes = 48
 	// holdBytes is for a client's early call. It is more than its memory, because each checkpoint has to sort those.
-	holdBytes    = 1024
-	peerBytes    = 128 // a caller or a callee
-	sessionBytes = 128
-	ticketBytes  = 128
-	timerBytes   = 128
-	// callBytes covers the call's record and a reply of up to keptReplyBytes, which never overflows.
-	callBytes      = 256
+	holdBytes = 1024
+	// keptReplyBytes is the size of a reply that budgets.CallBytes covers, and that therefore never overflows.
 	keptReplyBytes = 128
 )
 
 func (h *Host) pool(size *limits.Bytes, used int) admission.Pool {
 	reserve := h.limits.ReserveBytes.Get()
 	if most := &h.limits.ReservedServices; most.Exceeded(h.living) {
-		reserve = max(sessionBytes, reserve*most.Get()/h.living)
+		reserve = max(budgets.SessionBytes, reserve*most.Get()/h.living)
 	}
 	return admission.Pool{Size: size.Get(), Reserve: reserve, Holders: h.living, Used: used}
 }
@@ -68,7 +63,7 @@ func (h *Host) waitingMemory() admission.Pool {
 func (h *Host) recordPool() admission.Pool {
 	used := 0
 	for _, w := range h.shards {
-		used += w.recordBytes
+		used += w.ledger.RecordBytes
 	}
 	return h.pool(&h.limits.RecordBytes, used)
 }
@@ -152,45 +147,8 @@ func (w *shard) mayHold(s *service, message []byte) bool {
 	return w.host.round.waiting.Admits(2*(s.earlyBytes+holdBytes+chargeFor(message)), 0)
 }
 
-func (t tally) charge() int { return t.calls*callBytes + t.bytes }
-
-func (t timer) charge(name timerName) int {
-	return timerBytes + len(name.text) + len(t.method) + len(t.body) + t.failure.charge()
-}
-
-func (s *service) recordBytes() int {
-	return s.unanswered.charge() + s.keptCharge + s.timerBytes + s.tickets.len()*ticketBytes + s.sessions.len()*sessionBytes + (s.callers.len()+s.callees.len())*peerBytes
-}
-
-// chargeRecords brings the group's total up to date with the service's records, or with none.
-func (s *service) chargeRecords(bytes int) {
-	s.shard.recordBytes += bytes - s.chargedBytes
-	s.chargedBytes = bytes
-}
-
-// mayRecord reports whether the service may have more bytes of one kind of record, of which it has some already. Each
-// kind has a reserve of its own. Beyond that, no part of the records may take more than half of the service's share, so
-// that its sessions, or its calls to one callee that is stuck, leave room for all else that it does.
-func (s *service) mayRecord(kind, part, more int) bool {
-	return s.fitsIn(&s.shard.host.round.records, kind, s.recordBytes()-s.stranded()+part, more)
-}
-
-func (s *service) fitsIn(pool *admission.Pool, kind, held, more int) bool {
-	if kind+more <= pool.Reserve || held < pool.Share() || held+more <= pool.EqualPart() {
-		return true
-	}
-	s.shard.limits.RecordBytes.Use()
-	return false
-}
-
-// Calls to a group that doesn't answer are stranded. They count against further calls to such a group, and against nothing
-// else: a small call takes far more of the records than of the stream, so they could fill the pool before the stream's bound
-// stopped them. The records may thus take up to twice as much while a group is down.
-
-// stranded returns the charge for the service's stranded calls.
-func (s *service) stranded() int { return min(s.strandedCharge, s.unanswered.charge()) }
-
-// countStranded is called in each entry. It looks at every callee, so it counts only now and then, and only if that matters.
+// countStranded is called in each entry (see budgets.Account.Stranded).
+// It looks at every callee, so it counts only now and then, and only if that matters.
 func (h *Host) countStranded() {
 	if h.env.Now >= h.strandedAt && h.strandedMatters() {
 		h.recountStranded(func(*service) int { return 0 })
@@ -209,14 +167,14 @@ func (h *Host) recountStranded(least func(*service) int) {
 	var owes [grid.Registry]bool
 	for s := range h.services {
 		charge := 0
-		for id, c := range s.callees.rows.all {
+		for id, c := range s.outgoing.Callees {
 			owner := h.rows[id].Owner
 			if owes[owner] = true; h.desk().stalled(owner) {
-				charge += c.charge()
+				charge += c.Charge()
 			}
 		}
-		s.strandedCharge = max(charge, least(s))
-		h.stranded += s.strandedCharge
+		s.account.StrandedBytes = max(charge, least(s))
+		h.stranded += s.account.StrandedBytes
 	}
 	for group := range grid.Registry {
 		if owes[group] && group != h.env.Group && h.env.Streams.Backlog(group) == 0 {
@@ -229,14 +187,14 @@ func (h *Host) recountStranded(least func(*service) int) {
 // time to answer this one. That puts off the next count, so this one ends no presumption for an earlier arrival.
 func (h *Host) presumeStranded(s *service) {
 	abroad := 0
-	for id, c := range s.callees.rows.all {
+	for id, c := range s.outgoing.Callees {
 		if h.rows[id].Owner != h.env.Group {
-			abroad += c.charge()
+			abroad += c.Charge()
 		}
 	}
 	if abroad > h.recordPool().Reserve && h.strandedMatters() {
-		s.strandedCharge = abroad
-		h.recountStranded((*service).stranded)
+		s.account.StrandedBytes = abroad
+		h.recountStranded(func(s *service) int { return s.account.Stranded() })
 	}
 }
 
@@ -266,23 +224,4 @@ func (h *Host) mayAdopt(recordBytes int) bool {
 	}
 	h.limits.RecordBytes.Use()
 	return false
-}
-
-// remembersCallers returns how long a caller's record lies idle before it may go. A call that has been accepted can't be
-// refused for want of one, so a service that is over its share keeps them for a shorter time instead.
-func (s *service) remembersCallers() time.Duration {
-	l := s.shard.limits
-	if held := s.callers.len() * peerBytes; !s.mayRecord(held, held, 0) {
-		return min(l.ForgetAfter.Get(), l.SweepRest.Get())
-	}
-	return l.ForgetAfter.Get()
-}
-
-// mayDefer refuses only the call that would wait, and never the one that would end the waiting.
-func (s *service) mayDefer(to *asker) bool {
-	if to.service == 0 && s.shard.limits.MaxSavedBytes.Reached(s.promisedBytes()) && !s.savesLittle(to.session) {
-		return false
-	}
-	held := s.tickets.len() * ticketBytes
-	return s.mayRecord(held, held, ticketBytes)
 }

@@ -12,6 +12,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/machine"
 )
 
@@ -50,7 +51,7 @@ func TestLargeRepliesDoNotPileUpInAMailbox(t *testing.T) {
 			return err
 		}
 		g.expect(g.client(1, g.now, "flood"), "1 replied")
-		for ; g.host.rows[a].service.pending.len() > 0; g.wait(time.Millisecond) {
+		for ; g.host.rows[a].service.outgoing.Len() > 0; g.wait(time.Millisecond) {
 			if used := g.host.waitingPool().Used; used > defaults.Host.WaitingBytes.Get()/4 {
 				t.Fatalf("one call has left %d MiB waiting", used>>20)
 			}
@@ -226,10 +227,10 @@ func TestTheTimersOfOneHandlerCountAgainstTheShare(t *testing.T) {
 			g.clientOf(a, 1, 1, nil)
 		}
 		const left = 1 << 20
-		g.host.desk().recordBytes += defaults.Host.RecordBytes.Get() - left // as if other services held that
+		g.host.desk().ledger.RecordBytes += defaults.Host.RecordBytes.Get() - left // as if other services held that
 		g.addServices(1000)
 		g.clientOf(a, 2, 1, make([]byte, 3000))
-		if held := g.host.rows[a].service.timerBytes; held < left/16 || held > left/4 {
+		if held := g.host.rows[a].service.account.Held(budgets.Timers); held < left/16 || held > left/4 {
 			t.Errorf("its timers have %d KiB of the last %d", held>>10, left>>10)
 		}
 	}
@@ -295,9 +296,9 @@ func TestAServiceOverItsShareForgetsItsCallersSooner(t *testing.T) {
 	g := newBench(t)
 	s := g.host.rows[a].service
 	g.stream(1, call(a, 1, 0, "set"))
-	g.expect(s.remembersCallers(), defaults.Host.ForgetAfter.Get().String())
-	for id := range callerID(defaults.Host.RecordBytes.Get() / peerBytes / 8) {
-		s.callers.put(s, 10+id, caller{askAt: grid.Never})
+	g.expect(s.askCallerAt().Sub(s.clock), defaults.Host.ForgetAfter.Get().String())
+	for id := range grid.ServiceID(defaults.Host.RecordBytes.Get() / budgets.PeerBytes / 8) {
+		s.incoming.Skip(10+id, 0, grid.Never)
 	}
 	g.stream(1, call(a, 2, 1, "set"))
 	g.acknowledgeAll(1)

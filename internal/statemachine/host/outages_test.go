@@ -139,9 +139,9 @@ func TestServicesThatHaveForgottenToAnswerEachOtherDoNotWaitForEver(t *testing.T
 	send(5, "4")
 	send(5, "far")
 	g.passSeconds(time.Hour)
-	g.expect(g.host.rows[4].service.tickets.len()+g.host.rows[5].service.tickets.len(), "2")
+	g.expect(g.host.rows[4].service.tickets.Len()+g.host.rows[5].service.tickets.Len(), "2")
 	g.passInTouch(grid.MaxReplyWait * 13 / 12)
-	g.expect(g.host.rows[4].service.tickets.len()+g.host.rows[5].service.tickets.len(), "0")
+	g.expect(g.host.rows[4].service.tickets.Len()+g.host.rows[5].service.tickets.Len(), "0")
 }
 
 // The callee passes back what it is told in the same entry, and each message takes half a second. The test of twins found this.
@@ -391,11 +391,9 @@ func (g *bench) strandOutcome(deleteCallee bool) string {
 	g.acknowledgeAll(2)
 	if deleteCallee { // and take its copy: only the stand-in for a destroyed one has none
 		callee := g.host.rows[b].service
-		c, _ := callee.callers.get(callerID(a))
-		callee.shard.confirmGiven(callee, a, &c, 1)
-		callee.callers.put(callee, callerID(a), c)
+		callee.incoming.Begin(&grid.Message{From: a, Number: 1, Received: 1}, callee.askCallerAt())
 		g.rows(&control.Row{Service: 2, Address: "b", Epoch: 1, Deleted: true})
-		g.expect(g.host.rows[b].service.givenBytes, "0")
+		g.expect(g.copies(b, a), "0")
 	}
 	g.host.rows[a].Route = grid.Route{Epoch: 2}
 	g.passSeconds(2 * grid.MaxReplyWait)
@@ -451,7 +449,7 @@ func TestServicesThatHaveMovedAndForgottenEachOtherDoNotWaitForEver(t *testing.T
 	send(5, "4")
 	g.host.rows[4].Epoch, g.host.rows[5].Epoch = 2, 3
 	g.passSeconds(grid.MaxReplyWait * 13 / 12)
-	g.expect(g.host.rows[4].service.tickets.len()+g.host.rows[5].service.tickets.len(), "0")
+	g.expect(g.host.rows[4].service.tickets.Len()+g.host.rows[5].service.tickets.Len(), "0")
 }
 
 // The second call is on its way. The question must not be taken for an inquiry, which would reject it.

@@ -14,7 +14,7 @@ import (
 // service's space, which may be frozen. If the service leaves, it follows as the stream has room, and so do its spilled messages.
 //
 // What keeps it short is that the callee is told. For a while it then can't give that service a large reply, so those calls
-// wait (aside.go).
+// wait (postponed.go).
 
 // An overflow is the numbers of one service's messages in overflowSpace.
 type overflow struct{ first, next uint64 }

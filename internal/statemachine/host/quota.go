@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/sessions"
 )
 
 // A tenant's quotas of bytes and CPU hold for all groups together, but no call may wait for the registry. So each group goes by its
@@ -18,7 +19,7 @@ import (
 // hold. They do so at the same place in the registry's order, and so on the same side of every move.
 //
 // Only new work is refused. A client's call that would add bytes is rejected, and one that finds no CPU is refused. What continues
-// accepted work gets some more bytes. Beyond those, timers and outcomes are kept (failures.go), and services' calls rejected.
+// accepted work gets some more bytes. Beyond those, timers and outcomes are kept (retries.go), and services' calls rejected.
 // All that has been accepted runs, at the pace of the quota of CPU.
 
 // A quota is a group's account of one tenant.
@@ -120,15 +121,15 @@ func (h *Host) reportQuotas() grid.Time {
 	return wake
 }
 
-// checkBytes judges a handler that has ended, so one may write before it deletes.
-func (t *handler) checkBytes() error {
+// End judges a handler that has ended, so one may write before it deletes.
+func (t *handler) End() error {
 	s, q := t.service, &t.service.tenant.quota
-	if t.grown.Bytes <= 0 || q.told.GetBytes() == 0 {
+	grown := t.staged().Grown.Bytes
+	if grown <= 0 || q.told.GetBytes() == 0 {
 		return nil
 	}
-	over := s.share.grown + t.grown.Bytes - q.bytesLeft()
-	fromClient := t.asker != nil && t.asker.service == 0
-	if over <= 0 || !fromClient && (over <= q.told.Bytes/8 || !s.shard.limits.QuotaGrace.Exceeded(over)) {
+	over := s.share.grown + grown - q.bytesLeft()
+	if over <= 0 || t.source != fromClients && (over <= q.told.Bytes/8 || !s.shard.limits.QuotaGrace.Exceeded(over)) {
 		return nil
 	}
 	s.shard.env.Note("over the quota of bytes")
@@ -142,7 +143,7 @@ func (h *Host) withinCPU(s *service, message []byte) bool {
 	if !h.limits.CPUBurst.Exceeded(debt) || c.Decode(message) != nil || c.Received == c.Number {
 		return true
 	}
-	if known, _ := s.sessions.get(sessionID(c.Session)); c.Number <= known.ran {
+	if known, _ := s.sessions.Get(sessions.ID(c.Session)); c.Number <= known.Ran {
 		return true
 	}
 	h.env.Note("over the quota of CPU")

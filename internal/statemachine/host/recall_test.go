@@ -32,7 +32,7 @@ func TestAnOutcomeThatComesTwiceIsHandledOnce(t *testing.T) {
 			g.passSeconds(30 * time.Second)
 		}
 		s := g.host.rows[a].service
-		g.expect([]int{heard, s.pending.len(), s.unanswered.calls, s.kept.len()}, "[1 1 1 0]")
+		g.expect([]int{heard, s.outgoing.Len(), s.outgoing.Unanswered().Calls, s.retries.Len()}, "[1 1 1 0]")
 		g.expectShelvesCounted()
 	}
 }

@@ -10,8 +10,7 @@ import (
 	"meridian/internal/protocol/grid"
 )
 
-// Each replica counts the calls that it turns away, for operators. None of this is replicated. A replica that reads
-// transcripts doesn't see what was refused inside handlers.
+// Each replica counts the calls that it turns away, for operators. None of this is replicated.
 
 // maxRefusedNamed bounds the entries of one report that name a service. The rest are summed by group and cause.
 const maxRefusedNamed = 512

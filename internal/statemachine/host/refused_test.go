@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/budgets"
 )
 
 func (g *bench) refused() (all []string) {
@@ -35,7 +36,7 @@ func TestTheLoadShowsWhoHoldsWhat(t *testing.T) {
 	g.wait(time.Millisecond)
 	load := g.host.describeLoad(&control.LoadQuestion{Services: []uint32{uint32(a), uint32(b)}})
 	asker, flooded := load.Top[0], load.Top[1]
-	if asker.RecordBytes < 200*callBytes || asker.RecordBytes+flooded.RecordBytes != load.RecordMemory.Used || asker.WaitNanos != 0 ||
+	if asker.RecordBytes < 200*budgets.CallBytes || asker.RecordBytes+flooded.RecordBytes != load.RecordMemory.Used || asker.WaitNanos != 0 ||
 		flooded.WaitingBytes == 0 || flooded.WaitingBytes != load.WaitingMemory.Used || flooded.WaitNanos == 0 || flooded.WaitNanos != load.LongestWaitNanos {
 		t.Error(load)
 	}

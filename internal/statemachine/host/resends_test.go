@@ -11,6 +11,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/diskspace"
 )
@@ -59,7 +60,7 @@ func resendAtRandom(t *testing.T, random *rand.Rand) {
 		case n < 35:
 			name := random.IntN(len(latest))
 			c := &latest[name]
-			if _, known := g.host.rows[a].service.sessions.get(sessionID{uint64(name)}); !known && g.now.Add(ahead).Sub(c.FirstSent) > grid.SessionTTL {
+			if _, known := g.host.rows[a].service.sessions.Get(sessions.ID{uint64(name)}); !known && g.now.Add(ahead).Sub(c.FirstSent) > grid.SessionTTL {
 				c.Number = 0
 			}
 			c.To, c.Epoch, c.Session, c.Method = a, 1, grid.SessionID{uint64(name)}, []byte("echo")

@@ -7,6 +7,10 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/calls"
+	"meridian/internal/statemachine/host/sessions"
+	"meridian/internal/statemachine/host/tickets"
 )
 
 // A group that is retired while it is dead may take messages with it: those that it had acknowledged and not yet
@@ -18,7 +22,7 @@ import (
 //
 //	it has not run                  Rejected, with a copy like any outcome. The callee will drop the call if it still arrives
 //	it has run, and was deferred    nothing: the reply is still to come
-//	it has run, and was answered    that outcome again (given.go). With no copy, Lost, which the caller believes only if
+//	it has run, and was answered    that outcome again (calls/retained.go). With no copy, Lost, which the caller believes only if
 //	                                the real outcome is nowhere (doubts.go)
 //
 // An inquiry follows the calls that it names, as a message of the same sender on the same stream. So a call that the dead
@@ -69,8 +73,8 @@ func (h *Host) onRetire(m *control.Retire) {
 			s.shard.doubtCalls(s, key.from)
 		}
 		s.shard.inquire(s, true, func(grid.ServiceID) bool { return true })
-		for _, caller := range slices.Sorted(maps.Keys(maps.Collect(s.callers.rows.all))) {
-			s.shard.send(&grid.Message{Kind: grid.KindInquireAgain, To: grid.ServiceID(caller), From: s.id})
+		for _, caller := range slices.Sorted(s.incoming.Callers) {
+			s.shard.send(&grid.Message{Kind: grid.KindInquireAgain, To: caller, From: s.id})
 		}
 		h.merge(s.shard)
 	}
@@ -79,10 +83,10 @@ func (h *Host) onRetire(m *control.Retire) {
 // inquire changes nothing in the service, which may be frozen. An inquiry that is not to settle the calls has no number, and only
 // brings the copies of their outcomes, and word of which have been given.
 func (w *shard) inquire(s *service, settle bool, of func(callee grid.ServiceID) bool) {
-	unanswered := map[grid.ServiceID][]callNumber{}
-	for number, p := range s.pending.rows.all {
-		if of(p.callee) {
-			unanswered[p.callee] = append(unanswered[p.callee], number)
+	unanswered := map[grid.ServiceID][]uint64{}
+	for number, p := range s.outgoing.All {
+		if of(p.Callee) {
+			unanswered[p.Callee] = append(unanswered[p.Callee], number)
 		}
 	}
 	for _, to := range slices.Sorted(maps.Keys(unanswered)) {
@@ -90,11 +94,11 @@ func (w *shard) inquire(s *service, settle bool, of func(callee grid.ServiceID) 
 		for _, number := range slices.Sorted(slices.Values(unanswered[to])) {
 			numbers = wire.Uint(numbers, number)
 		}
-		c, _ := s.callees.get(calleeID(to))
-		if !settle {
-			c.last = 0
+		var last uint64
+		if settle {
+			last = s.outgoing.Callee(to).Last
 		}
-		w.send(&grid.Message{Kind: grid.KindInquiry, To: to, From: s.id, Number: c.last, CallersEpoch: w.host.rows[s.id].Epoch, Body: numbers})
+		w.send(&grid.Message{Kind: grid.KindInquiry, To: to, From: s.id, Number: last, CallersEpoch: w.host.rows[s.id].Epoch, Body: numbers})
 	}
 }
 
@@ -116,55 +120,42 @@ func (h *Host) knowsInquirer(from grid.ServiceID, message []byte) bool {
 
 // onInquiry settles the calls that an inquiry names, and lets the caller's later calls run.
 func (w *shard) onInquiry(s *service, m *grid.Message) {
-	deferred := map[uint64]bool{}
-	for _, t := range s.tickets.rows.all {
-		if t.service == m.From {
-			deferred[t.number] = true
+	deferred := calls.Numbers{}
+	for _, t := range s.tickets.All {
+		if t.Service == m.From {
+			deferred[t.Number] = true
 		}
 	}
-	w.charge((s.tickets.len()+len(s.early))*reviewWork, 0)
-	c, _ := s.callers.get(callerID(m.From))
-	unsettled := readNumbers(m.Body)
-	if w.sendGiven(s, m.From, unsettled); m.Number == 0 {
-		w.send(&grid.Message{Kind: grid.KindGiven, To: m.From, From: s.id, Number: c.lastRun, Body: appendNumbers(nil, deferred)})
+	w.ledger.Charge((s.tickets.Len()+len(s.early))*budgets.ReviewWork, 0)
+	lastRun, unsettled := s.incoming.LastRun(m.From), calls.ReadNumbers(m.Body)
+	s.incoming.EachRetained(m.From, func(number uint64, status grid.Status, body []byte) {
+		if unsettled[number] {
+			w.env.Note("outcome sent again from its copy")
+			w.sendOutcome(s, m.From, number, status, body)
+			delete(unsettled, number)
+		}
+	})
+	if m.Number == 0 {
+		w.send(&grid.Message{Kind: grid.KindGiven, To: m.From, From: s.id, Number: lastRun, Body: deferred.Append(nil)})
 		return
 	}
-	lastRun := c.lastRun
 	if m.Number > lastRun { // first, since the copies of the rejects belong to this record
-		c.lastRun, c.askAt, c.skippedCalls = m.Number, s.clock.Add(s.remembersCallers()), true
-		s.callers.put(s, callerID(m.From), c)
-		s.sweepBy(c.askAt)
+		s.incoming.Skip(m.From, m.Number, s.askCallerAt())
 	}
 	for r := wire.Read(m.Body); r.More(); {
-		w.charge(outcomeWork, 0)
-		switch to := (&asker{service: m.From, number: r.Uint()}); {
-		case deferred[to.number] || !unsettled[to.number]:
-		case to.number > lastRun && !s.standIn:
-			w.conclude(s, to, grid.Rejected, []byte(reasonNeverRan))
+		w.ledger.Charge(budgets.OutcomeWork, 0)
+		switch number := r.Uint(); {
+		case deferred[number] || !unsettled[number]:
+		case number > lastRun && !s.standIn:
+			w.conclude(s, &tickets.Asker{Service: m.From, Number: number}, grid.Rejected, []byte(reasonNeverRan))
 		default:
-			w.sendOutcome(s, to, grid.Lost, []byte(reasonOutcomeLost))
+			w.sendOutcome(s, m.From, number, grid.Lost, []byte(reasonOutcomeLost))
 		}
 	}
-	if m.Number <= lastRun {
-		return
+	if m.Number > lastRun {
+		s.dropEarly(func(key earlyKey) bool { return key.from == m.From && key.after < m.Number })
+		s.releaseEarly(earlyKey{m.From, m.Number})
 	}
-	s.dropEarly(func(key earlyKey) bool { return key.from == m.From && key.after < m.Number })
-	s.releaseEarly(earlyKey{m.From, m.Number})
-}
-
-func appendNumbers(b []byte, set map[uint64]bool) []byte {
-	for _, number := range slices.Sorted(maps.Keys(set)) {
-		b = wire.Uint(b, number)
-	}
-	return b
-}
-
-func readNumbers(b []byte) map[uint64]bool {
-	set := map[uint64]bool{}
-	for r := wire.Read(b); r.More(); {
-		set[r.Uint()] = true
-	}
-	return set
 }
 
 func (s *service) dropEarly(drop func(earlyKey) bool) {
@@ -182,6 +173,6 @@ func (s *service) dropEarly(drop func(earlyKey) bool) {
 func (h *Host) recreateDeleted(id grid.ServiceID, epoch grid.Epoch) {
 	s := h.newService(id, recreatedSpace(id, epoch))
 	s.unsaved, s.head = true, head{sweepAt: grid.Never, deleted: true, buried: true, standIn: true}
-	s.forgotten = stamps{{0, h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get())}}
+	s.Forgotten = sessions.StampsUpTo(h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get()))
 	h.adopt(s)
 }

@@ -195,5 +195,5 @@ func TestARejectThatAnInquiryGaveIsGivenAgain(t *testing.T) {
 	g.stream(1, inquiry(2, 4))
 	g.expect(g.outcomes(), "[2:rejected 4:rejected]")
 	g.stream(1, callHaving(5, 4), callHaving(6, 5), callHaving(7, 6))
-	g.expectGiven(1)
+	g.expectRetained(1)
 }

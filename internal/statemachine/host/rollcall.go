@@ -61,7 +61,7 @@ func (h *Host) onRollCall(m *grid.Message) {
 }
 
 // holdsUp reports whether a message for or from this group may be held up: for want of a gateway, on a stream,
-// at a frozen service, in a line (aside.go), for want of a row or a commit, or by full disks.
+// at a frozen service, in a line (postponed.go), for want of a row or a commit, or by full disks.
 func (h *Host) holdsUp() bool {
 	awaitsRegistry := h.awaitsRegistry()
 	if awaitsRegistry && h.env.Streams.Backlog(grid.Registry) == 0 { // if its word can't come, this isn't acknowledged

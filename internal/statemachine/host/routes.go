@@ -20,10 +20,6 @@ type row struct {
 	notice     *notice  // of its backlog, or nil
 }
 
-type tally struct{ calls, bytes int }
-
-func (t *tally) add(u tally) { t.calls, t.bytes = t.calls+u.calls, t.bytes+u.bytes }
-
 func (h *Host) knows(id grid.ServiceID) bool { return int(id) < len(h.rows) && h.rows[id].Epoch != 0 }
 
 // Deliver implements machine.Logic. It is the one way into a mailbox: calls to self come through it too.

@@ -10,6 +10,8 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
@@ -29,7 +31,7 @@ func (h *Host) Tidy() (done bool) {
 			return true
 		}
 		if s := h.rows[h.tidied].service; s != nil && s.unsaved {
-			records += 4 + s.unsavedRecords + len(s.outcomes)
+			records += 4 + s.records.Unsaved + s.sessions.UnsavedOutcomes()
 			s.save()
 		}
 	}
@@ -138,7 +140,8 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	h.residences.byHash, h.residences.pinned, h.programs.allowed = map[moduleHash]*residence{}, map[grid.MoveID]moduleHash{}, map[moduleHash]int{}
 	h.programs.returned.L = &h.programs.mu
 	for i := range h.shards {
-		h.shards[i] = &shard{host: h, env: env, limits: h.limits, store: env.Store}
+		h.shards[i] = &shard{host: h, env: env, limits: h.limits, store: env.Store, ledger: budgets.Ledger{Env: env, Limits: h.limits, Pools: &h.round.Pools}}
+		h.shards[i].executor.Init(env.Store, h.limits)
 	}
 	if saved == nil {
 		return h, nil
@@ -216,15 +219,15 @@ func readMessages(r *wire.Reader) (messages [][]byte) {
 
 func (s *service) appendState(b []byte) []byte {
 	b = s.appendBacklog(wire.Int(appendSum(wire.Uint(b, s.space), s.sum), s.debt))
-	b = s.deletion.append(s.conduct.append(wire.Uint(wire.Uint(b, s.strandedCharge), s.wokenTurns)))
-	b = wire.Uint(s.appendAside(s.hitches.append(b)), len(s.early))
+	b = s.deletion.append(s.conduct.append(wire.Uint(wire.Uint(b, s.account.StrandedBytes), s.wokenTurns)))
+	b = wire.Uint(s.appendPostponed(s.hitches.append(b)), len(s.early))
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
 		b = s.shard.host.appendMessage(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
 	}
 	b = wire.Uint(b, len(s.earlyClients))
-	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), clientCallID.compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), sessions.CallID.Compare) {
 		held := s.earlyClients[id]
-		b = s.shard.host.appendMessages(wire.Uint(wire.Uint(id.session.append(b), id.number), held.until), held.attempts)
+		b = s.shard.host.appendMessages(wire.Uint(wire.Uint(id.Session.Append(b), id.Number), held.until), held.attempts)
 	}
 	return b
 }
@@ -232,15 +235,15 @@ func (s *service) appendState(b []byte) []byte {
 func (s *service) readState(r *wire.Reader) {
 	s.sum, s.debt = readSum(r), r.Int()
 	s.readBacklog(r)
-	s.strandedCharge, s.wokenTurns, s.conduct, s.deletion = int(r.Uint()), int(r.Uint()), readConduct(r), readDeletion(r)
+	s.account.StrandedBytes, s.wokenTurns, s.conduct, s.deletion = int(r.Uint()), int(r.Uint()), readConduct(r), readDeletion(r)
 	s.hitches = readHitches(r)
-	s.readAside(r)
+	s.readPostponed(r)
 	s.shard.slowUntil = max(s.shard.slowUntil, s.slowUntil)
 	for range r.Count() {
 		s.keepEarly(earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))
 	}
 	for range r.Count() {
-		id, until := clientCallID{readSessionID(r), r.Uint()}, grid.Time(r.Uint())
+		id, until := sessions.CallID{Session: sessions.ReadID(r), Number: r.Uint()}, grid.Time(r.Uint())
 		for _, attempt := range readMessages(r) {
 			s.shard.holdEarly(s, id, attempt, until)
 		}

@@ -1,15 +1,17 @@
 package host
 
 import (
-	"maps"
-	"slices"
 	"time"
-
-	"github.com/tidwall/btree"
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/calls"
+	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/host/sessions"
+	"meridian/internal/statemachine/host/tickets"
+	"meridian/internal/statemachine/host/timers"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
@@ -26,57 +28,42 @@ type service struct {
 
 	// These are in the space, and move with it.
 	head
-	pending  records[callNumber, pendingCall]
-	callees  records[calleeID, callee]
-	callers  records[callerID, caller]
-	tickets  records[ticketID, ticket]
-	sessions records[sessionID, session]
-	timers   records[timerName, timer]
-	kept     records[keptID, keptOutcome]
+	records  record.Space
+	account  budgets.Account
+	incoming calls.Incoming
+	outgoing calls.Outgoing
+	tickets  tickets.Table
+	sessions sessions.Table
+	timers   timers.Table
+	retries  timers.Retries
 	usage    usage
-	outcomes map[clientCallID][]byte // those not yet written
 
 	// These stay with the group.
-	mail           mailbox // from services
-	clients        mailbox
-	early          map[earlyKey][]byte    // calls from services that wait for the one that they name
-	earlyClients   map[clientCallID]*hold // calls from clients that wait for a lower number
-	aside          aside                  // calls from services that wait for room for a reply
-	debt           int64                  // fuel used beyond its turns; negative during a turn
-	clientsAhead   int64                  // fuel that its clients' calls have had beyond its other messages, while those waited
-	inTurns        bool
-	wokenTurns     int // that it has had since it was idle, ahead of those with a backlog
-	strandedCharge int // its part of Host.stranded
-	leaving        *departure
-	deletion       *deletion
+	mail         mailbox // from services
+	clients      mailbox
+	early        map[earlyKey][]byte       // calls from services that wait for the one that they name
+	earlyClients map[sessions.CallID]*hold // calls from clients that wait for a lower number
+	postponed    postponedCalls            // calls from services that wait for room for a reply
+	debt         int64                     // fuel used beyond its turns; negative during a turn
+	clientsAhead int64                     // fuel that its clients' calls have had beyond its other messages, while those waited
+	inTurns      bool
+	wokenTurns   int // that it has had since it was idle, ahead of those with a backlog
+	leaving      *departure
+	deletion     *deletion
 	conduct
 	hitches
 
 	// These are derived, or this replica's own.
-	mailBytes      int // the charge for its mailboxes and its early calls
-	earlyBytes     int // the part of that for clients' early calls
-	outcomeBytes   int // and for outcomes
-	unanswered     tally
-	timerBytes     int
-	timeouts       int // among its timers
-	longCalls      longCalls
-	clientTickets  int
-	failedTimers   int
-	lackedRoom     int                      // timers and kept outcomes: see countFailure
-	keptCharge     int                      // of its kept outcomes, in memory
-	keptBytes      int64                    // of their bodies, in the store
-	keptOrder      *btree.BTreeG[keptSlot]  // or nil
-	chargedBytes   int                      // of records, as its shard has counted them
-	subjects       *holdings                // or nil
-	timerOrder     *btree.BTreeG[timerSlot] // or nil
-	alarm          alarm                    // as it is in the host's queues
-	storedHead     store.Sum
-	unsaved        bool
-	unsavedRecords int
-	meter          meter
-	sampled        sampledCall
-	unlogged       holdUp
-	heldSince      grid.Time // it has held its clients, or 0
+	mailBytes    int   // the charge for its mailboxes and its early calls
+	earlyBytes   int   // the part of that for clients' early calls
+	outcomeBytes int   // and for outcomes
+	alarm        alarm // as it is in the host's queues
+	storedHead   store.Sum
+	unsaved      bool
+	meter        meter
+	sampled      sampledCall
+	unlogged     holdUp
+	heldSince    grid.Time // it has held its clients, or 0
 }
 
 // A head is a service's own counters.
@@ -94,8 +81,6 @@ type head struct {
 	lastCall   uint64
 	lastTicket uint64
 	data       store.Sum // of its own keys
-	savedBytes int64     // of clients' outcomes
-	largeBytes int64     // of those that are over HeldOutcomeBytes
 	largest    int       // of the values that it has ever stored: a replaced one may still lie in a table
 	importing  bool
 	deleted    bool
@@ -103,11 +88,9 @@ type head struct {
 	stripped   bool // it is deleted, and all but its records and copies of outcomes has been freed: see deletion.go
 	standIn    bool // it is deleted, and its records were lost with a dead group
 
-	seen, forgotten        stamps       // each stamp that a client has sent is in one, and no call with one of the second may run: see clients.go
-	expired                expiredCalls // see eras.go
-	marks, overdueOutcomes shelf
-	givenBytes             int64 // see given.go
-	drawn                  seeds // see trials.go
+	sessions.Head
+	retainedBytes int64 // see calls/retained.go
+	drawn         seeds // see trials.go
 }
 
 func appendSum(b []byte, s store.Sum) []byte {
@@ -120,28 +103,34 @@ func readSum(r *wire.Reader) store.Sum {
 
 func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt), d.timersWait)
-	b = d.forgotten.append(d.seen.append(wire.Uint(wire.Uint(b, d.shift), d.calendar)))
+	b = d.Forgotten.Append(d.Seen.Append(wire.Uint(wire.Uint(b, d.shift), d.calendar)))
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
-	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.largeBytes), d.buried)
-	b = wire.Uint(d.overdueOutcomes.append(d.marks.append(wire.Bool(wire.Bool(b, d.standIn), d.stripped))), d.givenBytes)
+	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.LargeBytes), d.buried)
+	b = wire.Uint(d.Overdue.Append(d.Watermarks.Append(wire.Bool(wire.Bool(b, d.standIn), d.stripped))), d.retainedBytes)
 	b = d.drawn.append(b)
-	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.savedBytes), d.largest), d.importing), d.deleted)
-	return d.expired.append(b)
+	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.SavedBytes), d.largest), d.importing), d.deleted)
+	return d.Expired.Append(b)
 }
 
-func readHead(r *wire.Reader) head {
-	return head{
-		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()), timersWait: grid.Time(r.Uint()),
-		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), seen: readStamps(r), forgotten: readStamps(r),
-		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
-		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(), standIn: r.Bool(),
-		stripped: r.Bool(), marks: readShelf(r), overdueOutcomes: readShelf(r), givenBytes: int64(r.Uint()), drawn: readSeeds(r),
-		data: readSum(r), savedBytes: int64(r.Uint()), largest: int(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
-		expired: readExpiredCalls(r),
-	}
+func readHead(r *wire.Reader) (d head) {
+	d.module, d.clock, d.sweepAt, d.timersWait = readModuleHash(r), grid.Time(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())
+	d.shift, d.calendar, d.Seen, d.Forgotten = time.Duration(r.Uint()), grid.Time(r.Uint()), sessions.ReadStamps(r), sessions.ReadStamps(r)
+	d.handled, d.chances, d.lastCall, d.lastTicket = r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	d.stoodStill, d.countedTo, d.LargeBytes, d.buried = time.Duration(r.Uint()), grid.Time(r.Uint()), int64(r.Uint()), r.Bool()
+	d.standIn, d.stripped, d.Watermarks, d.Overdue, d.retainedBytes = r.Bool(), r.Bool(), sessions.ReadHistory(r), sessions.ReadHistory(r), int64(r.Uint())
+	d.drawn = readSeeds(r)
+	d.data, d.SavedBytes, d.largest, d.importing, d.deleted = readSum(r), int64(r.Uint()), int(r.Uint()), r.Bool(), r.Bool()
+	d.Expired = sessions.ReadExpiredCalls(r)
+	return d
 }
 
-var headKey = []byte{tagHead}
+// These, with SweepBy and ChargeWrite, implement sessions.Service.
+
+func (d *head) Clock() grid.Time { return d.clock }
+func (d *head) Deleted() bool    { return d.deleted }
+func (d *head) StandIn() bool    { return d.standIn }
+
+var headKey = []byte{record.TagHead}
 
 func (h *Host) create(id grid.ServiceID, row *control.Row) {
 	s := h.newService(id, h.placeByModule(bornSpace(id), row.Module))
@@ -154,7 +143,15 @@ func (h *Host) create(id grid.ServiceID, row *control.Row) {
 }
 
 func (h *Host) newService(id grid.ServiceID, space store.SpaceID) *service {
-	s := &service{shard: h.shards[space.Part()], id: id, space: space}
+	w := h.shards[space.Part()]
+	s := &service{shard: w, id: id, space: space, account: budgets.Account{Ledger: &w.ledger}}
+	s.records = record.Space{Pairs: pairsOf{s}, Scratch: &w.scratch}
+	s.incoming.Init(&s.records, &s.account, &s.retainedBytes)
+	s.outgoing.Init(&s.records, &s.account)
+	s.tickets.Init(&s.records, &s.account)
+	s.sessions.Init(&s.records, &s.account, s, &s.Head, &w.heldBytes)
+	s.timers.Init(&s.records, &s.account, &s.chances)
+	s.retries.Init(&s.records, &s.account, &s.chances)
 	if h.knows(id) {
 		s.join(&h.rows[id])
 	}
@@ -165,43 +162,50 @@ func (h *Host) newService(id grid.ServiceID, space store.SpaceID) *service {
 func (h *Host) adopt(s *service) {
 	h.rows[s.id].service = s
 	s.join(&h.rows[s.id])
-	for _, c := range s.callees.rows.all {
-		s.unanswered.add(c.tally)
-	}
-	for name, t := range s.timers.rows.all {
-		s.countTimer(name, t, +1)
-	}
-	for id, t := range s.tickets.rows.all {
-		s.countTicket(t.asker, +1)
-		s.noteLongCall(id, t.asker)
-	}
-	for _, k := range s.kept.rows.all {
-		s.countKept(k, +1)
-	}
-	s.chargeRecords(s.recordBytes())
-	s.shard.unanswered += s.unanswered.calls
+	s.incoming.Adopt()
+	s.outgoing.Adopt()
+	s.tickets.Adopt(s.timers.HasTimeout)
+	s.sessions.Adopt()
+	s.timers.Adopt()
+	s.retries.Adopt()
+	s.account.Settle()
 	if s.suspect() {
 		s.shard.suspects++
 	}
 	h.arm(s)
 }
 
-// write replaces a pair whose sum the caller knows, and returns the new sum.
-func (s *service) write(key, value []byte, old store.Sum) store.Sum {
+// disown takes a service that has left out of the group's budgets and alarms.
+func (h *Host) disown(s *service) {
+	s.account.Unanswered -= s.outgoing.Unanswered().Calls
+	s.account.Close()
+	h.setAlarm(s, alarm{})
+}
+
+// pairsOf implements record.Pairs.
+type pairsOf struct{ *service }
+
+func (s pairsOf) Tracked() bool                 { return s.tracked() }
+func (s pairsOf) Get(key []byte) ([]byte, bool) { return s.shard.store.Get(s.space, key) }
+
+func (s pairsOf) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	s.shard.store.Scan(s.space, from, to, visit)
+}
+
+func (s pairsOf) Write(key, value []byte, old store.Sum) store.Sum {
 	s.shard.store.Set(s.space, key, value)
 	sum := store.SumOf(key, value)
 	s.changed(key, value, true, sum.Minus(old))
 	return sum
 }
 
-// insert is write for a key that has no value. If it is erased before the next checkpoint, it never reaches the disk.
-func (s *service) insert(key, value []byte) {
+func (s pairsOf) Insert(key, value []byte) {
 	s.shard.store.Insert(s.space, key, value)
 	s.changed(key, value, true, store.SumOf(key, value))
 }
 
-func (s *service) erase(key []byte, old store.Sum) {
-	if key[0] <= tagOutcome && old.Keys > 0 { // they can be many and large, and scans cross them
+func (s pairsOf) Erase(key []byte, old store.Sum) {
+	if key[0] <= record.TagOutcome && old.Keys > 0 { // they can be many and large, and scans cross them
 		s.shard.store.Remove(s.space, key, int(old.Bytes))
 	} else {
 		s.shard.store.Unset(s.space, key)
@@ -230,29 +234,24 @@ func (s *service) save() {
 }
 
 func (s *service) saveRecords() {
-	s.pending.save(s)
-	s.callees.save(s)
-	s.callers.save(s)
-	s.tickets.save(s)
-	s.sessions.save(s)
-	s.timers.save(s)
-	s.kept.save(s)
-	for _, id := range slices.SortedFunc(maps.Keys(s.outcomes), clientCallID.compare) {
-		s.shard.key = id.appendKey(s.shard.key[:0])
-		s.write(s.shard.key, s.outcomes[id], store.Sum{})
-		s.shard.heldBytes -= heldSize(s.outcomes[id])
-	}
-	s.outcomes, s.unsavedRecords = nil, 0
+	s.outgoing.Save()
+	s.incoming.Save()
+	s.tickets.Save()
+	s.sessions.Save()
+	s.timers.Save()
+	s.retries.Save()
+	s.sessions.SaveOutcomes()
+	s.records.Unsaved = 0
 }
 
 func (s *service) saveHead() {
-	s.shard.value = s.head.appendValue(s.shard.value[:0])
-	s.storedHead = s.write(headKey, s.shard.value, s.storedHead)
+	s.shard.scratch.Value = s.head.appendValue(s.shard.scratch.Value[:0])
+	s.storedHead = s.records.Write(headKey, s.shard.scratch.Value, s.storedHead)
 }
 
 // loadRecords reads the resident part of the space.
 func (s *service) loadRecords() {
-	s.shard.store.Scan(s.space, []byte{tagCallee}, nil, func(key, value []byte) bool {
+	s.shard.store.Scan(s.space, []byte{record.TagCallee}, nil, func(key, value []byte) bool {
 		s.restore(key, value, store.SumOf(key, value))
 		return true
 	})
@@ -260,30 +259,22 @@ func (s *service) loadRecords() {
 
 // restore brings memory in line with a pair of the space. An empty sum means that the key is gone.
 func (s *service) restore(key, value []byte, sum store.Sum) {
-	k, v := wire.Read(key[1:]), wire.Read(value)
-	switch key[0] {
-	case tagHead:
+	switch v := wire.Read(value); key[0] {
+	case record.TagHead:
 		s.head, s.storedHead = readHead(&v), sum
-	case tagUsage:
+	case record.TagUsage:
 		s.usage = usage{v.Uint(), int64(v.Uint()), sum}
-	case tagPending:
-		s.pending.restore(callNumber(k.Uint()), readPendingCall(&v), sum)
-	case tagCallee:
-		s.callees.restore(calleeID(k.Uint()), readCallee(&v), sum)
-	case tagCaller:
-		s.callers.restore(callerID(k.Uint()), readCaller(&v), sum)
-	case tagTicket:
-		s.tickets.restore(ticketID(k.Uint()), readTicket(&v), sum)
-	case tagSession:
-		s.sessions.restore(readSessionID(&k), readSession(&v), sum)
-	case tagTimer:
-		s.timers.restore(timerName{text: string(key[1:])}, readTimer(&v), sum)
-		s.timerOrder = nil
-	case tagTimeout:
-		s.timers.restore(timerName{ticket: ticketID(k.Uint())}, readTimer(&v), sum)
-		s.timerOrder = nil
-	case tagKept:
-		s.kept.restore(keptID(k.Uint()), readKeptOutcome(&v), sum)
-		s.keptOrder = nil
+	case record.TagPending, record.TagCallee:
+		s.outgoing.Restore(key, value, sum)
+	case record.TagCaller:
+		s.incoming.Restore(key, value, sum)
+	case record.TagTicket:
+		s.tickets.Restore(key, value, sum)
+	case record.TagSession:
+		s.sessions.Restore(key, value, sum)
+	case record.TagTimer, record.TagTimeout:
+		s.timers.Restore(key, value, sum)
+	case record.TagRetry:
+		s.retries.Restore(key, value, sum)
 	}
 }

@@ -10,8 +10,10 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
@@ -27,23 +29,19 @@ type shard struct {
 	env    *machine.Env
 	limits *limits.Host
 	store  *store.Store
+	ledger budgets.Ledger
 
 	turns         rings
-	plan          []*share   // those that run in this round, in order
-	resting       []*service // until the next entry: they sit out their turns
-	lines         int        // that they have: see aside.go
-	lackedRoom    int        // see countFailure
-	mailBytes     int        // what the messages are charged: see memory.go
-	recordBytes   int
-	unanswered    int        // calls that its services have made
-	budget, spent int64      // of fuel, in this round
-	limit         int64      // the figure for spent at which the share at hand has had its part
-	charged       int64      // of fuel, in this step, beside its handler: see charges.go
-	slowUntil     grid.Time  // none of its services is slow after this
-	suspects      int        // but for so many
-	cutShort      bool       // in this step, a handler has outlasted its trial
-	noRoom        bool       // or has found no room for a reply
-	passed        []*service // slow ones that this round has passed over
+	plan          []*share         // those that run in this round, in order
+	resting       []*service       // until the next entry: they sit out their turns
+	lines         int              // that they have: see postponed.go
+	mailBytes     int              // what the messages are charged: see memory.go
+	budget, spent int64            // of fuel, in this round
+	limit         int64            // the figure for spent at which the share at hand has had its part
+	slowUntil     grid.Time        // none of its services is slow after this
+	suspects      int              // but for so many
+	verdict       executor.Verdict // of the handler of this step, if it has had one
+	passed        []*service       // slow ones that this round has passed over
 
 	// For the merge.
 	sent      outbox // by group
@@ -56,33 +54,28 @@ type shard struct {
 	stripped  []store.SpaceID
 	deletions []*service // that were put off, and may fit now
 	unspilled []unspilled
-	doubts    []doubt
-	written   int64 // bytes to charge to the disk credit
+	doubts    []inDoubtCall
 	trace     uint64
 	wanted    []*residence // modules that services wait for, until the end of the entry
 
 	// The rest is this replica's own.
-	handler            handler
-	heldBytes          int       // of outcomes that wait for a checkpoint
-	ownWatch           Stopwatch // or nil
-	watch              Stopwatch // that times the round which it is in
-	overtime           []*control.Overtime
-	loans              []loan
-	transcript         []byte
-	reading            wire.Reader
-	lateKeys           []store.Key
-	late               []lateWrite
-	key, value         []byte // scratch for records
-	copyKey, copyValue []byte // scratch for given.go
-	posted, steps      int64  // messages that are waiting, about; and that the last round took
-	stepFuel           int64  // lately
-	rejects            uint64
-	refused            map[refusal]int // since the last sample
-	observed           observations
+	executor      executor.Executor
+	handler       handler
+	heldBytes     int       // of outcomes that wait for a checkpoint
+	ownWatch      Stopwatch // or nil
+	watch         Stopwatch // that times the round which it is in
+	overtime      []*control.Overtime
+	loans         []loan
+	scratch       record.Scratch
+	posted, steps int64 // messages that are waiting, about; and that the last round took
+	stepFuel      int64 // lately
+	rejects       uint64
+	refused       map[refusal]int // since the last sample
+	observed      observations
 }
 
 // undone reports whether this step's handler is to run again, as if it never had.
-func (w *shard) undone() bool { return w.cutShort || w.noRoom }
+func (w *shard) undone() bool { return w.verdict == executor.CutShort || w.verdict == executor.NoRoom }
 
 // An outbox is a list of encoded messages, each with the number of its receiver.
 type outbox struct {
@@ -157,8 +150,8 @@ func (h *Host) merge(w *shard) {
 	}
 	w.unspilled = nil
 	h.doubts.all, w.doubts = append(h.doubts.all, w.doubts...), nil
-	h.disk.written += w.written
-	w.booked, w.freed, w.stripped, w.written, w.holding = nil, nil, nil, 0, false
+	h.disk.written += w.ledger.Written
+	w.booked, w.freed, w.stripped, w.ledger.Written, w.holding = nil, nil, nil, 0, false
 	for _, s := range w.deletions {
 		if s.deletion == nil { // its turn may have had two sweeps
 			h.beginDeletion(s)
@@ -206,9 +199,6 @@ func (h *Host) Time(newStopwatch func() Stopwatch) {
 // workInOrder has some shards work one after another. They share a stopwatch, which is dear to start.
 func workInOrder(shards []*shard) {
 	watch := shards[0].ownWatch
-	if shards[0].host.mode == reading {
-		watch = nil // it runs no handler
-	}
 	if watch != nil {
 		watch.Start()
 		defer watch.Stop()

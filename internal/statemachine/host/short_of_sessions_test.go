@@ -24,7 +24,7 @@ func TestAServiceWhoseOtherRecordsLeaveNoRoomForgetsItsSessionsAfterAnOutage(t *
 	for number := range uint64(1000) {
 		g.expect(g.client(number+1, g.now, "timer"), fmt.Sprint(number+1, " replied"))
 	}
-	g.host.shards[0].recordBytes += g.host.limits.RecordBytes.Get() // of neighbours
+	g.host.shards[0].ledger.RecordBytes += g.host.limits.RecordBytes.Get() // of neighbours
 	for _, outage := range []time.Duration{0, 48 * time.Hour} {
 		g.observations = &control.Observations{Wall: new(int64(g.now.Add(outage)))}
 		g.wait(time.Second)

@@ -49,15 +49,10 @@ func (h *Host) StoredBytes() (bytes int64) {
 	return bytes
 }
 
-// diskAllows reports whether the disks have space for a rank, after what this shard has written in its round.
-func (w *shard) diskAllows(rank diskspace.Rank) bool {
-	return w.host.disk.usage().Spare(rank) >= w.written
-}
-
 // wroteEnough ends a shard's round, so that the shards together can't spend the same credit many times.
 func (w *shard) wroteEnough() bool {
 	batch := w.host.disk.usage().Batch()
-	return batch > 0 && w.written > batch/store.Parts
+	return batch > 0 && w.ledger.Written > batch/store.Parts
 }
 
 // onDiskCredit takes a new limit.

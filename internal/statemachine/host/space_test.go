@@ -60,7 +60,7 @@ func TestOutcomesWaitForDiskSpaceAndAreNotLost(t *testing.T) {
 	g.grant(diskspace.Write, 2*calls<<20)
 	g.settle()
 	s := g.host.rows[a].service
-	g.expect(fmt.Sprint(s.data.Keys, s.pending.len(), s.callees.len(), s.unanswered, g.host.unansweredPool().Used, g.host.parkedBytes), "100 0 0 {0 0} 0 0")
+	g.expect(fmt.Sprint(s.data.Keys, s.outgoing.Len(), s.outgoing.CalleeCount(), s.outgoing.Unanswered(), g.host.unansweredPool().Used, g.host.parkedBytes), "100 0 0 {0 0} 0 0")
 }
 
 // The handlers ignore ErrNoRoom, so each would lose its call or its reply if a full disk were given that name.
@@ -117,7 +117,7 @@ func TestDeferredRepliesDoNotFillADisk(t *testing.T) {
 	g.grant(diskspace.LargeReply, spare)
 	g.wait(time.Second)
 	g.settle()
-	if saved := g.host.rows[a].service.savedBytes; saved > spare+2*grid.MaxBodyBytes {
+	if saved := g.host.rows[a].service.SavedBytes; saved > spare+2*grid.MaxBodyBytes {
 		t.Fatalf("with %d bytes to spare, %d bytes of outcomes were saved", spare, saved)
 	}
 	g.grant(diskspace.Growth, 2*calls<<20)

@@ -5,6 +5,7 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/storage/store"
 )
 
@@ -65,7 +66,7 @@ func (w *shard) unspill(m *grid.Message) []byte {
 		return nil
 	}
 	w.unspilled = append(w.unspilled, unspilled{key, len(message)})
-	w.charge(outcomeWork, len(message)*undoByteWork)
+	w.ledger.Charge(budgets.OutcomeWork, len(message)*budgets.UndoByteWork)
 	return message
 }
 

@@ -29,7 +29,7 @@ func (h *Host) countSpilled() (spilled, stubs int) {
 	}
 	for s := range h.services {
 		s.mail.all(count)
-		for l := range s.aside.lines.all {
+		for l := range s.postponed.lines.all {
 			l.all(count)
 		}
 		for _, message := range s.early {

@@ -2,7 +2,6 @@ package host
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -21,7 +20,7 @@ func overflowAhead(t *testing.T) (g *bench, resendAll func()) {
 	send := func(session, number uint64, ahead time.Duration) {
 		c := grid.ClientCall{To: a, Epoch: 1, Session: grid.SessionID{session}, Number: number, FirstSent: g.now.Add(ahead), Method: []byte("set")}
 		if session%2 == 0 {
-			c.Era = g.host.rows[a].service.era()
+			c.Era = g.host.rows[a].service.sessions.Era()
 		}
 		calls = append(calls, wire.Bytes(nil, c.Append(nil)))
 		g.apply(machine.Inputs{}.Calls(calls[len(calls)-1]))
@@ -38,7 +37,7 @@ func overflowAhead(t *testing.T) (g *bench, resendAll func()) {
 		send(100+session, 1, 3*time.Hour)
 	}
 	g.passSeconds(2 * grid.SessionTTL)
-	g.expect(g.host.rows[a].service.sessions.len(), "0")
+	g.expect(g.host.rows[a].service.sessions.Len(), "0")
 	g.setWall(0)
 	g.expectShelvesCounted()
 	return g, func() {
@@ -63,31 +62,6 @@ func TestForgottenStampsFromTheFutureStopNoEarlierCall(t *testing.T) {
 		g.wait(time.Minute)
 	}
 	g.expect(g.firstOf(2000, g.now)[:len("1 replied")], "1 replied")
-}
-
-func TestNoStampIsLostHoweverFewSpansThereAre(t *testing.T) {
-	for seed := range uint64(50) {
-		most, random := 1+int(seed%5), rand.New(rand.NewPCG(seed, 0))
-		lower(t, &defaults.Host.StampSpans, most)
-		s, forgotten := newBench(t).host.rows[a].service, map[grid.Time]bool{}
-		for range 200 {
-			stamp := grid.Time(max(1, math.MaxInt64>>random.IntN(40)-random.Int64N(3)<<random.IntN(40)))
-			if random.IntN(8) > 0 {
-				s.see(stamp)
-				forgotten[stamp] = s.forgotten.has(stamp)
-			} else {
-				s.forgetUpTo(stamp)
-				for seen := range forgotten {
-					forgotten[seen] = forgotten[seen] || seen <= stamp
-				}
-			}
-			for seen, gone := range forgotten {
-				if !s.forgotten.has(seen) && (gone || !s.seen.has(seen)) || max(len(s.seen), len(s.forgotten)) > most {
-					t.Fatalf("seed %d: %d (forgotten: %v) among %v and %v", seed, seen, gone, s.seen, s.forgotten)
-				}
-			}
-		}
-	}
 }
 
 func TestRandomResendsRunOnceWithFewSpans(t *testing.T) {

@@ -2,11 +2,17 @@ package host
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/host/sessions"
+	"meridian/internal/statemachine/host/tickets"
+	"meridian/internal/statemachine/host/timers"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/diskspace"
 )
@@ -34,7 +40,7 @@ func (s *service) replyClock() grid.Time { return max(s.clock, s.countedTo).Add(
 
 // excuse takes a span of the service's clock out of its tickets' time. It may end in the future, and overlap earlier ones.
 func (s *service) excuse(from, to grid.Time) {
-	if s.tickets.len() > 0 && to > s.countedTo && !s.frozen() {
+	if s.tickets.Len() > 0 && to > s.countedTo && !s.frozen() {
 		s.stoodStill += to.Sub(max(from, s.countedTo))
 		s.countedTo, s.unsaved = to, true
 	}
@@ -59,7 +65,7 @@ func (s *service) standStill(left time.Duration) {
 }
 
 func (s *service) nextPulse() grid.Time {
-	if s.tickets.len() == 0 && s.clock >= s.askedUntil || s.deleted {
+	if s.tickets.Len() == 0 && s.clock >= s.askedUntil || s.deleted {
 		return grid.Never
 	} else if s.afterElection() {
 		return s.countedTo
@@ -101,28 +107,22 @@ func (s *service) excuseLateness(clock grid.Time) {
 
 // pulse looks for what keeps a service from replying.
 func (w *shard) pulse(s *service) {
-	heldUp := !w.diskAllows(diskspace.Growth) && s.waitsForDisks()
-	heldUp = heldUp || s.callees.len() > 0 && !w.diskAllows(diskspace.Outcome) // they are left in their streams
-	heldUp = heldUp || s.lacksRoom()                                           // the call that waits may be the one that brings the reply
-	w.charge(s.callees.len()*stepWork, 0)
-	var callees []calleeID
-	for id := range s.callees.rows.all {
-		callees = append(callees, id)
-	}
-	slices.Sort(callees)
+	heldUp := !w.ledger.DiskAllows(diskspace.Growth) && s.waitsForDisks()
+	heldUp = heldUp || s.outgoing.CalleeCount() > 0 && !w.ledger.DiskAllows(diskspace.Outcome) // they are left in their streams
+	heldUp = heldUp || s.lacksRoom()                                                           // the call that waits may be the one that brings the reply
+	w.ledger.Charge(s.outgoing.CalleeCount()*budgets.StepWork, 0)
 	epoch, recall := w.host.rows[s.id].Epoch, map[grid.ServiceID]bool{}
-	for _, id := range callees {
-		c, _ := s.callees.get(id)
-		to, owner := grid.ServiceID(id), w.host.rows[id].Owner
-		if heldUp = heldUp || c.given > 0 || w.host.silent(owner); w.host.flows(s.id, owner) {
-			w.send(&grid.Message{Kind: grid.KindAskAfter, To: to, From: s.id, Number: c.last, CallersEpoch: epoch, Body: wire.Uint(nil, w.env.Group)})
-			if w.recallDue(s, id, c) {
+	for _, to := range slices.Sorted(maps.Keys(maps.Collect(s.outgoing.Callees))) {
+		c, owner := s.outgoing.Callee(to), w.host.rows[to].Owner
+		if heldUp = heldUp || c.Delayed > 0 || w.host.silent(owner); w.host.flows(s.id, owner) {
+			w.send(&grid.Message{Kind: grid.KindAskAfter, To: to, From: s.id, Number: c.Last, CallersEpoch: epoch, Body: wire.Uint(nil, w.env.Group)})
+			if w.recallDue(s, to) {
 				recall[to] = true
 			}
 		}
 	}
 	if len(recall) > 0 {
-		w.charge(s.pending.len()*reviewWork, 0)
+		w.ledger.Charge(s.outgoing.Len()*budgets.ReviewWork, 0)
 		w.inquire(s, false, func(callee grid.ServiceID) bool { return recall[callee] })
 	}
 	if w.callsRoll = true; heldUp {
@@ -135,48 +135,14 @@ func (w *shard) pulse(s *service) {
 
 // waitsForDisks reports whether the service has work that full disks may have put off.
 func (s *service) waitsForDisks() bool {
-	return s.kept.len() > 0 || s.timers.len() > 0 && s.timersWait > s.calendar.Add(-s.shard.limits.ReplyGap.Get())
+	return s.retries.Len() > 0 || s.timers.Len() > 0 && s.timersWait > s.calendar.Add(-s.shard.limits.ReplyGap.Get())
 }
 
 // recallDue reports whether to ask a callee now for the outcomes that the service lacks. A group that either has left may have
 // them, and be down. The callee answers once its group knows both routes, so later outcomes come straight, and it is asked only once after
 // each move. Calls that end within a pulse need no question. Nor is one asked while the time stands still, for it might only be parked.
-func (w *shard) recallDue(s *service, id calleeID, c callee) (due bool) {
-	switch moves := uint64(w.host.rows[s.id].Epoch-1) + uint64(w.host.rows[id].Epoch-1); {
-	case moves == c.recalled || s.countedTo > s.clock:
-		return false
-	case !c.lasted:
-		c.lasted = true
-	default:
-		c.recalled, due = moves, true
-	}
-	s.callees.put(s, id, c)
-	return due
-}
-
-// onGiven takes the answer. Outcomes that came straight were ahead of it, and so were the copies of the others.
-func (w *shard) onGiven(s *service, m *grid.Message) {
-	c, ok := s.callees.get(calleeID(m.From))
-	if !ok {
-		return
-	}
-	deferred := readNumbers(m.Body)
-	var given []callNumber
-	for number, p := range s.pending.rows.all {
-		if p.callee == m.From && !p.given && uint64(number) <= m.Number && !deferred[uint64(number)] {
-			given = append(given, number)
-		}
-	}
-	w.charge((s.pending.len()+len(deferred))*reviewWork+len(given)*recordWork, 0)
-	slices.Sort(given)
-	for _, number := range given {
-		w.env.Note("outcome held up on its way")
-		p, _ := s.pending.get(number)
-		p.given = true
-		s.pending.put(s, number, p)
-	}
-	c.given += len(given)
-	s.callees.put(s, calleeID(m.From), c)
+func (w *shard) recallDue(s *service, callee grid.ServiceID) bool {
+	return s.countedTo <= s.clock && s.outgoing.RecallDue(callee, uint64(w.host.rows[s.id].Epoch-1)+uint64(w.host.rows[callee].Epoch-1))
 }
 
 func (h *Host) silent(group grid.GroupID) bool {
@@ -227,8 +193,7 @@ func (h *Host) onAskAfter(message []byte) {
 
 // misses reports whether a caller's latest call is held up on its way, or by one before it. A group that the service has left may have it.
 func (s *service) misses(from grid.ServiceID, latest uint64) bool {
-	c, _ := s.callers.get(callerID(from))
-	return c.lastRun < latest && (s.mail.len() == 0 || len(s.early) > 0 || s.aside.byCaller[from] != nil)
+	return s.incoming.LastRun(from) < latest && (s.mail.len() == 0 || len(s.early) > 0 || s.postponed.byCaller[from] != nil)
 }
 
 // onStandsStill is dropped if the caller has moved, for it asks again.
@@ -250,7 +215,7 @@ func (h *Host) onStandsStill(message []byte) {
 // excuseElection is for an election's entry, which has no time of its own. The outage ends with the next one that has.
 func (h *Host) excuseElection() {
 	for s := range h.services {
-		if s.tickets.len() > 0 && !s.frozen() {
+		if s.tickets.Len() > 0 && !s.frozen() {
 			s.updateTimes()
 			s.excuse(s.clock, s.clock+1)
 			s.enlist()
@@ -262,108 +227,81 @@ func (h *Host) excuseElection() {
 func (s *service) afterElection() bool { return s.countedTo == s.clock+1 }
 
 // addTicket starts the time for a reply.
-func (s *service) addTicket(id ticketID, to asker) {
+func (s *service) addTicket(id tickets.ID, to tickets.Asker) {
 	wait := s.shard.env.Limits.Client.MaxReplyWait.Get()
-	s.countTicket(to, +1)
-	s.noteLongCall(id, to)
-	s.tickets.put(s, id, ticket{to, s.replyClock().Add(wait)})
-	s.sweepBy(s.clock.Add(s.shard.limits.ReplyTick.Clamp(wait)))
-}
-
-func (s *service) countTicket(to asker, sign int) {
-	if to.service == 0 {
-		s.clientTickets += sign
-	}
+	s.tickets.Add(id, tickets.Ticket{Asker: to, Deadline: s.replyClock().Add(wait)}, s.timers.HasTimeout(id))
+	s.SweepBy(s.clock.Add(s.shard.limits.ReplyTick.Clamp(wait)))
 }
 
 // giveBack extends a ticket, if it is still there, by time in which it could only wait.
-func (s *service) giveBack(id ticketID, waited time.Duration) {
-	if t, ok := s.tickets.get(id); ok && waited > 0 {
-		t.deadline = min(t.deadline.Add(min(waited, grid.MaxSpan)), s.replyClock().Add(s.shard.env.Limits.Client.MaxReplyWait.Get()))
-		s.tickets.put(s, id, t)
+func (s *service) giveBack(id tickets.ID, waited time.Duration) {
+	if waited > 0 && s.tickets.Find(id) != nil {
+		t := s.tickets.Edit(id)
+		t.Deadline = min(t.Deadline.Add(min(waited, grid.MaxSpan)), s.replyClock().Add(s.shard.env.Limits.Client.MaxReplyWait.Get()))
 	}
 }
 
 // overdue returns for how long a timer may have been due, by the clock. A calendar that is ahead runs slower than that.
-func (s *service) overdue(t timer) time.Duration {
-	late := min(max(s.calendar.Sub(t.at), 0), grid.MaxSpan)
+func (s *service) overdue(t *timers.Timer) time.Duration {
+	late := min(max(s.calendar.Sub(t.At), 0), grid.MaxSpan)
 	return late + late/(calendarSlack-1)
 }
 
 // waits returns for how long tickets have been waiting for something that serves them.
-func (w *shard) waits(s *service) map[ticketID]time.Duration {
-	w.charge((s.pending.len()+s.kept.len()+s.timers.len())*reviewWork, 0)
-	waits := map[ticketID]time.Duration{}
-	note := func(id ticketID, waited time.Duration) { waits[id] = max(waits[id], waited) }
-	for _, p := range s.pending.rows.all {
-		note(p.serves, grid.MaxSpan)
+func (w *shard) waits(s *service) map[tickets.ID]time.Duration {
+	w.ledger.Charge((s.outgoing.Len()+s.retries.Len()+s.timers.Len())*budgets.ReviewWork, 0)
+	waits := map[tickets.ID]time.Duration{}
+	note := func(id tickets.ID, waited time.Duration) { waits[id] = max(waits[id], waited) }
+	for _, p := range s.outgoing.All {
+		note(p.Serves, grid.MaxSpan)
 	}
-	for _, k := range s.kept.rows.all {
-		note(k.serves, grid.MaxSpan)
+	for _, k := range s.retries.All {
+		note(k.Serves, grid.MaxSpan)
 	}
-	for _, t := range s.timers.rows.all {
-		note(t.serves, s.overdue(t))
+	for _, t := range s.timers.All {
+		note(t.Serves, s.overdue(t))
 	}
 	return waits
 }
 
 // expireTickets is part of a sweep, and returns when it wants the next.
 func (w *shard) expireTickets(s *service) grid.Time {
-	var waits map[ticketID]time.Duration
-	ids, next := due(s, func(yield func(ticketID, grid.Time) bool) {
-		for id, t := range s.tickets.rows.all {
-			at := t.deadline.Add(s.stoodStill)
-			if at <= s.clock && s.hasTimeout(id) {
-				at = grid.Never
-			}
-			if at <= s.clock && waits == nil {
-				waits = w.waits(s)
-			}
-			if s.deleted {
-				at = s.clock
-			} else if at <= s.clock && at.Add(waits[id]) > s.clock {
-				at = grid.Never
-			}
-			if !yield(id, at) {
-				return
-			}
+	var waits map[tickets.ID]time.Duration
+	ids, next := record.Due(s.clock, &w.limits.SweepItems, s.tickets.All, func(id tickets.ID, t *tickets.Ticket) grid.Time {
+		at := t.Deadline.Add(s.stoodStill)
+		if at <= s.clock && s.timers.HasTimeout(id) {
+			at = grid.Never
 		}
-	}, func(at grid.Time) grid.Time { return at }, cmp.Compare)
+		if at <= s.clock && waits == nil {
+			waits = w.waits(s)
+		}
+		if s.deleted {
+			return s.clock
+		} else if at <= s.clock && at.Add(waits[id]) > s.clock {
+			return grid.Never
+		}
+		return at
+	}, cmp.Compare)
 	for _, id := range ids {
-		w.charge(recordWork, 0)
+		w.ledger.Charge(budgets.RecordWork, 0)
 		w.env.Note("no reply")
 		w.env.Limits.Client.MaxReplyWait.Use()
 		w.redeem(s, id, grid.NoReply, nil)
 	}
-	if s.tickets.len() > 0 {
+	if s.tickets.Len() > 0 {
 		next = min(next, s.clock.Add(w.limits.ReplyTick.Clamp(w.env.Limits.Client.MaxReplyWait.Get())))
 	}
 	return next
 }
 
 // redeem gives the outcome that was put off.
-func (w *shard) redeem(s *service, id ticketID, status grid.Status, body []byte) {
-	t, _ := s.tickets.get(id)
-	s.tickets.remove(s, id)
-	s.countTicket(t.asker, -1)
-	s.cancelTimer(timerName{ticket: id})
-	if call := (clientCallID{t.session, t.number}); t.service == 0 {
-		// A ticket can outlast its call's record, and then its session. The name may then stand for another call.
-		known, ok := s.sessions.get(t.session)
-		if long := s.longCalls.remove(call, id); !ok || !readOutcome(s.savedOutcome(call)).awaits(id) {
-			if long {
-				w.concludeLongCall(s, t.asker, status, body)
-			}
-			return
-		}
-		s.dropOutcome(call, &known)
-		s.sessions.put(s, t.session, known)
+func (w *shard) redeem(s *service, id tickets.ID, status grid.Status, body []byte) {
+	to, long := s.tickets.Take(id)
+	if s.timers.Take(timers.Name{Ticket: id}); !to.IsClient() || s.sessions.Resume(to.Call(), uint64(id)) {
+		w.conclude(s, &to, status, body)
+	} else if long { // its record has gone, so the outcome is kept like one that has had its time
+		o := sessions.Outcome{Status: status, Route: w.host.rows[s.id].Route, Stamp: to.Stamp, Body: body}
+		s.sessions.KeepOverdue(to.Call(), &o)
+		w.answer(s, to.Gateway, to.Call(), &o)
 	}
-	w.conclude(s, &t.asker, status, body)
-}
-
-// awaits reports whether this is the record of the call that has that ticket.
-func (o outcome) awaits(id ticketID) bool {
-	r := wire.Read(o.body)
-	return o.status == deferred && ticketID(r.Uint()) == id
 }

@@ -10,6 +10,8 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/executor"
 )
 
 // A poller defers each call for a time of its own, but for "publish", which answers the latest.
@@ -77,7 +79,7 @@ func TestAReplyRemovesItsTimeout(t *testing.T) {
 	g.restart()
 	g.expect(g.client(2, g.now, "publish"), "2 replied, 1 replied news")
 	g.expectShelvesCounted()
-	g.expect(g.host.rows[a].service.timerBytes, "0")
+	g.expect(g.host.rows[a].service.account.Held(budgets.Timers), "0")
 	g.wait(time.Hour)
 	g.expect(p.timeouts, "0")
 }
@@ -112,14 +114,14 @@ func TestADeleteEndsACallThatHasATimeout(t *testing.T) {
 	g.passSeconds(5 * time.Second)
 	g.expect(g.told(), "1 no reply")
 	g.expectShelvesCounted()
-	g.expect(g.host.rows[a].service.timers.len(), "0")
+	g.expect(g.host.rows[a].service.timers.Len(), "0")
 }
 
 func TestTimeoutsAreBoundedInTimeAndMemory(t *testing.T) {
 	lower(t, &defaults.Host.RecordBytes, 4<<20)
 	lower(t, &defaults.Host.MaxTimers, 1)
 	g, p := newPoller(t, grid.MaxReplyTimeout+1)
-	g.expect(g.client(1, g.now, "poll"), "1 rejected "+errFarTimeout.Error())
+	g.expect(g.client(1, g.now, "poll"), "1 rejected "+executor.ErrFarTimeout.Error())
 
 	p.wait, p.body = grid.MaxReplyTimeout, make([]byte, sandbox.MaxContext)
 	g.expect(g.client(2, g.now, "poll")+g.client(3, g.now, "poll")+g.client(4, g.now, "arm"), "4 replied")
@@ -140,12 +142,12 @@ func TestALongCallOutlastsTheOutcomesBehindIt(t *testing.T) {
 	}
 	g.passSeconds(20 * time.Minute)
 	g.restart()
-	g.expect(g.host.rows[a].service.savedBytes, "0")
+	g.expect(g.host.rows[a].service.SavedBytes, "0")
 	g.expect(g.client(1, stamp, "poll"), "")
 	g.passSeconds(10 * time.Minute)
 	g.expect(g.told(), "1 replied no news")
 	g.expect(g.client(1, stamp, "poll"), "1 replied no news")
 	g.passSeconds(grid.SessionTTL)
 	g.expectShelvesCounted()
-	g.expect(g.host.rows[a].service.sessions.len(), "0")
+	g.expect(g.host.rows[a].service.sessions.Len(), "0")
 }

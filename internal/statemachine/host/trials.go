@@ -3,6 +3,7 @@ package host
 import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/executor"
 )
 
 // Nothing shows that a handler is long until it has run, so a crowd of them that begin at once would each hold up the group
@@ -23,25 +24,13 @@ const (
 	fromMail = iota
 	fromClients
 	fromTimers
-	fromKept
+	fromRetries
 	sources
 )
 
 // newSeed takes in the trials, which tell apart the runs that handled doesn't count.
 func (s *service) newSeed() uint64 {
 	return (s.handled<<32|uint64(s.id))*0x9e3779b97f4a7c15 ^ uint64(s.calendar) ^ uint64(s.trials)<<60
-}
-
-func sourceOf(kind sandbox.Kind, from *asker, left legacy) int {
-	switch {
-	case kind == sandbox.KindTimer || kind == sandbox.KindTimeout:
-		return fromTimers
-	case left.kept:
-		return fromKept
-	case from != nil && from.service == 0:
-		return fromClients
-	}
-	return fromMail
 }
 
 func (d seeds) append(b []byte) []byte {
@@ -96,7 +85,7 @@ func (s *service) setTrials(n int) {
 // countTrial follows a step that has used so much fuel. A service begins its trials anew when it is idle, or has had its long step.
 func (w *shard) countTrial(s *service, used int64) {
 	switch {
-	case w.cutShort:
+	case w.verdict == executor.CutShort:
 		w.env.Note("trial cut short")
 		s.handled-- // so that the same kind of work comes next
 		s.setTrials(s.trials + 1)

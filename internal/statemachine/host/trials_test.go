@@ -10,6 +10,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/record"
 )
 
 // A costly program does all that its bench's handler does, and then finds whether it had the fuel for that.
@@ -109,8 +110,8 @@ func TestEveryKindOfHandlerOfACrowdIsPutBackAndRunsOnce(t *testing.T) {
 			g.drain(nil)
 			for id := range grid.ServiceID(crowd) {
 				s := g.host.rows[first+id].service
-				value, _ := g.store.Get(s.space, []byte{tagData, 'k'})
-				g.expect(fmt.Sprint(string(value), s.pending.len(), s.kept.len(), s.timers.len(), s.trials, s.shard.suspects), "120 0 0 0 0")
+				value, _ := g.store.Get(s.space, []byte{record.TagData, 'k'})
+				g.expect(fmt.Sprint(string(value), s.outgoing.Len(), s.retries.Len(), s.timers.Len(), s.trials, s.shard.suspects), "120 0 0 0 0")
 			}
 			g.expect(fmt.Sprint(longDone, g.host.waitingMemory().Used, g.host.unansweredPool().Used, g.host.describeLoad(new(control.LoadQuestion)).Rejects), fmt.Sprint(2*crowd, 0, 0, 0))
 		})

@@ -7,6 +7,8 @@ import (
 	"meridian/internal/platform/admission"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/storage/store"
 )
 
@@ -70,9 +72,8 @@ func (s *service) delist() {
 
 // A round is what the shards know of the rest of the group while they run: how things stood when they began.
 type round struct {
-	waiting, records, unanswered admission.Pool
-	allRecords                   admission.Pool // with the stranded calls
-	streams                      admission.Pool
+	budgets.Pools
+	waiting, unanswered, streams admission.Pool
 	budget                       int64      // of the whole entry
 	slowShard                    *shard     // the one that may run slow services, or nil
 	wary                         bool       // handlers run on trial
@@ -90,7 +91,8 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 		h.planRound(budget)
 		waiting := h.waitingPool()
 		h.round = round{
-			waiting: waiting, records: h.unstrandedPool(), allRecords: h.recordPool(), unanswered: h.unansweredPool(), streams: h.streamPool(),
+			Pools:   budgets.Pools{Records: h.unstrandedPool(), AllRecords: h.recordPool(), Disk: h.disk.usage()},
+			waiting: waiting, unanswered: h.unansweredPool(), streams: h.streamPool(),
 			budget: whole, full: h.fullMailboxes(waiting), slowShard: h.chooseSlowShard(), wary: h.wary(),
 		}
 		var all [store.Parts]*shard
@@ -165,7 +167,6 @@ func (w *shard) work() {
 			sh.spent = w.spent - before
 		}
 	}
-	w.flushWrites()
 	w.returnPrograms()
 }
 
@@ -222,19 +223,19 @@ func (w *shard) turn(s *service, more int64) (idle bool) {
 	held := false
 	for s.debt < 0 && !idle && !s.sitsOut() && !w.done(more) && (!s.suspect() || w == w.host.round.slowShard) {
 		held = held || s.clientsNext() && s.holdsClients()
-		w.charged, w.cutShort, w.noRoom = 0, false, false
+		w.ledger.Charged, w.verdict = 0, executor.Decided
 		used := w.step(s, !held && s.clientsNext())
 		w.countTrial(s, used)
-		if w.limits.MaxUnsavedRecords.Exceeded(s.unsavedRecords) {
+		if w.limits.MaxUnsavedRecords.Exceeded(s.records.Unsaved) {
 			s.save()
 		}
-		used = w.bill(s, used+w.charged)
+		used = w.bill(s, used+w.ledger.Charged)
 		s.debt, w.spent, idle = s.debt+used, w.spent+used, used == 0
 		s.meter.fuel += used
 		w.observeStep(s, used)
 	}
 	w.observeHold(s, held)
-	s.chargeRecords(s.recordBytes())
+	s.account.Settle()
 	return idle
 }
 
@@ -248,31 +249,31 @@ func (s *service) clientsNext() bool {
 func (w *shard) step(s *service, client bool) int64 {
 	clock, calendar := s.times()
 	line := w.findLine(s, clock)
-	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || line || s.mail.len() > 0
-	kept := s.nextKept().at <= calendar
+	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer() <= calendar, client || line || s.mail.len() > 0
+	retry := s.nextRetry() <= calendar
 	pulse := s.nextPulse() <= clock
-	if !pulse && !sweep && !timer && !kept && !mail && s.deletion == nil {
+	if !pulse && !sweep && !timer && !retry && !mail && s.deletion == nil {
 		return 0
 	}
-	if s.updateTimes(); pulse && s.tickets.len() > 0 {
+	if s.updateTimes(); pulse && s.tickets.Len() > 0 {
 		w.pulse(s)
 	}
-	if !sweep && !timer && !kept && !mail && s.deletion == nil {
-		return stepWork
+	if !sweep && !timer && !retry && !mail && s.deletion == nil {
+		return budgets.StepWork
 	}
 	s.handled++
 	w.steps++
 	switch {
 	case s.deletion != nil:
 		w.buryPage(s)
-		return stepWork
+		return budgets.StepWork
 	case sweep:
-		return stepWork + w.sweep(s)
-	case !timer && !kept || mail && s.handled%2 == 1: // none may starve the others
-	case kept && (!timer || s.handled%4 < 2):
-		return stepWork + w.hearAgain(s)
+		return budgets.StepWork + w.sweep(s)
+	case !timer && !retry || mail && s.handled%2 == 1: // none may starve the others
+	case retry && (!timer || s.handled%4 < 2):
+		return budgets.StepWork + w.hearAgain(s)
 	default:
-		return stepWork + w.fireTimer(s)
+		return budgets.StepWork + w.fireTimer(s)
 	}
 	if line && (!client && s.mail.len() == 0 || s.handled%4 < 2) {
 		return w.takeFromLine(s)
@@ -289,23 +290,23 @@ func (w *shard) takeMessage(s *service, client bool) (used int64) {
 	estimate, movedAt := box.estimate, box.movedAt
 	message := s.take(box)
 	if client {
-		used = stepWork + w.onClientCall(s, message)
+		used = budgets.StepWork + w.onClientCall(s, message)
 	} else if l := s.lineFor(message); l != nil {
 		s.joinLine(l, message)
-		used = stepWork
+		used = budgets.StepWork
 	} else {
-		used = stepWork + w.onMessage(s, message)
+		used = budgets.StepWork + w.onMessage(s, message)
 	}
-	if w.noRoom && client {
+	if w.verdict == executor.NoRoom && client {
 		s.drawn[fromClients] = 0
 		w.refuse(message, grid.NoRoomToReply)
-	} else if w.noRoom {
+	} else if w.verdict == executor.NoRoom {
 		w.env.Note("call set aside")
 		w.unspilled = w.unspilled[:unspilled]
-		w.setAside(s, message)
+		w.postpone(s, message)
 	}
 	switch {
-	case w.cutShort:
+	case w.verdict == executor.CutShort:
 		w.unspilled, box.estimate, box.movedAt = w.unspilled[:unspilled], estimate, movedAt
 		box.pushFront(message)
 		s.countMail(message, +1)

@@ -23,6 +23,8 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/diskspace"
@@ -62,7 +64,7 @@ func TestTwinsAgreeOnServicesThatAreDeletedOnFullDisks(t *testing.T) {
 				g := p.groups[row.Owner]
 				s := g.replicas[0].host.rows[row.Service].service
 				moving := slices.ContainsFunc(slices.Collect(maps.Values(p.moving)), func(m *playedMove) bool { return m.row == row })
-				if step > 300 && s != nil && s.givenBytes > 0 && !row.Deleted && !moving {
+				if step > 300 && s != nil && s.retainedBytes > 0 && !row.Deleted && !moving {
 					g.grant(diskspace.SmallOutcome, -1)
 					p.entry(g)
 					row.Deleted = true
@@ -107,7 +109,7 @@ type playedMove struct {
 	destination uint32
 }
 
-// twins are the replicas of a group. The first never restarts, the second follows and reads its transcripts, and the third
+// twins are the replicas of a group. The first never restarts, the second follows, and the third
 // runs its shards side by side.
 type twins struct {
 	id           grid.GroupID
@@ -348,7 +350,6 @@ func (p *play) entry(g *twins) {
 	g.calls, g.observations = nil, control.Observations{}
 
 	var outputs [len(g.replicas)]machine.Output
-	var transcript []byte
 	for i := range g.replicas {
 		r := &g.replicas[i]
 		for move, a := range r.host.arrivals {
@@ -358,14 +359,7 @@ func (p *play) entry(g *twins) {
 		}
 		entry, err := machine.OpenEntry(data)
 		p.check(err)
-		if i == 0 {
-			r.host.Record()
-		} else if i == 1 {
-			r.host.Read(transcript)
-		}
 		outputs[i], err = r.machine.Apply(entry)
-		p.check(err)
-		transcript, err = r.host.Transcribed()
 		p.check(err)
 		sameFrames := i == 1 || slices.EqualFunc(outputs[0].Frames, outputs[i].Frames, func(a, b machine.Frame) bool { return bytes.Equal(a.Data, b.Data) })
 		if r.machine.Trace() != g.replicas[0].machine.Trace() || !sameFrames || r.describe() != g.replicas[0].describe() {
@@ -406,8 +400,8 @@ func (r *twin) describe() string {
 	b := fmt.Appendln(nil, h.disk, h.waitingMemory(), h.recordPool(), h.unansweredPool(), h.stranded, h.overrun, h.slowUntil, h.condemned, h.overflows, h.doubts.append(nil), h.roll)
 	for s := range h.services {
 		b = fmt.Appendf(b, "%x", s.head.appendValue(nil))
-		b = fmt.Appendln(b, "", s.id, s.debt, s.inTurns, s.wokenTurns, s.mailBytes, s.unanswered, s.timerBytes, s.clientTickets, s.failedTimers, s.keptCharge, s.keptBytes,
-			s.chargedBytes, s.nextTimer(), s.nextKept(), s.conduct, s.outcomeBytes, s.aside.bytes, s.nextLook(), s.shard.lines, s.shard.lackedRoom, s.lackedRoom)
+		b = fmt.Appendln(b, "", s.id, s.debt, s.inTurns, s.wokenTurns, s.mailBytes, s.outgoing.Unanswered(), s.account.Held(budgets.Timers), s.tickets.ForClients(), s.timers.Failed(), s.account.Held(budgets.Retries), s.retries.BodyBytes(),
+			s.account.Total(), s.nextTimer(), s.nextRetry(), s.conduct, s.outcomeBytes, s.postponed.bytes, s.nextLook(), s.shard.lines, s.shard.ledger.LackedRoom, s.account.LacksRoom())
 	}
 	return string(b)
 }
@@ -431,8 +425,8 @@ func (p *play) checkSums(r *twin) {
 			sum, bytes[key[0]] = sum.Plus(store.SumOf(key, value)), bytes[key[0]]+int64(len(key)+len(value))
 			return true
 		})
-		counted := [...]int64{s.givenBytes, s.overdueOutcomes.bytes, s.marks.bytes}
-		if stored := [...]int64{bytes[tagGiven], bytes[tagOverdue], bytes[tagMark] + bytes[tagMarkOrder]}; counted != stored && (s.deleted == s.buried || s.stripped) {
+		counted := [...]int64{s.retainedBytes, s.Overdue.Bytes, s.Watermarks.Bytes}
+		if stored := [...]int64{bytes[record.TagRetained], bytes[record.TagOverdue], bytes[record.TagWatermark] + bytes[record.TagWatermarkOrder]}; counted != stored && (s.deleted == s.buried || s.stripped) {
 			p.t.Fatalf("service %d counts %v bytes of copies, shelved outcomes and marks, and has %v", s.id, counted, stored)
 		}
 		if sum != s.sum {
@@ -461,8 +455,8 @@ func (p *play) conclude() {
 			h := g.replicas[0].host
 			for s := range h.services {
 				owed := 0
-				h.env.Store.Scan(s.space, []byte{tagData, 'o'}, []byte{tagData, 'o' + 1}, func(_, _ []byte) bool { owed++; return true })
-				if counts := [...]int{owed, s.pending.len(), s.kept.len(), s.timers.len(), s.tickets.len(), s.mail.len(), s.aside.bytes, int(s.givenBytes)}; counts != [len(counts)]int{} || s.deleted != s.buried {
+				h.env.Store.Scan(s.space, []byte{record.TagData, 'o'}, []byte{record.TagData, 'o' + 1}, func(_, _ []byte) bool { owed++; return true })
+				if counts := [...]int{owed, s.outgoing.Len(), s.retries.Len(), s.timers.Len(), s.tickets.Len(), s.mail.len(), s.postponed.bytes, int(s.retainedBytes)}; counts != [len(counts)]int{} || s.deleted != s.buried {
 					left = append(left, fmt.Sprint("service ", s.id, counts, h.stuck()))
 				}
 			}
@@ -524,7 +518,7 @@ func (p *play) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, er
 	}
 	if m.Kind == sandbox.KindOutcome {
 		deleted := p.rows[m.Caller[0]-'1'].Deleted
-		if m.Status == sandbox.Lost || bytes.Contains(m.Body, []byte(errNoRoom.Error())) || m.Status == sandbox.NoReply && asked.how != forget && !deleted || m.Status == sandbox.Replied && uint64(len(m.Body)) != asked.replyBytes {
+		if m.Status == sandbox.Lost || bytes.Contains(m.Body, []byte(budgets.ErrNoRoomToReply.Error())) || m.Status == sandbox.NoReply && asked.how != forget && !deleted || m.Status == sandbox.Replied && uint64(len(m.Body)) != asked.replyBytes {
 			p.t.Errorf("%s asked %s for %v, and has heard status %d with %d bytes", m.Self, m.Caller, asked, m.Status, len(m.Body))
 		}
 	}

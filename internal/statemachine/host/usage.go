@@ -3,6 +3,7 @@ package host
 import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/store"
 )
 
@@ -14,7 +15,7 @@ type usage struct {
 	stored store.Sum
 }
 
-var usageKey = []byte{tagUsage}
+var usageKey = []byte{record.TagUsage}
 
 // countUsage counts a handler that has ended for good, and has added so many bytes.
 func (s *service) countUsage(call bool, fuel, bytes int64) {
@@ -31,8 +32,8 @@ func (s *service) countUsage(call bool, fuel, bytes int64) {
 
 func (s *service) saveUsage() {
 	if u := &s.usage; u.calls != 0 || u.fuel != 0 {
-		s.shard.value = wire.Uint(wire.Uint(s.shard.value[:0], u.calls), u.fuel)
-		u.stored = s.write(usageKey, s.shard.value, u.stored)
+		s.shard.scratch.Value = wire.Uint(wire.Uint(s.shard.scratch.Value[:0], u.calls), u.fuel)
+		u.stored = s.records.Write(usageKey, s.shard.scratch.Value, u.stored)
 	}
 }
 

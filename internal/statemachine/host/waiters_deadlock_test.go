@@ -33,7 +33,7 @@ func TestDeferredRepliesDoNotKeepOutTheCallThatWouldGiveThem(t *testing.T) {
 		}
 		if s := g.host.rows[a].service; !published {
 			t.Errorf("for as long as %d replies are put off, with %d KiB of saved outcomes, the call that would give them is told %q",
-				s.tickets.len(), s.savedBytes>>10, g.told())
+				s.tickets.Len(), s.SavedBytes>>10, g.told())
 		}
 	}
 }

@@ -50,7 +50,8 @@ var mutants = []mutant{
 	{"leave-client-records-behind", []edit{{
 		"internal/statemachine/host/arrival.go",
 		"	h.adopt(a.service)\n",
-		"	var ids []sessionID\n	for id := range a.service.sessions.rows.all {\n		ids = append(ids, id)\n	}\n	for _, id := range ids {\n		a.service.sessions.remove(a.service, id)\n	}\n	h.adopt(a.service)\n",
+		"	s, gone := a.service, map[string]store.Sum{}\n	s.records.Scan([]byte{'s'}, []byte{'t'}, func(k, v []byte) bool { gone[string(k)] = store.SumOf(k, v); return true })\n" +
+			"	for k, sum := range gone {\n		s.records.Erase([]byte(k), sum)\n		s.restore([]byte(k), nil, store.Sum{})\n	}\n	h.adopt(a.service)\n",
 	}}},
 	{"mirror-a-staged-move", []edit{{
 		"internal/statemachine/host/staged.go",
@@ -65,17 +66,17 @@ var mutants = []mutant{
 	{"leave-timers-behind", []edit{{
 		"internal/statemachine/host/arrival.go",
 		"	h.adopt(a.service)\n",
-		"	for _, t := range a.service.sortedTimers().Items() {\n		a.service.cancelTimer(t.name)\n	}\n	h.adopt(a.service)\n",
+		"	h.adopt(a.service)\n	for a.service.timers.Len() > 0 {\n		name, _ := a.service.timers.Next()\n		a.service.timers.Take(name)\n	}\n",
 	}}},
 	{"run-an-early-call", []edit{{
-		"internal/statemachine/host/calls.go",
-		"c.lastRun < m.After:",
-		"false && c.lastRun < m.After:",
+		"internal/statemachine/host/calls/incoming.go",
+		"case m.After != 0 &&",
+		"case false &&",
 	}}},
 	{"forget-a-caller-unasked", []edit{{
-		"internal/statemachine/host/calls.go",
-		"; !unanswered {",
-		"; true || !unanswered {",
+		"internal/statemachine/host/questions.go",
+		"if s.outgoing.Callee(m.From) == nil {",
+		"if true {",
 	}}},
 	{"drop-held-calls", []edit{{
 		"internal/statemachine/host/departure.go",
@@ -144,9 +145,9 @@ var mutants = []mutant{
 		"",
 	}}},
 	{"rounds-miss-short-lived-records", []edit{{
-		"internal/statemachine/host/records.go",
-		"r.size != 0 || s.tracked() {",
-		"r.size != 0 {",
+		"internal/statemachine/host/record/table.go",
+		"s.size != 0 || space.Tracked() {",
+		"s.size != 0 {",
 	}}},
 	{"cut-the-log-ahead-of-the-checkpoint", []edit{{
 		"internal/replica/space.go",
@@ -189,9 +190,9 @@ var mutants = []mutant{
 		"	case true:",
 	}}},
 	{"expire-calls-by-an-unsettled-clock", []edit{{
-		"internal/statemachine/host/clients.go",
-		"w.env.SettledWall()",
-		"w.env.Wall()",
+		"internal/statemachine/host/sessions/judge.go",
+		"t.env.SettledWall()",
+		"t.env.Wall()",
 	}}},
 	{"take-over-without-a-copy", []edit{{
 		"internal/statemachine/host/copy.go",
@@ -252,21 +253,21 @@ var wideMutants = []mutant{
 	}}},
 	{"believe-lost-at-once", []edit{{ // L15
 		"internal/statemachine/host/doubts.go",
-		"	if ok && p.handler > 0 &&",
-		"	if false && ok && p.handler > 0 &&",
+		"	if p != nil && p.Handler > 0 &&",
+		"	if false && p != nil && p.Handler > 0 &&",
 	}, { // the copies of outcomes came later, and hide it unless their service is destroyed
-		"internal/statemachine/host/given.go",
-		"	if !ok || c.askAt == grid.Never {",
-		"	if !ok || true {",
+		"internal/statemachine/host/calls/retained.go",
+		"c == nil || c.askAt == grid.Never {",
+		"c == nil || true {",
 	}}},
 	{"an-era-stays-recent", []edit{{ // L31
-		"internal/statemachine/host/eras.go",
-		"*eraLength) < s.shard",
-		"*eraLength)/1e6 < s.shard",
+		"internal/statemachine/host/sessions/eras.go",
+		"*eraLength) < t.ttl",
+		"*eraLength)/1e6 < t.ttl",
 	}}},
 	{"count-an-outage-against-a-reply", []edit{{ // L18
 		"internal/statemachine/host/tickets.go",
-		"	if s.tickets.len() > 0 && to > s.countedTo &&",
+		"	if s.tickets.Len() > 0 && to > s.countedTo &&",
 		"	if false && to > s.countedTo &&",
 	}, {
 		"internal/statemachine/host/tickets.go",

@@ -9,6 +9,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
@@ -37,7 +38,7 @@ func (g *bench) expectShelvesCounted() {
 		all = all.Plus(store.SumOf(key, value))
 		return true
 	})
-	g.expect(fmt.Sprint(s.sum, s.overdueOutcomes.bytes, s.marks.bytes), fmt.Sprint(all, bytes[tagOverdue], bytes[tagMark]+bytes[tagMarkOrder]))
+	g.expect(fmt.Sprint(s.sum, s.Overdue.Bytes, s.Watermarks.Bytes), fmt.Sprint(all, bytes[record.TagOverdue], bytes[record.TagWatermark]+bytes[record.TagWatermarkOrder]))
 }
 
 func TestAnUnacknowledgedOutcomeStaysUntilItsRoomIsNeeded(t *testing.T) {
@@ -133,8 +134,8 @@ func TestNoCallRunsAgainOnceItsMarkHasGone(t *testing.T) {
 			g.firstOf(session, first+grid.Time(session))
 		}
 		g.passSeconds(2 * grid.SessionTTL)
-		if s := g.host.rows[a].service; s.marks.bytes == 0 || s.marks.bytes > 500 {
-			t.Fatalf("the marks take %d bytes", s.marks.bytes)
+		if s := g.host.rows[a].service; s.Watermarks.Bytes == 0 || s.Watermarks.Bytes > 500 {
+			t.Fatalf("the marks take %d bytes", s.Watermarks.Bytes)
 		}
 		if deleted {
 			g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true})
@@ -198,7 +199,7 @@ func TestAnOldCallBehindOneThatHasExpiredIsToldOfTheGapOnce(t *testing.T) {
 	// A call that has run is never told of a gap, though its session has been forgotten.
 	lower(t, &defaults.Host.ShelfBytes, 1)
 	g.passSeconds(2 * grid.SessionTTL)
-	g.expect(g.host.rows[a].service.sessions.len(), "0")
+	g.expect(g.host.rows[a].service.sessions.Len(), "0")
 	g.expect(first(2), "2 expired")
 	g.expect(first(5), "5 unknown session")
 	g.expect(len(g.ran), "2")

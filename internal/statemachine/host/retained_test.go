@@ -14,6 +14,8 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/calls"
+	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 )
@@ -23,36 +25,41 @@ func callHaving(number, received uint64) []byte {
 	return m.Append(nil)
 }
 
-func (g *bench) expectGiven(copies int64) {
+func (g *bench) copies(callee, caller grid.ServiceID) (n int) {
+	g.host.rows[callee].service.incoming.EachRetained(caller, func(uint64, grid.Status, []byte) { n++ })
+	return n
+}
+
+func (g *bench) expectRetained(copies int64) {
 	g.t.Helper()
 	g.restart()
 	s, sum := g.host.rows[a].service, store.Sum{}
-	g.store.Scan(s.space, []byte{tagGiven}, []byte{tagGiven + 1}, func(key, value []byte) bool {
+	g.store.Scan(s.space, []byte{record.TagRetained}, []byte{record.TagRetained + 1}, func(key, value []byte) bool {
 		sum = sum.Plus(store.SumOf(key, value))
 		return true
 	})
-	g.expect(fmt.Sprint(sum.Keys, sum.Bytes), fmt.Sprint(copies, s.givenBytes))
+	g.expect(fmt.Sprint(sum.Keys, sum.Bytes), fmt.Sprint(copies, s.retainedBytes))
 }
 
 func TestACalleeKeepsAnOutcomeUntilItsCallerHasIt(t *testing.T) {
 	lower(t, &defaults.Host.GivenOutcomes, 3)
 	g := newBench(t)
 	g.stream(1, callHaving(1, 0), callHaving(2, 0), callHaving(3, 1))
-	g.expectGiven(2)
+	g.expectRetained(2)
 	g.sent = nil
 	g.stream(1, inquiry(2, 3))
 	g.expect(fmt.Sprintf("%s %s", g.sent[0].Body, g.sent[1].Body), "1 2")
 	g.expect(g.outcomes(), "[2:replied 3:replied]")
 
 	g.stream(1, callHaving(4, 1), callHaving(5, 1))
-	g.expectGiven(4)
+	g.expectRetained(4)
 	g.sent = nil
 	g.stream(1, inquiry(2, 3, 4, 5))
 	g.expect(g.outcomes(), "[2:replied 3:replied 4:replied 5:replied]")
 
 	g.stream(1, (&grid.Message{Kind: grid.KindForget, To: a, Epoch: 1, From: far, Number: 5}).Append(nil))
-	g.expectGiven(0)
-	g.expect(g.host.rows[a].service.callers.len(), "0")
+	g.expectRetained(0)
+	g.expect(g.host.rows[a].service.incoming.Len(), "0")
 	g.expect(g.ran, "[a:1 a:2 a:3 a:4 a:5]")
 }
 
@@ -71,8 +78,7 @@ func TestCopiesAreDroppedOnlyOnTheirCallersWord(t *testing.T) {
 		if last := g.sent[len(g.sent)-1]; last.Kind == grid.KindWhichLack {
 			answer(last.Number, number)
 		}
-		c, _ := g.host.rows[a].service.callers.get(callerID(far))
-		g.atMost("copies", int(c.next-c.first), 20)
+		g.atMost("copies", g.copies(a, far), 20)
 	}
 	answer(1<<40, 999) // it may be of a record that has since been forgotten
 	g.expectShelvesCounted()
@@ -100,8 +106,7 @@ func TestACallerSaysWhichOutcomesItLacks(t *testing.T) {
 	for number := range uint64(200) {
 		g.expect(g.client(2+number, g.now, "hundred"), fmt.Sprint(2+number, " replied"))
 		g.drain(nil)
-		c, _ := g.host.rows[b].service.callers.get(callerID(a))
-		g.atMost("copies", int(c.next-c.first), 5100)
+		g.atMost("copies", g.copies(b, a), 5100)
 	}
 	g.expect(g.host.waitingPool().Used, "0")
 }
@@ -118,8 +123,7 @@ func TestACalleeAsksAtOnceAboutALargeCopyThatHasNoRoom(t *testing.T) {
 	}
 	g.client(1, g.now, "ask")
 	g.passSeconds(5 * time.Second)
-	c, _ := g.host.rows[b].service.callers.get(callerID(a))
-	g.expect(fmt.Sprint(c.next, g.host.rows[b].service.givenBytes), "1 0")
+	g.expect(fmt.Sprint(g.host.rows[b].service.incoming.LastRun(a), g.copies(b, a), g.host.rows[b].service.retainedBytes), "1 0 0")
 }
 
 func TestACalleeOnFullDisksKeepsCopiesAndGivesNoLargeReply(t *testing.T) {
@@ -148,21 +152,21 @@ func TestSmallCopiesDoNotUseUpTheReserve(t *testing.T) {
 		g.rows(&control.Row{Service: uint32(from), Address: fmt.Sprint("caller", from), Owner: 1, Epoch: 1})
 		g.grant(diskspace.Write, -1)
 		g.sent = nil
-		for n := range uint64(leastToAsk - 1) {
+		for n := range uint64(calls.LeastToAsk - 1) {
 			g.stream(1, (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: from, Number: n + 1, After: n, Method: []byte("get")}).Append(nil))
 		}
 		for i := 0; i < len(g.sent); i++ {
 			if m := g.sent[i]; m.Kind == grid.KindWhichLack {
-				answer := grid.Message{Kind: grid.KindLacks, To: a, Epoch: 1, From: from, Number: m.Number, Body: []byte{leastToAsk - 1}}
+				answer := grid.Message{Kind: grid.KindLacks, To: a, Epoch: 1, From: from, Number: m.Number, Body: []byte{calls.LeastToAsk - 1}}
 				if from == far {
 					answer.Body = append(answer.Body, 1)
 				}
 				g.stream(1, answer.Append(nil))
 			}
-			g.atMost("messages", len(g.sent), 2*leastToAsk)
+			g.atMost("messages", len(g.sent), 2*calls.LeastToAsk)
 		}
 		g.acknowledgeAll(1)
-		g.atMost("bytes of copies", int(g.host.rows[a].service.givenBytes), defaults.Host.ReserveBytes.Get())
+		g.atMost("bytes of copies", int(g.host.rows[a].service.retainedBytes), defaults.Host.ReserveBytes.Get())
 	}
 	g.sent = nil
 	g.stream(1, inquiry(1))
@@ -177,7 +181,7 @@ func (g *bench) deleteWithCopies(spare int64) store.SpaceID {
 		g.stream(1, callHaving(n, min(n-1, 2)), (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: 4, Number: n, After: n - 1}).Append(nil))
 		g.acknowledgeAll(1)
 	}
-	g.expectGiven(1998)
+	g.expectRetained(1998)
 	old := g.host.rows[a].service.space
 	g.grant(diskspace.SmallOutcome, spare)
 	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true})
@@ -192,7 +196,7 @@ func (g *bench) deleteWithCopies(spare int64) store.SpaceID {
 func TestAnOutcomeOutlivesItsCalleesDelete(t *testing.T) {
 	g := newBench(t)
 	g.expect(g.deleteWithCopies(3<<20) != g.host.rows[a].service.space, "true")
-	g.expectGiven(1998)
+	g.expectRetained(1998)
 	g.expectShelvesCounted()
 	g.expect(g.host.disk.usage().Allows(diskspace.SmallOutcome), "true")
 	g.stream(1, callHaving(1001, 2), inquiry(3, 1000, 1001))
@@ -204,7 +208,7 @@ func TestAnOutcomeOutlivesItsCalleesDelete(t *testing.T) {
 			g.stream(1, (&grid.Message{Kind: grid.KindForget, To: a, Epoch: 1, From: from, Number: last}).Append(nil))
 		}
 	}
-	g.expectGiven(0)
+	g.expectRetained(0)
 	g.expectShelvesCounted()
 }
 
@@ -229,7 +233,7 @@ func (g *bench) tags() (tags string) {
 	g.restart()
 	page, err := g.store.ReadPage(g.host.rows[a].service.space, nil, 1<<30)
 	g.expect(errors.Join(err, store.EachPair(page.Pairs, func(key, _ []byte) error {
-		if key[0] != tagCallee && !strings.HasSuffix(tags, string(key[:1])) {
+		if key[0] != record.TagCallee && !strings.HasSuffix(tags, string(key[:1])) {
 			tags += string(key[:1])
 		}
 		return nil
@@ -246,12 +250,12 @@ func TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace(t *testing.T) {
 		g.passSeconds(time.Minute)
 		g.expect(g.tags(), "`hl")
 		g.expect(g.host.disk.usage().Spare(diskspace.SmallOutcome), fmt.Sprint(spare))
-		g.expectGiven(1998)
+		g.expectRetained(1998)
 		g.expectShelvesCounted()
 
 		g.grant(diskspace.SmallOutcome, 3<<20)
 		g.passSeconds(time.Minute)
-		g.expectGiven(1998)
+		g.expectRetained(1998)
 		g.expectShelvesCounted()
 		g.expect(len(g.store.ScanPage(old, nil, 100).Pairs), "0")
 	}
@@ -276,7 +280,7 @@ func TestAStrippedServiceIsBuriedWhenItsCopiesHaveGone(t *testing.T) {
 		}
 	}
 	g.passSeconds(time.Minute)
-	g.expectGiven(0)
+	g.expectRetained(0)
 	g.expectShelvesCounted()
 	g.expect(len(g.store.ScanPage(old, nil, 100).Pairs), "0")
 }
@@ -315,7 +319,7 @@ func TestAHandlerThatIsCutShortBringsNoDroppedCopyBack(t *testing.T) {
 	g.stream(1, callHaving(3, 2))
 	g.passSeconds(5 * time.Second)
 	g.expect(cut, "true")
-	g.expectGiven(1)
+	g.expectRetained(1)
 	g.expectShelvesCounted()
 }
 
@@ -333,13 +337,13 @@ func TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed(t *testing.T) {
 		}
 	}
 	g.stream(1, callHaving(1, 0), inquiry(1, 2))
-	g.expectGiven(2)
+	g.expectRetained(2)
 	consent()
-	g.expectGiven(0)
+	g.expectRetained(0)
 	g.stream(1, callHaving(3, 2))
-	g.expectGiven(1)
+	g.expectRetained(1)
 	consent()
-	g.expectGiven(0)
+	g.expectRetained(0)
 	consent()
 	g.expect(len(g.sent), "0")
 	g.stream(1, callHaving(2, 0))
@@ -348,7 +352,7 @@ func TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed(t *testing.T) {
 
 // The caller lacks 20 large outcomes, with a small one that it has before each. It goes on with small calls, and is one or two outcomes behind.
 func TestSmallCallsOnFullDisksDoNotRewriteTheCopiesThatTheirCallerLacks(t *testing.T) {
-	const held, calls = 40, 300
+	const held, more = 40, 300
 	for behind := range uint64(3) {
 		g := newBench(t)
 		lacks, size := map[uint64]bool{}, 0
@@ -363,21 +367,20 @@ func TestSmallCallsOnFullDisksDoNotRewriteTheCopiesThatTheirCallerLacks(t *testi
 		}
 		g.grant(diskspace.Write, -1)
 		before := g.host.Written()
-		for n := uint64(held + 1); n <= held+calls; n++ {
+		for n := uint64(held + 1); n <= held+more; n++ {
 			g.sent, size, lacks[n] = nil, 10, true
 			delete(lacks, max(n-behind, held+1))
 			g.stream(1, callHaving(n, 0))
 			for i := 0; i < len(g.sent); i++ {
 				if m := g.sent[i]; m.Kind == grid.KindWhichLack {
-					g.stream(1, (&grid.Message{Kind: grid.KindLacks, To: a, Epoch: 1, From: far, Number: m.Number, Body: appendNumbers(wire.Uint(nil, n), lacks)}).Append(nil))
+					g.stream(1, (&grid.Message{Kind: grid.KindLacks, To: a, Epoch: 1, From: far, Number: m.Number, Body: calls.Numbers(lacks).Append(wire.Uint(nil, n))}).Append(nil))
 					g.drain(nil)
 				}
 				g.atMost("messages", len(g.sent), 5)
 			}
 			g.acknowledgeAll(1)
-			g.atMost("bytes written", int(g.host.Written()-before), calls*500)
-			c, _ := g.host.rows[a].service.callers.get(callerID(far))
-			g.atMost("copies", int(c.next-c.first), 3*held)
+			g.atMost("bytes written", int(g.host.Written()-before), more*500)
+			g.atMost("copies", g.copies(a, far), 3*held)
 		}
 		g.expectShelvesCounted()
 		for _, n := range slices.Sorted(maps.Keys(lacks)) {
@@ -405,7 +408,7 @@ func TestNoAnswerAboutCopiesLosesOrDoublesOneThatIsNeeded(t *testing.T) {
 		var answers [][]byte
 		lacks, given := map[uint64]bool{}, map[uint64]string{}
 		answer := func(place uint64) []byte {
-			return (&grid.Message{Kind: grid.KindLacks, To: a, Epoch: 1, From: far, Number: place, Body: appendNumbers(wire.Uint(nil, latest), lacks)}).Append(nil)
+			return (&grid.Message{Kind: grid.KindLacks, To: a, Epoch: 1, From: far, Number: place, Body: calls.Numbers(lacks).Append(wire.Uint(nil, latest))}).Append(nil)
 		}
 		for range 600 {
 			waiting := slices.Sorted(maps.Keys(lacks))
@@ -440,7 +443,7 @@ func TestNoAnswerAboutCopiesLosesOrDoublesOneThatIsNeeded(t *testing.T) {
 		g.grant(diskspace.Write, 1<<40)
 		g.stream(1, answer(latest))
 		g.drain(nil)
-		g.expectGiven(int64(len(lacks)))
+		g.expectRetained(int64(len(lacks)))
 		g.expectShelvesCounted()
 		for _, number := range slices.Sorted(maps.Keys(lacks)) {
 			if given[number] == "" {

@@ -1,0 +1,75 @@
+package host
+
+import (
+	"encoding/binary"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/record"
+	"meridian/internal/storage/store"
+)
+
+// Why the host turns down a message in its service's place.
+const (
+	errDeleted    sandbox.Reject = "the service has been deleted"
+	errImporting  sandbox.Reject = "the service is still being imported"
+	errBadImport  sandbox.Reject = "not a page of an exported service, or the service is not being imported"
+	errOpen       sandbox.Reject = grid.OpenAlready
+	errImportHash sandbox.Reject = "what was imported doesn't match the digest"
+)
+
+// programFor returns the service's module, or a program of the host's own for a message that must not reach that.
+func (w *shard) programFor(t *handler) sandbox.Program {
+	s, method := t.service, t.message.Method
+	switch {
+	case s.deleted:
+		return failing{errDeleted}
+	case t.source == fromClients && (string(method) == grid.MethodImport || string(method) == grid.MethodOpen):
+		return importer{s}
+	case s.importing:
+		return failing{errImporting}
+	}
+	program, err := w.program(&s.module)
+	if err != nil {
+		return failing{err}
+	}
+	return program
+}
+
+type failing struct{ err error }
+
+func (f failing) Run(sandbox.Host, *sandbox.Message, int64) (int64, error) { return 0, f.err }
+
+// An importer writes the pages of an exported service, and opens the service once they match their digest.
+type importer struct{ *service }
+
+func (s importer) Run(h sandbox.Host, m *sandbox.Message, _ int64) (used int64, err error) {
+	if string(m.Method) == grid.MethodOpen {
+		return 0, s.open(m.Body)
+	}
+	if used = int64(len(m.Body)) * budgets.WriteByteWork; !s.importing {
+		return used, errBadImport
+	}
+	err = store.EachPair(m.Body, func(key, value []byte) error {
+		if len(key) == 0 || key[0] != record.TagData || len(key) > 1+sandbox.MaxKey || len(value) > sandbox.MaxValue {
+			return errBadImport
+		}
+		used += budgets.RecordWork
+		return h.Put(key[1:], value)
+	})
+	return used, err
+}
+
+func (s importer) open(digest []byte) error {
+	switch {
+	case len(digest) != 8:
+		return errBadImport
+	case binary.LittleEndian.Uint64(digest) == s.data.Digest:
+		s.importing = false // or it was already: an import may be repeated if its answer was lost
+		return nil
+	case !s.importing:
+		return errOpen
+	}
+	return errImportHash
+}

@@ -1,0 +1,250 @@
+package host
+
+import (
+	"errors"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/calls"
+	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/tickets"
+	"meridian/internal/statemachine/host/timers"
+	"meridian/internal/storage/diskspace"
+)
+
+// These are the executor.Rules: what a running handler is refused, so that nothing has to be refused once it has succeeded.
+
+// Why a handler is stopped. Each becomes the text of a reject.
+var (
+	errStoreFull  = errors.New("the service has reached its limit of stored bytes")
+	errDiskFull   = executor.DiskError("the group's disks are nearly full: no service may grow")
+	errReadOnly   = executor.DiskError("the group's disks are full: services may only read and delete")
+	errLargeReply = executor.DiskError("the group's disks are full: a large reply can't be saved")
+	errTickets    = errors.New("too many replies have been put off")
+	errTimers     = errors.New("too many timers, or too large a timer")
+)
+
+func (t *handler) staged() *executor.Effects { return t.service.shard.executor.Staged() }
+
+func (t *handler) Write(key, value []byte, present bool, grown int64) error {
+	s, w := t.service, t.service.shard
+	switch {
+	case grown > 0 && w.limits.StoredBytes.Exceeded(t.storedBytes()+grown):
+		return errStoreFull
+	case grown > 0 && t.message.Kind != sandbox.KindOutcome && !w.ledger.DiskAllows(diskspace.Growth):
+		// A call is rejected and a timer put off. An outcome finishes what has begun, so it may go further.
+		w.env.Note("disk full")
+		return errDiskFull
+	case grown >= 0 && !w.ledger.DiskAllows(diskspace.Write):
+		w.env.Note("disk too full to write")
+		return errReadOnly
+	}
+	if m := s.mirrored(); m != nil {
+		m.record(key, value, present)
+	}
+	return nil
+}
+
+// storedBytes is what counts toward StoredBytes. Outcomes that await a retry hold back new work, but not the handlers that would end them.
+func (t *handler) storedBytes() int64 {
+	if t.message.Kind == sandbox.KindOutcome {
+		return t.service.data.Bytes
+	}
+	return t.service.data.Bytes + t.service.retries.BodyBytes()
+}
+
+func (t *handler) Call(address []byte, c *executor.Call) error {
+	s, w, e := t.service, t.service.shard, t.staged()
+	to, known := w.host.ids[string(address)]
+	switch c.Callee, c.Deadline = to, s.wallDeadline(int64(c.Deadline)); {
+	case !known || !w.host.rows[to].access.admitsService(s.tenant):
+		return sandbox.ErrUnknownAddress
+	case len(c.Method) > grid.MaxMethodBytes || len(c.Body) > grid.MaxBodyBytes || w.limits.MaxNoteBytes.Exceeded(int(c.Bytes)-len(c.Method)-len(c.Body)):
+		return sandbox.ErrTooLarge
+	case !w.ledger.DiskAllows(diskspace.Write):
+		w.env.Note("disk too full to call")
+		return errReadOnly
+	case !t.full(len(e.Calls), c.Body) && w.hasRoom(s, c, e.Sent, t.message.Kind == sandbox.KindOutcome && len(e.Calls) == 0):
+		return nil
+	case w.tooBusy(&w.host.rows[to], c.Deadline):
+		w.countRefusal(to, control.Refused_BACKLOG)
+	default:
+		w.countRefusal(s.id, control.Refused_NO_ROOM)
+	}
+	w.env.Note("no room for a call")
+	return sandbox.ErrNoRoom
+}
+
+// full reports whether the handler, having made this many calls or replies, may not make one more with this body.
+func (t *handler) full(made int, body []byte) bool {
+	l := t.service.shard.limits
+	return l.MaxEffects.Reached(made) || l.MaxEffectBytes.Exceeded(t.staged().Bytes+len(body))
+}
+
+// hasRoom is asked when a handler makes a call, with what the handler has sent before it. Outcomes that await a retry
+// count as unanswered calls. But a call that only takes the place of one that has ended is not held to them, or
+// those whose handlers make calls would keep each other waiting for ever.
+func (w *shard) hasRoom(s *service, c *executor.Call, sent calls.Tally, replaces bool) bool {
+	a, r, bytes := &s.account, &w.host.rows[c.Callee], int(c.Bytes)
+	kind, part, retries := a.Held(budgets.Calls)+sent.Charge(), 2*sent.Charge(), a.Held(budgets.Retries)
+	if owed := s.outgoing.Callee(c.Callee); owed != nil {
+		part += owed.Charge()
+	}
+	if replaces {
+		part -= retries
+	} else if kind, part = kind+retries, part+retries; retries > 0 && w.limits.StoredBytes.Exceeded(s.retries.BodyBytes()) {
+		return false
+	}
+	fits := false
+	if more := budgets.CallBytes + bytes; w.stalled(r.Owner) {
+		fits = a.AllowsStranded(kind, part, more)
+	} else {
+		fits = a.Allows(kind-a.Stranded(), part, more)
+	}
+	return fits && !w.tooBusy(r, c.Deadline) &&
+		!w.streamFull(r.Owner, sent.Bytes, s.outgoing.Unanswered().Bytes+sent.Bytes+bytes) && w.streamFits(r.Owner, sent.Bytes, bytes)
+}
+
+// streamFits reports whether the disks have room for more on the stream to a group, after what this handler has sent.
+func (w *shard) streamFits(to grid.GroupID, sent, more int) bool {
+	return to == w.env.Group || w.host.round.streams.Admits(w.env.Streams.Backlog(to)+sent, more)
+}
+
+// streamFull reports whether the stream to a group is too long for a caller with so many bytes of unanswered calls.
+// While the group answers, a caller that has little is not refused for what others have sent.
+func (w *shard) streamFull(to grid.GroupID, sent, unanswered int) bool {
+	full := w.limits.BacklogBytes.Reached(w.env.Streams.Backlog(to)) || w.hasItsPart(to, sent)
+	return full && (w.stalled(to) || w.limits.StreamShareBytes.Exceeded(unanswered))
+}
+
+// hasItsPart reports whether this group holds as much for another, with what the running handler has sent, as all may.
+// If that one is down, it gets what they all hold at once when it is back, and should have memory for that. So they divide
+// a little less than its pool lends.
+func (w *shard) hasItsPart(to grid.GroupID, sent int) bool {
+	part, held := w.limits.WaitingBytes.Get()/8*5/max(1, len(w.host.owned)-1), w.env.Streams.Backlog(to)
+	if to == w.env.Group || held+sent <= part {
+		return false
+	}
+	staged := w.executor.Staged().Calls
+	for i := range staged {
+		if c := &staged[i]; w.host.rows[c.Callee].Owner == to {
+			held += int(c.Bytes)
+		}
+	}
+	return held > part
+}
+
+// stalled reports whether a group has long acknowledged nothing.
+func (w *shard) stalled(group grid.GroupID) bool {
+	return w.limits.Stalled.Reached(w.env.Streams.Waited(group))
+}
+
+// disksTake reports whether there is space for a reply, which is saved for a client, and retained for a service.
+func (w *shard) disksTake(body []byte) bool {
+	return !w.limits.SmallReplyBytes.Exceeded(len(body)) || w.ledger.DiskAllows(diskspace.LargeReply)
+}
+
+// roomForReply notes what is lacking if there is none: see postponed.go. A reply that is refused now has had no effect, but one
+// that has been given must be kept.
+func (t *handler) roomForReply(to *tickets.Asker, body []byte) bool {
+	needs := capacity{to.Service, t.staged().Bytes + len(body)}
+	if !t.service.shard.limits.SmallReplyBytes.Exceeded(len(body)) || t.service.hasRoomFor(needs) {
+		return true
+	}
+	t.needs = needs
+	return false
+}
+
+// roomForMore reports whether a reply that was put off fits beside the handler's others, or can be saved for its client.
+func (t *handler) roomForMore(to *tickets.Asker, body []byte) bool {
+	w := t.service.shard
+	if to.IsClient() {
+		return t.roomToSave(to, body)
+	}
+	return !w.limits.SmallReplyBytes.Exceeded(len(body)) || w.streamFits(w.host.rows[to.Service].Owner, len(t.staged().Replies)*len(body), len(body))
+}
+
+// roomToSave reports whether a reply that was put off can be saved for its client. Its call was let in when little was
+// known of its size, so large ones may go as far again beyond the limit. Promises alone never use all of that: saved
+// outcomes expire, but tickets whose replies are being tried again don't.
+func (t *handler) roomToSave(to *tickets.Asker, body []byte) bool {
+	s, l := t.service, t.service.shard.limits
+	promised := min(s.promisedBytes(), l.MaxSavedBytes.Get())
+	return !l.SmallReplyBytes.Exceeded(len(body)) || !l.MaxSavedBytes.Reached((s.SavedBytes+promised)/2) || s.sessions.SavesLittle(to.Session)
+}
+
+// promisedBytes is what the replies that have been put off may add to the saved outcomes. A small reply is never refused,
+// so each of those to a client counts as one.
+func (s *service) promisedBytes() int64 {
+	return int64(s.tickets.ForClients() * s.shard.limits.SmallReplyBytes.Get())
+}
+
+func (t *handler) Reply(body []byte) error {
+	switch {
+	case !t.isCall():
+	case !t.service.shard.disksTake(body):
+		return errLargeReply
+	case !t.roomForReply(&t.asker, body):
+		return budgets.ErrNoRoomToReply
+	}
+	return nil
+}
+
+// Defer refuses only the call that would wait, and never the one that would end the waiting.
+func (t *handler) Defer() (tickets.ID, error) {
+	s, to := t.service, &t.asker
+	if !t.isCall() || to.IsClient() && s.shard.limits.MaxSavedBytes.Reached(s.promisedBytes()) && !s.sessions.SavesLittle(to.Session) ||
+		!s.account.Fits(budgets.Tickets, budgets.TicketBytes) {
+		s.shard.countRefusal(s.id, control.Refused_NO_ROOM)
+		return 0, errTickets
+	}
+	return tickets.ID(s.lastTicket + 1), nil
+}
+
+func (t *handler) ReplyTo(id tickets.ID, body []byte) error {
+	to := &t.asker
+	if waiting := t.service.tickets.Find(id); waiting != nil {
+		to = &waiting.Asker
+	} else if id == 0 || id != t.staged().Ticket {
+		return sandbox.ErrNoTicket
+	}
+	switch {
+	case !t.service.shard.disksTake(body):
+		return errLargeReply
+	case t.full(len(t.staged().Replies), body):
+		return sandbox.ErrNoRoom
+	case !t.roomForReply(to, body):
+		return budgets.ErrNoRoomToReply
+	case t.roomForMore(to, body):
+		return nil
+	case t.isCall():
+		return sandbox.ErrNoRoom
+	}
+	return budgets.ErrNoRoomToReply // a timer or an outcome is tried again, and the reply is given then
+}
+
+// SetTimer needs room for a timer or a timeout, in memory and on the disks.
+func (t *handler) SetTimer(name timers.Name, timer timers.Timer) error {
+	s, w := t.service, t.service.shard
+	old, more := s.timers.Find(name), timer.Charge(name)
+	if old != nil {
+		more -= old.Charge(name)
+	} else if name.Ticket == 0 && w.limits.MaxTimers.Reached(s.timers.Named()+len(t.staged().Timers)) {
+		return errTimers
+	}
+	if w.limits.MaxTimerBytes.Exceeded(len(name.Text) + len(timer.Method) + len(timer.Body)) {
+		return errTimers
+	}
+	// The timers that this handler has set count as well, or one handler could take megabytes within the reserve.
+	if held := s.account.Held(budgets.Timers); more > 0 && t.timerBytes+more > t.freed && !s.account.Allows(held+t.timerBytes, held+2*t.timerBytes, more) {
+		w.countRefusal(s.id, control.Refused_NO_ROOM)
+		return errTimers
+	}
+	if old == nil && !w.ledger.DiskAllows(diskspace.Write) {
+		return errReadOnly
+	}
+	t.timerBytes += max(0, more)
+	return nil
+}

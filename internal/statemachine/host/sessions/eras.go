@@ -1,0 +1,86 @@
+package sessions
+
+import (
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+)
+
+// Stamps alone can't tell a fresh call from the resend of a forgotten one: if clocks were ahead, the true time comes to stamps that
+// have been used already. An era can. It counts the seconds of the service's clock, which is a replicated counter that never goes
+// back and moves with the service. Each outcome tells a client the era, and the client puts that in the identities of its next calls.
+//
+// A call with a recent era passes the watermarks and the forgotten timestamps. It still can't run twice:
+//
+//  1. Every attempt at a call has the same era.
+//  2. A call runs only once its era has begun. So Session.latest is no earlier than the beginning of the era of any call that has run.
+//  3. A session's record stays until SessionTTL after that, by the same clock. An era is recent only until SessionTTL after its
+//     beginning. So a recent era is above that of every call of every forgotten session.
+//  4. So if a call with a recent era has run, its session's record is there, and stops it. Any other call is judged by its stamp.
+//
+// This holds however fast or slowly the clock runs, and whoever has issued the era: one from the service that this one was exported from is
+// either refused by 2, or as good as the service's own. Records that were stored before there were eras need no change.
+//
+// Expired also promises that a call which has not run never will. A call may be told that for its age while its era is still recent,
+// since the clock stands still in an outage. ExpiredCalls covers those.
+
+const eraLength = grid.Time(time.Second)
+
+// Era returns the service's era, which is never 0.
+func (t *Table) Era() grid.Era { return grid.Era(t.service.Clock()/eraLength) + 1 }
+
+// recent reports whether an era has begun, and the service has forgotten no session that has had a call run since.
+// A stand-in has lost the records of its sessions, so it takes no era for recent.
+func (t *Table) recent(era grid.Era) bool {
+	return era != 0 && era <= t.Era() && !t.service.StandIn() && t.service.Clock().Sub(grid.Time(era-1)*eraLength) < t.ttl.SessionTTL.Get()
+}
+
+// ExpiredCalls has the highest era and the highest stamp of the calls that have expired for their age, and whose eras are still recent.
+// A fresh call is above one of the two.
+type ExpiredCalls struct {
+	era   grid.Era
+	stamp grid.Time
+}
+
+// Append ends a head. Most heads have none, and so stay as they were before there were eras.
+func (e ExpiredCalls) Append(b []byte) []byte {
+	if e.era == 0 {
+		return b
+	}
+	return wire.Uint(wire.Uint(b, e.era), e.stamp)
+}
+
+// ReadExpiredCalls reads what Append wrote.
+func ReadExpiredCalls(r *wire.Reader) ExpiredCalls {
+	if !r.More() {
+		return ExpiredCalls{}
+	}
+	return ExpiredCalls{grid.Era(r.Uint()), grid.Time(r.Uint())}
+}
+
+// expire keeps a call that is too old from ever running, even if the wall time goes back.
+func (t *Table) expire(c *grid.ClientCall) {
+	if t.forget(ID(c.Session), c.FirstSent); !t.recent(c.Era) {
+		return
+	}
+	if !t.recent(t.head.Expired.era) {
+		t.head.Expired = ExpiredCalls{}
+	}
+	t.head.Expired = ExpiredCalls{max(t.head.Expired.era, c.Era), max(t.head.Expired.stamp, c.FirstSent)}
+}
+
+// mayBeForgotten reports whether a call may have run or expired, and left no record.
+func (t *Table) mayBeForgotten(c *grid.ClientCall) bool {
+	if t.env.BeforeRestore(c.FirstSent) {
+		return true
+	}
+	if !t.forgot(ID(c.Session), c.FirstSent) {
+		return false
+	}
+	if c.FirstSent <= 0 || !t.recent(c.Era) || c.Era <= t.head.Expired.era && c.FirstSent <= t.head.Expired.stamp {
+		return true
+	}
+	t.env.Note("call known to be fresh by its era")
+	return false
+}

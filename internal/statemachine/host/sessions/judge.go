@@ -1,0 +1,117 @@
+package sessions
+
+import (
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/storage/diskspace"
+)
+
+// An Action is what is to be done with one attempt at a client's call.
+type Action uint8
+
+const (
+	Run          Action = iota // it is its session's next call
+	Hold                       // a call with a lower number has yet to run
+	Answer                     // it has run, and has this outcome, which may be Deferred
+	Dropped                    // it has run, and its outcome's record is gone
+	Refuse                     // with the outcome's status
+	RefuseForEra               // likewise, and it would fare better with the service's era, which its client is to be told
+)
+
+func refuse(status grid.Status) (Action, Outcome) { return Refuse, Outcome{Status: status} }
+
+// Judge takes an attempt at a call. Beside deciding, it drops the outcomes that the client says it has.
+func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
+	id := IDOf(c)
+	s, exists := t.sessions.Get(id.Session)
+	t.see(c.FirstSent)
+	if o, ok := t.overdueOutcome(id, c.FirstSent); ok {
+		t.env.Note("resend answered from the shelf")
+		return Answer, o
+	}
+	if c.Era > t.Era() && !t.service.StandIn() {
+		return RefuseForEra, Outcome{Status: grid.BadStamp}
+	}
+	if recorded := c.Number <= s.Ran && c.FirstSent <= s.newestStamp; !recorded && t.tooOld(c) {
+		// Only now can the service still say that the call is behind a hole, and has not run. That frees all the calls behind it
+		// too. Else each of those might be too old by the time that it is the first, and its client would wait for them all.
+		stuck := c.Number > s.Ran+1 && c.Received == c.Number-1 && !t.mayBeForgotten(c)
+		if t.expire(c); stuck {
+			return refuse(t.GapStatus(id.Session))
+		}
+	}
+	if exists && c.Received == c.Number && c.FirstSent == 0 { // only an acknowledgement: with no timestamp, it is answered below and never runs
+		s = *t.acknowledge(c)
+	}
+	switch {
+	case c.Number <= s.Dropped:
+		return Dropped, Outcome{}
+	case c.Number <= s.Ran:
+		return t.judgeResend(id, c.FirstSent)
+	case t.mayBeForgotten(c):
+		if c.FirstSent > 0 && !t.service.StandIn() && !t.env.BeforeRestore(c.FirstSent) && !t.outOfStep(c.FirstSent) {
+			return RefuseForEra, Outcome{Status: grid.Expired}
+		}
+		t.env.Note("expired resend")
+		return refuse(grid.Expired)
+	case t.outOfStep(c.FirstSent):
+		t.env.Note("stamp out of step")
+		return refuse(grid.BadStamp)
+	case c.Number > s.Ran+1:
+		return Hold, Outcome{}
+	case len(c.Method) == 0 && c.Deadline >= t.env.Wall():
+		t.env.Note("call without its body before its deadline")
+		return refuse(grid.Busy)
+	case exists:
+		t.acknowledge(c)
+	}
+	switch {
+	case t.account.Limits.MaxSavedBytes.Reached(t.head.SavedBytes) && !t.SavesLittle(id.Session) || !exists && !t.mayAddSession(id.Session):
+		return refuse(grid.OverShare)
+	case !t.account.DiskAllows(diskspace.ClientCall):
+		return refuse(grid.Busy)
+	}
+	return Run, Outcome{}
+}
+
+func (t *Table) acknowledge(c *grid.ClientCall) *Session {
+	s := t.sessions.Edit(ID(c.Session))
+	t.dropOutcomes(ID(c.Session), s, min(c.Received, s.Ran), grid.Never)
+	return s
+}
+
+func (t *Table) judgeResend(id CallID, stamp grid.Time) (Action, Outcome) {
+	t.env.Note("resend answered from its record")
+	o := readOutcome(t.savedOutcome(id))
+	t.account.Charge(budgets.OutcomeWork, len(o.Body)*budgets.WriteByteWork)
+	// A call of an earlier session with this name need not have run, and then no watermark covers it.
+	apart := t.ttl.OutcomeTTL.Exceeded(o.Stamp.Sub(stamp).Abs())
+	if o.Stamp != stamp && stamp != 0 && (apart || t.forgot(id.Session, stamp)) {
+		return refuse(grid.Expired)
+	}
+	return Answer, o
+}
+
+// outOfStep reports whether a timestamp is too far from the wall time for its call to run.
+func (t *Table) outOfStep(stamp grid.Time) bool {
+	wall := t.env.Wall()
+	return t.ttl.OutcomeTTL.Exceeded(wall.Sub(stamp)) || t.ttl.MaxStampLead.Exceeded(stamp.Sub(wall))
+}
+
+// GapStatus is the refusal of a call that lacks a lower number.
+func (t *Table) GapStatus(id ID) grid.Status {
+	if t.sessions.Find(id) != nil {
+		return grid.Gap
+	}
+	return grid.UnknownSession
+}
+
+// tooOld reports whether a call may be stopped for ever for its age. After a forward jump, a service can't tell a call from before
+// an outage from a fresh one that meets a wrong clock. Its client can, so on that one's word the jump is believed.
+func (t *Table) tooOld(c *grid.ClientCall) bool {
+	wall := t.env.SettledWall()
+	if c.Deadline == grid.Withdrawn {
+		wall = t.env.Wall()
+	}
+	return t.ttl.OutcomeTTL.Exceeded(wall.Sub(c.FirstSent))
+}
