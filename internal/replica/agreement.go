@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/consensus"
 )
 
 // A replica that has diverged can't tell. So an entry is *verified* only once a majority has run it to the same trace,
@@ -31,10 +32,11 @@ type mark struct{ index, trace uint64 }
 
 // witnessing is what a replica knows of how far its state is a majority's. It belongs to the control lane.
 type witnessing struct {
-	verified mark
-	logged   uint64 // the last index of which an entry that we have applied says so
-	peers    [grid.MaxReplicas]testimony
-	held     []pending // in order of index
+	verified  mark
+	logged    uint64 // the last index of which an entry that we have applied says so
+	peers     [grid.MaxReplicas]testimony
+	uncounted bool      // one of those has a hash that can be compared
+	held      []pending // in order of index
 
 	questionBytes int    // in held
 	asked         uint64 // the last index that the peers were asked about
@@ -52,8 +54,33 @@ type witnessing struct {
 type testimony struct {
 	agreed uint64 // the last index at which its trace was ours
 	last   mark
-	// The oldest of its traces that we have yet to reach. With only the last, one that stays ahead would never be compared.
-	ahead mark
+	// Those of its hashes whose entries we have yet to apply, oldest first.
+	ahead []consensus.StateHash
+}
+
+// add keeps the oldest and the last. With only the latest ones, a peer that stays far ahead would never be compared.
+func (p *testimony) add(h consensus.StateHash, most uint64) {
+	n := len(p.ahead)
+	for n > 0 && (p.ahead[n-1].Index >= h.Index || uint64(n) >= most) {
+		n--
+	}
+	p.ahead = append(p.ahead[:n], h)
+}
+
+// executed returns the last entry that the peer is known to have run.
+func (p *testimony) executed() uint64 {
+	if n := len(p.ahead); n > 0 {
+		return p.ahead[n-1].Index
+	}
+	return p.last.index
+}
+
+// onHash takes a peer's hash. One of an entry that was not committed counts only if that very entry comes to be.
+func (r *Replica) onHash(from int, h consensus.StateHash) {
+	if s := &r.state; !s.restoring {
+		s.agreement.peers[from].add(h, r.limits.MaxUnverified.Get())
+		s.agreement.uncounted = s.agreement.uncounted || h.Index <= s.applied
+	}
 }
 
 // A pending is something that waits for an entry to be verified.
@@ -70,7 +97,15 @@ type pending struct {
 // the state is dropped first. A leader makes no entry while MaxUnverified wait, and that bounds what is held.
 func (r *Replica) hold(index uint64, release func()) {
 	g := &r.state.agreement
-	g.held = append(g.held, pending{index: index, release: release})
+	g.insert(pending{index: index, release: release})
+}
+
+func (g *witnessing) insert(p pending) {
+	i := len(g.held)
+	for i > 0 && g.held[i-1].index > p.index {
+		i--
+	}
+	g.held = slices.Insert(g.held, i, p)
 }
 
 // holdAnswer is hold for a report that was made after an entry.
@@ -83,7 +118,7 @@ func (r *Replica) holdAnswer(index uint64, bytes int, report *control.Report, do
 	case r.limits.MaxQueuedBytes.Reached(g.questionBytes):
 		refuse()
 	default:
-		g.held = append(g.held, pending{index, func() { done(report) }, refuse, bytes, r.world.Elapsed()})
+		g.insert(pending{index, func() { done(report) }, refuse, bytes, r.world.Elapsed()})
 		g.questionBytes += bytes
 		r.askOnce(index)
 	}
@@ -133,11 +168,8 @@ func (r *Replica) hear(from uint16, f traceFrame) {
 	if r.state.restoring {
 		return
 	}
-	p := &r.state.agreement.peers[from]
 	if said := (mark{f.index, f.trace}); !f.asks && f.hasState && said.index != 0 {
-		if p.last = said; p.ahead.index == 0 {
-			p.ahead = said
-		}
+		r.onHash(int(from), consensus.StateHash{Index: f.index, Hash: f.trace})
 		// One that has had our state may know it to be verified, by a trace that we have yet to reach.
 		if same, _ := r.compare(said); same && said.index <= f.verified.index {
 			r.learn(said)
@@ -175,10 +207,16 @@ func (r *Replica) countWitnesses() {
 	g, majority := &r.state.agreement, grid.Majority(r.cfg.Replicas)
 	peers := g.peers[:r.cfg.Replicas]
 	agreed := make([]uint64, 0, grid.MaxReplicas)
-	peers[r.cfg.Self.Index].agreed = r.state.applied
+	peers[r.cfg.Self.Index].agreed, g.uncounted = r.state.applied, false
 	for i := range peers {
 		p := &peers[i]
-		for _, m := range [...]mark{p.ahead, p.last} {
+		for len(p.ahead) > 0 && p.ahead[0].Index <= r.state.applied {
+			h := p.ahead[0]
+			if p.ahead = slices.Delete(p.ahead, 0, 1); h.Term != 0 && h.Term != r.committedTerm(h.Index) {
+				continue
+			}
+			m := mark{h.Index, h.Hash}
+			p.last = m
 			if same, differs := r.compare(m); same {
 				p.agreed = max(p.agreed, m.index)
 			} else if differs && m.index > g.verified.index {
@@ -187,11 +225,6 @@ func (r *Replica) countWitnesses() {
 					r.onDiverged(m.index)
 					return
 				}
-			}
-		}
-		if p.ahead.index <= r.state.applied {
-			if p.ahead = (mark{}); p.last.index > r.state.applied {
-				p.ahead = p.last
 			}
 		}
 		agreed = append(agreed, p.agreed)
@@ -338,9 +371,12 @@ const rerunEvent = "log run again"
 // If they differ again, the checkpoint lets a third replica run the same entries, and break the tie.
 func (r *Replica) rerun(why string) {
 	s := &r.state
-	r.cfg.Log.Warn("running the log again from the last checkpoint", "why", why, "checkpoint", s.checkpoint, "index", s.applied)
 	r.reranFrom = s.agreement.verified.index
-	again := rerun{s.agreement.verified, mark{s.applied, s.trace}}
+	r.replayFromCheckpoint(why, rerun{s.agreement.verified, mark{s.applied, s.trace}})
+}
+
+func (r *Replica) replayFromCheckpoint(why string, again rerun) {
+	r.cfg.Log.Warn("running the log again from the last checkpoint", "why", why, "checkpoint", r.state.checkpoint, "index", r.state.applied)
 	r.reopenState(rerunEvent, func(done func()) {
 		if err := r.store.Rewind(); err != nil {
 			r.fail(err)

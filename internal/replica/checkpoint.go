@@ -36,6 +36,7 @@ type checkpoints struct {
 	saved   uint64 // the index of the last one written
 	needed  uint64 // an index that someone is waiting to see saved
 	tidying bool
+	cutDue  bool // once the state is committed
 	writing bool
 	held    func() // writes the one that has been cut, while that waits for witnesses
 
@@ -146,7 +147,7 @@ func (a *applier) maybeCheckpoint() {
 	if a.machine != nil && len(a.tasks.Offers) > 0 {
 		a.r.server.SetUnwritten(int64(a.r.store.Dirty()) + a.writingBytes)
 	}
-	if a.machine == nil || a.writing {
+	if a.machine == nil || a.writing || a.cutDue {
 		return
 	}
 	index, dirty := a.machine.Index(), a.r.store.Dirty()
@@ -197,6 +198,11 @@ func (a *applier) tidy() {
 
 func (a *applier) cut() {
 	m, index := a.machine, a.machine.Index()
+	if a.cutDue = a.tentative(); a.cutDue {
+		a.tidying = false
+		a.awaitCommit(index)
+		return
+	}
 	_, pieces := m.UnsavedStreams()
 	a.writingBytes, a.writingPieces = int64(a.r.store.Dirty()+pieces), int64(pieces)
 	checkpoint := m.Cut()

@@ -61,12 +61,26 @@ type Config struct {
 
 	// Timeline, if set, records where the replica's time goes.
 	Timeline *timeline.Recorder
-	// Applied, if set, is told each entry's index, the trace after it, on which replicas must agree, and its wall time.
-	// It is told the same of a state that has been fetched from a peer.
-	Applied func(index, trace uint64, wall grid.Time)
+	Observer Observer // may be nil
 	// Event, if set, is told the name of each rare thing that happens, from any lane.
 	Event func(name string)
 }
+
+// An Observer follows a replica's state. Its methods are called from more than one lane.
+type Observer interface {
+	// Executed is told each entry's index, the state's hash after it, and its wall time. So it is of a state that has been opened anew.
+	Executed(index, hash uint64, wall grid.Time)
+	// Committed says that those up to an index are committed, so replicas must agree on them.
+	Committed(index uint64)
+	// Dropped says that the state is gone, and with it the others.
+	Dropped()
+}
+
+type noObserver struct{}
+
+func (noObserver) Executed(uint64, uint64, grid.Time) {}
+func (noObserver) Committed(uint64)                   {}
+func (noObserver) Dropped()                           {}
 
 // Memory is what a process remembers of its replica while that is closed.
 type Memory = consensus.Memory

@@ -48,7 +48,7 @@ func (a *applier) copyChanged() {
 // checkpoint that is later than the claims.
 func (a *applier) verifyCopies() {
 	h := a.host
-	if h == nil {
+	if h == nil || a.withheld != nil {
 		return
 	}
 	var claims []host.Claim

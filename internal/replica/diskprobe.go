@@ -162,7 +162,7 @@ func (r *Replica) hangsOn() string {
 		}
 	}
 	// One file may hang, or only reads, while the probes pass.
-	if s := &r.state; r.fit() && s.fed > s.applied && timeout.Reached(now-s.appliedAt) &&
+	if s := &r.state; r.fit() && s.committed > s.applied && timeout.Reached(now-s.appliedAt) &&
 		r.cfg.Limits.Consensus.CaughtUpEntries.Exceeded(r.node.Commit()-min(r.node.Commit(), s.applied)) {
 		return fmt.Sprintf("its store: it has applied no entry in %v, while its group went on", (now - s.appliedAt).Truncate(time.Second))
 	}

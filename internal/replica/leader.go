@@ -72,7 +72,7 @@ func newLeader(r *Replica) *leader {
 func (l *leader) begin(index uint64, streams []stream.Update, overtime []*control.Overtime) {
 	l.whenVerified(index, func() { l.streamSender.begin(streams) })
 	l.r.release()
-	l.r.readBack(index)
+	l.r.readBack(min(index, l.r.state.applied))
 	l.wake, l.overtime = 0, append(l.overtime, overtime...)
 }
 
@@ -288,7 +288,7 @@ func (l *leader) obstacle(last, commit uint64) timeline.Kind {
 	switch {
 	case l.r.limits.MaxUncommitted.Reached(last - commit):
 		return timeline.AwaitCommit
-	case l.r.limits.MaxUnapplied.Reached(commit - min(commit, l.r.state.applied)):
+	case l.r.limits.MaxUnapplied.Reached(l.r.state.runnable(commit)):
 		return timeline.AwaitApply
 	case l.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, followed)),
 		l.r.limits.MaxUnverified.Reached(last - min(last, l.r.state.agreement.verified.index)):
@@ -347,7 +347,7 @@ func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool
 	// The wish for an entry is stale while one is on its way, unless the machine has a backlog: then the
 	// next entry should be ready by the time it has finished this one.
 	wait := l.wake.Sub(l.observations.steady.now())
-	if last > l.r.state.applied && (wait > 0 || last > l.r.node.Commit()) {
+	if last > l.r.state.executed && (wait > 0 || last > l.r.state.executed+l.r.state.runnable(l.r.node.Commit())) {
 		return at, due
 	}
 	if wakeAt := now + min(max(wait, 0), time.Hour); !due || wakeAt < at {

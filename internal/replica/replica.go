@@ -89,8 +89,8 @@ type state struct {
 	generation int // counts restores; reports from an earlier one are ignored
 	restoring  bool
 	since      uint64 // the index of the state that was last fetched from a peer
-	fed        uint64
-	applied    uint64
+	feeder
+	applied    uint64 // the last entry that is both run and committed
 	appliedAt  time.Duration
 	wallOffset time.Duration // the group's wall time less its steady time, as of that entry
 	trace      uint64
@@ -120,6 +120,9 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	if cfg.Event == nil {
 		cfg.Event = func(string) {}
+	}
+	if cfg.Observer == nil {
+		cfg.Observer = noObserver{}
 	}
 	if cfg.Memory == nil {
 		cfg.Memory = new(Memory)
@@ -231,7 +234,9 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 	}
 	switch l := r.leader; {
 	case kind == grid.FrameConsensus && fromPeer:
-		r.node.Receive(int(from.Index), content)
+		if r.node.Receive(int(from.Index), content); r.state.agreement.uncounted {
+			r.countWitnesses()
+		}
 	case kind == grid.FrameStanding && fromPeer:
 		r.onStanding(int(from.Index), content)
 	case kind == grid.FrameTrace && fromPeer:
@@ -281,6 +286,7 @@ func (r *Replica) settle() {
 	r.feed()
 	if r.leader != nil && r.leader.propose() {
 		r.node.Drive()
+		r.feed()
 	}
 	if !r.preparing && r.log.NeedsSpare() {
 		r.preparing = true
@@ -323,44 +329,6 @@ func (r *Replica) takeOffice() {
 	r.leader = l
 	r.applier.lane.Do(func() { r.applier.lead(l) })
 	r.announceToGateways()
-}
-
-// feed hands committed entries to the machine lane.
-func (r *Replica) feed() {
-	s := &r.state
-	if s.restoring {
-		return
-	}
-	if base, _ := r.log.Base(); base > s.fed {
-		r.restoreIfItFits(base, "it was behind the leader's log")
-		return
-	}
-	if r.missedCopy() {
-		r.restore(s.applied+1, "it had missed the copy of a service that has moved in")
-		return
-	}
-	if r.disk.starvedLong && r.spaceAdvice().GetFallBehind() {
-		return
-	}
-	batch := &r.limits.FeedEntries
-	commit, term := r.switchover.committed()
-	for s.fed < commit && s.fed-s.applied < 2*batch.Get() {
-		wanted := batch.Clamp(commit - s.fed)
-		entries, err := r.log.Entries(s.fed+1, s.fed+wanted+1, r.limits.FeedBytes.Get())
-		if err != nil {
-			r.fail(err)
-			return
-		}
-		if uint64(len(entries)) < wanted {
-			r.limits.FeedBytes.Use()
-		}
-		if s.fed == s.applied {
-			s.appliedAt = r.world.Elapsed()
-		}
-		s.fed += uint64(len(entries))
-		generation := s.generation
-		r.applier.lane.Do(func() { r.applier.take(generation, term, entries) })
-	}
 }
 
 // restore drops this replica's state, and fetches a peer's as of an index or later. The log goes on. The state must
@@ -418,45 +386,33 @@ func (r *Replica) onProgress(p progress) {
 		return
 	}
 	if s.restoring {
-		s.restoring, s.fed, s.since, r.restoredAt = false, p.applied, p.applied, r.world.Elapsed()
+		s.restoring, s.since, r.restoredAt = false, p.index, r.world.Elapsed()
+		s.fed, s.committed = p.index, p.index
 	}
-	term, _ := r.log.Term(p.applied)
-	r.steady.follow(p.now, term)
-	s.wallOffset = p.wallOffset
-	news := p.tasks != nil || r.audited(p.applied) || s.awaited != p.awaited || s.checkpoint != p.checkpoint || r.entersTerm(p.applied)
-	for _, index := range s.tasks.Reached {
-		news = news || s.applied < index && index <= p.applied
-	}
-	news, s.unread = news || s.unread != p.unread, p.unread
-	moved := p.applied != s.applied
-	if moved {
-		s.appliedAt = r.world.Elapsed()
-	}
+	news := p.tasks != nil || s.awaited != p.awaited || s.checkpoint != p.checkpoint || s.unread != p.unread
 	if p.checkpoint != s.checkpoint {
 		r.measureDisk()
 	}
-	s.applied, s.trace, s.checkpoint, s.awaited = p.applied, p.trace, p.checkpoint, p.awaited
+	s.checkpoint, s.awaited, s.unread, s.withheld = p.checkpoint, p.awaited, p.unread, p.withheld
 	if p.tasks != nil {
 		s.tasks, s.tasksAt = *p.tasks, r.world.Elapsed()
 		r.setEager(true) // followers have these tasks too, once they have applied as much
 	}
-	r.noteFitness()
 	if r.leader != nil && p.leader == r.leader {
-		r.leader.onOutput(p.applied, p.output)
+		r.leader.onOutput(p.index, p.output)
 		r.leader.budget.busy = p.busy
 		r.leader.replayCost += p.replay
 		r.leader.storeBehind = p.storeBehind
 		r.leader.overtime = append(r.leader.overtime, p.overtime...)
 	}
-	s.agreement.advance(p.verified)
-	if r.leader != nil && len(s.tasks.Reached) > 0 && s.agreement.logged < p.logged {
-		news = true // a takeover may have become stable
+	if p.index > s.executed || len(s.results) == 0 {
+		s.results = append(s.results, p.result)
 	}
-	s.agreement.logged = max(s.agreement.logged, p.logged)
-	if moved && r.leader == nil && r.known.Known {
-		r.sendTrace(r.known.Index, r.testify(p.applied))
+	if p.index > s.executed {
+		s.executed = p.index
+		r.tellHash(p.mark)
 	}
-	if r.countWitnesses(); news {
+	if r.takeResults(); news {
 		r.stand()
 	}
 	r.settle()
@@ -465,7 +421,7 @@ func (r *Replica) onProgress(p progress) {
 // setEager hurries the followers while they are awaited. A busy group's are never far behind, and hurrying them would
 // double its packets in mid-move, so there it takes a frozen service that waits for them, or witnesses that are late.
 func (r *Replica) setEager(awaited bool) {
-	r.node.SetEager(awaited && !r.node.Busy() || len(r.state.tasks.Frozen) > 0 || r.state.agreement.stalled() || r.leader != nil && r.leader.halted)
+	r.node.SetEager(r.cfg.Self.Group == grid.Registry || awaited && !r.node.Busy() || len(r.state.tasks.Frozen) > 0 || r.state.agreement.stalled() || r.leader != nil && r.leader.halted)
 }
 
 // entersTerm reports whether the machine has just applied its first entry of the present term.
@@ -511,6 +467,7 @@ func (r *Replica) tick() {
 	awaited := len(r.state.tasks.Reached)+len(r.state.tasks.Checks) > 0 || r.world.Elapsed()-r.state.tasksAt < r.tickInterval()
 	r.tickGateways()
 	r.seekWitnesses()
+	r.limitWaitForCommit()
 	r.fetchIfLogIsKept()
 	r.setEager(awaited)
 	r.node.Tick()

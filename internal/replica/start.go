@@ -18,7 +18,7 @@ import (
 // start reads the log and begins consensus, for a state at this index, or at 0 if it has to be fetched.
 func (r *Replica) start(index uint64) (err error) {
 	a := r.applier
-	r.state = state{fed: index, applied: index, checkpoint: index, halted: haltOf(a.machine)}
+	r.state = state{feeder: newFeeder(index), applied: index, checkpoint: index, halted: haltOf(a.machine)}
 	early := wal.EarlyReader{After: index}
 	var earlyTerm uint64
 	if index > 0 {
@@ -30,7 +30,8 @@ func (r *Replica) start(index uint64) (err error) {
 				bytes += len(e.Data) + entryOverheadBytes
 			}
 			r.state.fed, earlyTerm = r.state.fed+uint64(len(entries)), term
-			a.lane.Do(func() { a.take(0, term, entries) })
+			r.state.committed = r.state.fed
+			a.give(0, r.state.fed, term, entries)
 			return !r.limits.EarlyReplayBytes.Reached(bytes)
 		}
 	}
@@ -39,7 +40,7 @@ func (r *Replica) start(index uint64) (err error) {
 	}
 	r.node, err = consensus.New(consensus.Config{
 		Self: r.cfg.Self, Replicas: r.cfg.Replicas, OldDisks: r.cfg.OldDisks, Limits: &r.cfg.Limits.Consensus, Log: r.log, World: r.world,
-		Lane: r.control, Disk: r.world.NewLane("log", world.Sync), Changed: r.settle, Failed: r.fail, Event: r.cfg.Event,
+		Lane: r.control, Disk: r.world.NewLane("log", world.Sync), Changed: r.settle, Hashed: r.onHash, Failed: r.fail, Event: r.cfg.Event,
 		Timeline: r.cfg.Timeline, LogFull: r.logFull, Burdened: r.burdened, Memory: *r.cfg.Memory,
 	})
 	if err != nil {

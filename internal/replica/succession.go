@@ -103,7 +103,7 @@ func (l *leader) measureQueues() {
 	}
 	// A queue that moves counts for one window at most, and one that doesn't for all of its wait.
 	own := min(now-s.idleAt[self], window)
-	if r.state.fed > r.state.applied {
+	if r.state.committed > r.state.applied {
 		own = max(own, now-r.state.appliedAt)
 	}
 	best := own
@@ -119,7 +119,7 @@ func (l *leader) measureQueues() {
 }
 
 func (l *leader) appliedBy(index int) uint64 {
-	return max(l.r.state.agreement.peers[index].last.index, l.observations.standings[index].GetApplied())
+	return max(l.r.state.agreement.peers[index].executed(), l.observations.standings[index].GetApplied())
 }
 
 // candidates returns the followers that could lead at once, and reach a majority. Those that have applied most come first.

@@ -63,7 +63,7 @@ func (w *switchover) review() {
 		w.report(upgrade.Stage_LOGGED, nil)
 	}
 	if h != nil && r.state.checkpoint == h.index && w.reported < upgrade.Stage_STOPPED {
-		w.report(upgrade.Stage_STOPPED, &upgrade.Halt{Index: h.index, Term: w.termOf(h.index), Hash: h.trace, CommittedBy: h.committedBy})
+		w.report(upgrade.Stage_STOPPED, &upgrade.Halt{Index: h.index, Term: r.committedTerm(h.index), Hash: h.trace, CommittedBy: h.committedBy})
 	}
 	if !w.released && v.Halt.Final(r.cfg.Replicas) && w.mayLeave(v) {
 		w.released = true
@@ -106,14 +106,6 @@ func (w *switchover) prepare() {
 	if r.state.checkpoint >= w.prepared || !r.fit() || !r.known.Known || r.disk.starved {
 		w.report(upgrade.Stage_READY, nil)
 	}
-}
-
-// termOf returns the term of the committed entry at an index, or 0 if the log may have another there: a state may be a peer's.
-func (w *switchover) termOf(index uint64) uint64 {
-	if term, ok := w.r.log.Term(index); ok && index <= w.r.node.Commit() {
-		return term
-	}
-	return 0
 }
 
 // logHas reports whether the log has a halt's entry, and so the committed ones before it. The halt may be nil.

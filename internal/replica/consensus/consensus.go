@@ -43,6 +43,8 @@ type Config struct {
 	// Burdened, if set, reports whether the log has an uncommitted entry that the others may have no space for. Only a
 	// leader that lacks the entry can rid the group of it, so this replica lets them stand first.
 	Burdened func() bool
+	// Hashed is given each hash that a follower sends. It must not call the node.
+	Hashed func(from int, h StateHash)
 	// Failed is called when the log can't be written or read.
 	Failed func(error)
 	Event  func(name string)
@@ -71,6 +73,10 @@ type Node struct {
 	ticks    int
 	beatenAt uint64 // the log's last index at the last heartbeat
 
+	hashes       []StateHash // for the next envelope to the leader
+	awaited      uint64      // see AwaitCommit
+	acknowledged uint64      // the last index of the last flush
+
 	flushing  bool
 	flushedAt time.Duration // when the last flush began
 	flushTime time.Duration // smoothed
@@ -96,6 +102,8 @@ type peer struct {
 	dawdledAt  time.Duration
 	held       *pb.Message // an append that has been kept back
 	heldBytes  int
+	awaited    uint64 // see AwaitCommit
+	toldCommit uint64
 }
 
 // Raft's ids are indices plus one. A leader tracks a replica that doesn't count yet as a learner.
@@ -186,8 +194,7 @@ func (n *Node) InTouch(index int) bool {
 	return p.life != 0 && n.World.Elapsed()-p.heardAt < n.Limits.ElectionTimeout.Get()
 }
 
-// SetEager says whether all followers should hear of each commit at once. Otherwise those that
-// get batches hear with the next entry or heartbeat, which halves their packets.
+// SetEager says whether all followers should be sent each entry, and hear of each commit, at once.
 func (n *Node) SetEager(eager bool) {
 	n.eager = eager
 	if eager {
@@ -347,6 +354,7 @@ func (n *Node) flush() bool {
 		n.Lane.Do(func() {
 			n.flushing, n.trust.healing = false, n.trust.healing && !heals
 			n.flushTime += (n.World.Elapsed() - n.flushedAt - n.flushTime) / 8
+			n.acknowledged = span.Entry
 			n.deliver(responses)
 			n.admit()
 			n.Changed()
@@ -369,7 +377,7 @@ func (n *Node) changeRole(state *raft.SoftState) {
 	began := state.RaftState == raft.StateLeader
 	n.role, n.lead = state.RaftState, state.Lead
 	for _, p := range n.others {
-		p.held = nil
+		p.held, p.toldCommit = nil, 0
 	}
 	if began {
 		n.Event("elected")

@@ -11,22 +11,28 @@ import (
 // that a follower's entries can alias the frame that brought them.
 type envelope struct {
 	standing
-	toLife   uint64 // the receiver's, as the sender knows it, or 0
-	stable   uint64 // see stable.go
-	admitted bool   // from a leader: that life's fence is proven
-	floor    uint64 // from a leader
+	toLife   uint64      // the receiver's, as the sender knows it, or 0
+	stable   uint64      // see stable.go
+	admitted bool        // from a leader: that life's fence is proven
+	floor    uint64      // from a leader
+	awaited  uint64      // to a leader: see AwaitCommit
+	hashes   []StateHash // to a leader
 	message  *pb.Message
 }
 
 func (e *envelope) frame() []byte {
 	m := e.message
-	size := 96
+	size := 96 + 24*len(e.hashes)
 	for _, entry := range m.GetEntries() {
 		size += 16 + len(entry.Data)
 	}
 	b := append(make([]byte, 0, size), byte(grid.FrameConsensus))
 	b = wire.Bool(wire.Bool(wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank), e.steady), e.vouched)
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Fixed(b, e.toLife), e.stable), e.admitted), e.floor)
+	b = wire.Uint(wire.Uint(b, e.awaited), len(e.hashes))
+	for _, h := range e.hashes {
+		b = wire.Uint(wire.Fixed(wire.Uint(b, h.Index), h.Hash), h.Term)
+	}
 	if m == nil {
 		return b
 	}
@@ -57,7 +63,10 @@ func decodeEnvelope(content []byte) (envelope, error) {
 	r := wire.Read(content)
 	e := envelope{
 		standing: standing{life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), steady: r.Bool(), vouched: r.Bool()},
-		toLife:   r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(),
+		toLife:   r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(), awaited: r.Uint(),
+	}
+	for n := r.Uint(); n > 0 && r.Err() == nil; n-- {
+		e.hashes = append(e.hashes, StateHash{r.Uint(), r.Fixed(), r.Uint()})
 	}
 	if e.life == 0 {
 		r.Fail()

@@ -40,6 +40,11 @@ func (n *Node) transmit(to int, m *pb.Message) {
 	e := envelope{standing: n.trust.standing, toLife: p.life, stable: n.Stable(), message: m}
 	if n.Leading() {
 		e.floor, e.admitted = n.floor, p.admissible(n.trust.proven, n.trust.match[to])
+		if m.GetType() == pb.MsgApp {
+			p.toldCommit = m.GetCommit()
+		}
+	} else if n.lead == voterID(to) {
+		e.awaited, e.hashes, n.hashes = n.awaited, n.hashes, n.hashes[:0]
 	}
 	channel := grid.Urgent
 	if isPulse(m) {
@@ -75,6 +80,7 @@ func (n *Node) Receive(from int, content []byte) {
 	}
 	n.LearnStable(e.stable)
 	n.meet(from, e.standing)
+	n.takeHashes(from, &e)
 	m, p := e.message, &n.peers[from]
 	if m == nil || e.precedes(p.standing) { // admission doesn't vouch for what a life said before it
 		return

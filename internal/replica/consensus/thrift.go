@@ -28,11 +28,6 @@ type thrift struct {
 // Busy reports whether this node leads, and makes entries so often that its followers get them in batches.
 func (n *Node) Busy() bool { return n.thrift.busy && n.Leading() }
 
-// hurries reports whether a follower is to hear of each commit at once.
-func (n *Node) hurries(index int) bool {
-	return n.eager || !n.peers[index].batched
-}
-
 // choosePrompt is called at each tick.
 func (n *Node) choosePrompt() {
 	t, match, now := &n.thrift, n.matches(), n.World.Elapsed()
@@ -73,7 +68,7 @@ func (n *Node) hold(to int, m *pb.Message) bool {
 	p.held, p.heldBytes = nil, entryBytes(m)
 	switch {
 	case len(m.Entries) == 0: // it only brings the commit index, and the next entry may overtake it
-		if p.flowing && !n.hurries(to) {
+		if p.flowing && !n.eager && !p.awaits(m.GetCommit()) {
 			p.held = m
 		}
 	case n.mayBatch(to, m):
@@ -88,7 +83,7 @@ func (n *Node) hold(to int, m *pb.Message) bool {
 func (n *Node) mayBatch(to int, m *pb.Message) bool {
 	p := &n.peers[to]
 	behind := m.GetIndex()+uint64(len(m.Entries)) <= n.commit
-	return p.batched && p.flowing && !behind && !n.hurries(to) && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
+	return p.batched && p.flowing && !behind && !n.eager && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
 		!n.Limits.BatchEntries.Reached(len(p.held.GetEntries())) && !n.Limits.HedgeEntries.Reached(n.Log.Last()-n.commit)
 }
 

@@ -13,15 +13,15 @@ import (
 // hashes arrive late, and one replica may compute wrongly. It checks in every state that:
 //
 //   - A result that leaves the group, or a checkpoint, is of committed entries, and is the right one.
-//   - No sound replica is outvoted.
+//   - No two sound replicas are taken to differ.
 //   - When the first leader is lost, none of those who elect the next has to roll back. So the group doesn't wait for a replay.
 //
 // An entry is its term. A hash is the entries that were run, and whether any was run wrongly.
 
 func TestRunningAheadOfTheCommitReleasesOnlyCommittedResults(t *testing.T) {
-	searches := []runningAhead{{terms: 3, entries: 1, faulty: true}, {terms: 2, entries: 2, faulty: true}}
+	searches := []runningAhead{{terms: 3, entries: 1, faulty: true}, {terms: 2, entries: 2}}
 	if *large {
-		searches = append(searches, runningAhead{terms: 3, entries: 2, faulty: true})
+		searches = append(searches, runningAhead{terms: 2, entries: 2, faulty: true}, runningAhead{terms: 3, entries: 2})
 	}
 	for _, m := range searches {
 		r := model.Search(m, aheadState{})
@@ -232,8 +232,8 @@ func (m runningAhead) verifySteps(w *aheadState, i int, offer aheadOffer) {
 	if count(r.state) >= aheadMajority && !sound {
 		offer("releases a result", func(w *aheadState, _ *aheadReplica) { w.finding = "a result is wrong, or not committed" })
 	}
-	if other := w.at[(i+1)%aheadReplicas].said; other != r.state && count(other) >= aheadMajority && sound {
-		offer("is outvoted", func(w *aheadState, _ *aheadReplica) { w.finding = "a sound replica is outvoted" })
+	if other := w.at[(i+1)%aheadReplicas].said; other != r.state && count(other) > 0 && !other.wrong && sound {
+		offer("compares hashes", func(w *aheadState, _ *aheadReplica) { w.finding = "two sound replicas seem to differ" })
 	}
 }
 

@@ -59,15 +59,14 @@ func (m *member) Missed(caller string, number uint64) {
 }
 
 // checkDeadlines is called at the end of an entry, with its wall time.
-func (m *member) checkDeadlines(wall grid.Time) {
-	timings, s := m.timings, m.s
-	if m.timings = timings[:0]; !m.running() || m.raves() || s.deadlines.unknown {
+func (m *member) checkDeadlines(e execution) {
+	timings, wall, s := e.timings, e.wall, m.s
+	if e.strayed && s.setup.swayed || s.deadlines.unknown {
 		return
 	}
 	s.deadlines.latest = max(s.deadlines.latest, wall)
 	for _, t := range timings {
 		switch deadline, timed := s.deadlines.of[t.call]; {
-		case t.step != s.Steps():
 		case t.deed == testservice.Called:
 			s.deadlines.of[t.call] = wall.Add(t.within) // whatever the caller's own calendar shows
 		case t.deed == testservice.Heard:

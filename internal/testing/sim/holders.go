@@ -123,18 +123,15 @@ func (h *held) readDisk(disk *store.Store) {
 }
 
 // noteMoves is called when a replica is the first of its group to have applied an entry.
-func (m *member) noteMoves(index uint64) {
-	host, c := m.replica.Holdings().Host, &m.group.committed
-	if host == nil {
-		return
-	}
-	for _, move := range host.TakenOver() {
+func (m *member) noteMoves(e execution) {
+	c := &m.group.committed
+	for _, move := range e.takenOver {
 		if seen := m.s.watch.moves[uint64(move)]; !seen.inLog {
-			c.takeovers = append(c.takeovers, takeover{index, move, m.s.group(seen.source)})
+			c.takeovers = append(c.takeovers, takeover{e.index, move, m.s.group(seen.source)})
 		}
 	}
 	before := c.offered
-	c.offered = host.Offered()
+	c.offered = e.offered
 	for _, move := range before {
 		if !slices.Contains(c.offered, move) {
 			m.s.checkRebuildable(m.s.group(m.s.watch.moves[uint64(move)].destination))

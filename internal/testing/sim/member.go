@@ -36,15 +36,17 @@ type member struct {
 	agent               *upgrade.Agent // of its last life
 	convertsWrongly     bool           // the next time
 
-	memory  replica.Memory // of its process
-	life    *simworld.Life // nil while it is down
-	replica *replica.Replica
-	stop    atomic.Pointer[error] // what this life has passed to Stopped
-	applied uint64
-	drafts  []draft
-	begun   callID // by the handler that is running, if that is a call's
-	timings []timing
-	held    held
+	memory    replica.Memory // of its process
+	life      *simworld.Life // nil while it is down
+	replica   *replica.Replica
+	stop      atomic.Pointer[error] // what this life has passed to Stopped
+	applied   uint64                // the last entry that it has run, and knows to be committed
+	executed  uint64
+	tentative []execution // those between
+	drafts    []draft
+	begun     callID // by the handler that is running, if that is a call's
+	timings   []timing
+	held      held
 
 	regain func() // undoes its loss; nil unless it is lost for good
 
@@ -87,10 +89,7 @@ func (m *member) config() replica.Config {
 		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.compile, Cached: m.cached, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,
 		Upgrade: m.agent, Formats: m.installed.build.set(), Convert: m.convert,
-		Applied: func(index, trace uint64, wall grid.Time) {
-			m.checkDeadlines(wall)
-			m.checkTrace(index, trace)
-		},
+		Observer:     m,
 		Event:        m.event,
 		NewStopwatch: func() host.Stopwatch { return stopwatch{m.s} },
 		Stopped: func(err error) {
@@ -154,6 +153,7 @@ func (m *member) start() {
 		m.s.fail("replica %v doesn't count, though its process has only closed it and opened it again", m.id)
 	}
 	m.life, m.replica, m.wasReady, m.applied, m.closedSound = life, r, false, 0, false
+	m.executed, m.tentative = 0, nil
 	life.AfterStep, m.held.diskRead = m.observe, false
 	life.Listen(process{r, m.agent})
 	m.awaitReady(life)
@@ -261,29 +261,6 @@ func (m *member) stoppedBy(err error) {
 	m.s.After(m.s.Between(10*time.Millisecond, time.Second), m.start)
 }
 
-// checkTrace holds each replica, in each life, to what the first to reach an index did there. So it also
-// catches a committed entry that was lost, and its index used again.
-func (m *member) checkTrace(index, trace uint64) {
-	drafts := m.drafts
-	if m.drafts = drafts[:0]; !m.running() {
-		return
-	}
-	m.applied = index
-	if m.stray.since != 0 {
-		m.stray.index, m.stray.trace = index, trace
-		m.agrees()
-		return
-	}
-	m.checkLines(drafts)
-	m.noteCopies()
-	if first, ok := m.group.traces[index]; !ok {
-		m.group.traces[index] = trace
-		m.noteMoves(index)
-	} else if first != trace {
-		m.s.fail("promise 4 or 6: replica %v differs at index %d from what its group did there before", m.id, index)
-	}
-}
-
 // agrees reports whether the replica has not diverged, or has been rebuilt since.
 func (m *member) agrees() bool {
 	if trace, ok := m.group.traces[m.stray.index]; ok && trace == m.stray.trace && m.stray.index >= m.stray.since && m.stray.since != 0 {
@@ -349,13 +326,11 @@ func (m *member) Wrote(service string, head testservice.Mark) {
 	m.drafts = append(m.drafts, draft{m.s.Steps(), service, head, m.begun})
 }
 
-// checkLines catches a fork in the act, even in a service that is later deleted. It is called at the end of
-// an entry, so drafts from an earlier step belong to one that was abandoned.
+// checkLines catches a fork in the act, even in a service that is later deleted.
 func (m *member) checkLines(drafts []draft) {
 	for _, d := range drafts {
 		id, here := lineID{d.service, d.head.Line}, authorship{m.id.Group, d.head}
 		switch first, ok := m.s.lines[id]; {
-		case d.step != m.s.Steps():
 		case !ok:
 			if m.s.lines[id], m.s.handled[d.call] = here, true; m.group.retired {
 				m.s.stale[id] = true
@@ -390,11 +365,11 @@ func (m *member) Failed(address string, kind sandbox.Kind, err error) {
 // Stray implements testservice.Observer. Replicas that diverge in the same entry do so alike, which is the hardest to outvote.
 func (m *member) Stray() bool {
 	if !m.stray.armed {
-		return m.stray.stubborn && m.stray.since == m.applied+1
+		return m.stray.stubborn && m.stray.since == m.executed+1
 	}
-	m.s.say("%v diverges after index %d", m.id, m.applied)
+	m.s.say("%v diverges after index %d", m.id, m.executed)
 	m.s.count("replica diverged")
-	m.stray = stray{since: m.applied + 1, stubborn: m.stray.stubborn}
+	m.stray = stray{since: m.executed + 1, stubborn: m.stray.stubborn}
 	return true
 }
 

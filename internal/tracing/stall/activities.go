@@ -8,7 +8,7 @@ var activities = map[string]string{
 	"replica.(*Replica).receive":        "taking in frames from other nodes",
 	"replica.(*Replica).settle":         "proposing an entry",
 	"replica.(*Replica).tick":           "with its periodic checks",
-	"replica.(*Replica).feed":           "applying entries",
+	"replica.(*applier).give":           "applying entries",
 	"replica.(*Replica).ask":            "answering a question from a gateway",
 	"replica.(*Replica).onCopies":       "noting the progress of copies",
 	"replica.(*Replica).measureDisk":    "accounting for disk space",

@@ -159,6 +159,16 @@ var mutants = []mutant{
 		"agreed[len(agreed)-majority]",
 		"agreed[len(agreed)-1]",
 	}}},
+	{"count-an-entry-before-its-commit", []edit{{
+		"internal/replica/tentative.go",
+		" && s.results[n].index <= s.committed",
+		"",
+	}}},
+	{"keep-a-replaced-entry", []edit{{
+		"internal/replica/tentative.go",
+		"s.fed > s.committed && term != s.fedTerm",
+		"false && term != s.fedTerm",
+	}}},
 	{"crews-share-an-outbox", []edit{{
 		"internal/statemachine/host/routes.go",
 		"	w.sent.add(uint16(r.Owner), m.From, m.Append(w.sent.data))",
