@@ -145,10 +145,10 @@ func TestADestinationOutlivesAHolderThoughAMinorityIsFull(t *testing.T) {
 	})
 }
 
-// A large call shares the takeover's entry, so the log waits for a checkpoint. That has no room for a duplicate, and needs none
+// A large call comes right behind the takeover, so the log waits for a checkpoint. That has no room for a duplicate, and needs none
 // once a further entry has made the takeover stable.
 func TestAFullGroupGoesOnAfterATakeoverInALargeLastEntry(t *testing.T) {
-	scenarioWithSeed(t, 7200000, cramped(2, 3), func(s *simulation) {
+	scenario(t, cramped(2, 3), func(s *simulation) {
 		services, g := s.deployOn(0, 1, 1), s.groups[1]
 		mover, doomed, read := services[0], services[1], services[2]
 		_, thaw := s.freeze(mover, 1)
@@ -157,7 +157,12 @@ func TestAFullGroupGoesOnAfterATakeoverInALargeLastEntry(t *testing.T) {
 		}
 		s.pass(1500 * time.Millisecond)
 		s.watch.promptly = phaseCommitted
-		s.when(phaseCommitted, func(*sighting) { s.ask(read, largeCall(200<<10)) })
+		s.when(phaseCommitted, func(*sighting) {
+			s.ask(read, largeCall(200<<10))
+			for _, m := range except(g.members, g.leader()) { // so the call is logged before the takeover is verified
+				s.After(50*time.Millisecond, s.pause(m))
+			}
+		})
 		thaw()
 		s.expectEvent("checkpoint waited for disk space")
 		s.pass(time.Minute)

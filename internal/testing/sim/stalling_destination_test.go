@@ -18,7 +18,7 @@ func TestAHeavyWriterMovesToAGroupThatKeepsStalling(t *testing.T) {
 	}
 	scenario(t, shape, func(s *simulation) {
 		writer := s.deployOn(0)[0]
-		s.Weather.Delay = 10 * time.Millisecond
+		s.Weather.Delay = 17 * time.Millisecond
 		stop := s.keepCalling(writer, 50*time.Millisecond, testservice.Task{Keys: 1000, Writes: 100, ValueBytes: 500})
 		s.pass(time.Second)
 		going := true
