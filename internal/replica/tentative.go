@@ -62,7 +62,8 @@ func (r *Replica) feed() {
 		return
 	}
 	if term, _ := r.log.Term(s.fed); s.fed > s.committed && term != s.fedTerm {
-		r.rollBack("a new leader has replaced an entry that it had run")
+		r.cfg.Event("rolled back")
+		r.replayFromCheckpoint("a new leader has replaced an entry that it had run", rerun{})
 		return
 	}
 	commit, term := r.switchover.committed()
@@ -188,14 +189,9 @@ func (r *Replica) limitWaitForCommit() {
 		r.inquire()
 	}
 	if s.checkpoint < min(s.agreement.needed, r.urgentlyNeeded()) || r.cfg.Limits.Consensus.SlowCommit.Reached(waited) {
-		r.rollBack("its state is needed, and the last entry that it has run is not being committed")
+		r.rerun("its state is needed, and the last entry that it has run is not being committed")
 		r.state.cautiousUpTo = r.log.Last()
 	}
-}
-
-func (r *Replica) rollBack(why string) {
-	r.cfg.Event("rolled back")
-	r.replayFromCheckpoint(why, rerun{})
 }
 
 // The rest belongs to the machine lane.
