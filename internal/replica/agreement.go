@@ -78,7 +78,7 @@ func (p *testimony) executed() uint64 {
 // onHash takes a peer's hash. One of an entry that was not committed counts only if that very entry comes to be.
 func (r *Replica) onHash(from int, h consensus.StateHash) {
 	if s := &r.state; !s.restoring {
-		s.agreement.peers[from].add(h, r.limits.MaxUnverified.Get())
+		s.agreement.peers[from].add(h, r.limits.MaxUnverified.Get()+r.limits.MaxTravelling.Get())
 		s.agreement.uncounted = s.agreement.uncounted || h.Index <= s.applied
 	}
 }

@@ -18,11 +18,16 @@ type budget struct {
 	lookedBusy time.Duration
 }
 
+// busyShare returns for what share of the time since the last adjustment the machine lane has worked.
+func (b *budget) busyShare(now time.Duration) float64 {
+	return float64(b.busy-b.lookedBusy) / float64(now-b.lookedAt+1)
+}
+
 func (b *budget) adjust(now, commitTime time.Duration, l *limits.Set) {
 	busy, usual := b.busy-b.lookedBusy, l.Host.DefaultWork.Get()
 	// An entry that outlasts a commit leaves the lane no need to wait: if it is idle, the core is.
 	long := busy/time.Duration(max(1, b.entries)) > 2*max(commitTime, usual)
-	switch share := float64(busy) / float64(now-b.lookedAt+1); {
+	switch share := b.busyShare(now); {
 	case !b.spent || long || share > 0.9:
 		b.work = b.work * 7 / 8
 	case share < 0.8:

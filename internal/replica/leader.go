@@ -7,16 +7,13 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/replica/pacing"
 	"meridian/internal/replica/transfer"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/stream"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/tracing/timeline"
 )
-
-// When a leader makes an entry. Consensus, fsync and packets are paid per entry, on every replica, and cost
-// as much as dozens of calls. So while inputs overlap, entries keep a gap, which widens if commits are slow.
-// A lone caller has nothing to gain from waiting, and a move's messages can't afford to: they get none.
 
 // A leader is a replica's extra duties for one term. It belongs to the control lane.
 type leader struct {
@@ -40,14 +37,8 @@ type leader struct {
 	wake            grid.Time // when the machine wants an entry
 	backlogged      bool      // the machine has calls waiting
 	urgent          bool      // some input is a request, or a move's message, and gets no gap
-	proposedAt      time.Duration
+	pacer           pacing.Pacer
 	proposedBytes   int
-	crowdedAt       time.Duration // when an input last found another ahead of it
-	commitTime      time.Duration
-	timed           uint64        // an entry whose commit is being timed
-	commitWait      time.Duration // the mean, less what the machine lane worked meanwhile: it rises on a crowded machine
-	timedBusy       time.Duration
-	timedAt         time.Duration
 	timerAt         time.Duration
 
 	budget       budget
@@ -59,7 +50,7 @@ type leader struct {
 }
 
 func newLeader(r *Replica) *leader {
-	l := &leader{r: r, since: r.world.Elapsed(), first: r.log.Last(), wake: grid.Never}
+	l := &leader{r: r, since: r.world.Elapsed(), first: r.log.Last(), wake: grid.Never, pacer: pacing.New(r.limits)}
 	l.unblockedAt, l.succession.idleAt[r.cfg.Self.Index] = l.since, l.since
 	l.streamSender = streamSender{l: l, r: r}
 	l.waits.Limits = &r.cfg.Limits.Transfer
@@ -150,7 +141,7 @@ func (l *leader) fillsEntry(size int) bool {
 
 func (l *leader) enqueue(size int, encode func(machine.Inputs) machine.Inputs) {
 	if l.queuedBytes > 0 || l.r.log.Last() > l.r.node.Commit() {
-		l.crowdedAt = l.r.world.Elapsed()
+		l.pacer.Crowded(l.r.world.Elapsed())
 	}
 	if n := len(l.batches); n == 0 || len(l.batches[n-1]) > 0 && l.fillsEntry(len(l.batches[n-1])+size) {
 		l.batches, l.callBytes = append(l.batches, nil), append(l.callBytes, 0)
@@ -233,10 +224,7 @@ func (l *leader) propose() bool {
 		return true
 	}
 	now, last, commit := r.world.Elapsed(), r.log.Last(), r.node.Commit()
-	if l.timed != 0 && commit >= l.timed {
-		l.commitTime, l.timed = lowQuantile(l.commitTime, now-l.timedAt), 0
-		l.commitWait += (now - l.timedAt - (l.budget.busy - l.timedBusy) - l.commitWait) / 16
-	}
+	l.pacer.Committed(now, commit)
 	l.recordProgress(last, commit)
 	var batch machine.Inputs
 	if len(l.batches) > 0 {
@@ -249,9 +237,10 @@ func (l *leader) propose() bool {
 	if !due {
 		return false
 	}
-	at = max(at, l.proposedAt+l.gap(now, last > commit))
+	hurried := l.urgent || l.observations.news != nil || len(l.batches) > 1 || l.backlogged
+	at = max(at, l.pacer.ProposedAt()+l.pacer.Gap(now, hurried, last > commit))
 	if rate := l.observations.logRate(); rate > 0 {
-		at = max(at, l.proposedAt+time.Duration(float64(l.proposedBytes)/rate*float64(time.Second)))
+		at = max(at, l.pacer.ProposedAt()+time.Duration(float64(l.proposedBytes)/rate*float64(time.Second)))
 	}
 	if at > now {
 		l.wakeAt(at)
@@ -273,10 +262,8 @@ func (l *leader) propose() bool {
 	l.recordProposal(last+1, len(batch))
 	l.dequeue(batch)
 	l.streamSender.askForMissed()
-	l.proposedAt, l.proposedBytes, l.urgent = now, len(batch), false
-	if l.timed == 0 {
-		l.timed, l.timedAt, l.timedBusy = last+1, now, l.budget.busy
-	}
+	l.pacer.Proposed(now, last+1)
+	l.proposedBytes, l.urgent = len(batch), false
 	return true
 }
 
@@ -285,13 +272,14 @@ func (l *leader) propose() bool {
 func (l *leader) obstacle(last, commit uint64) timeline.Kind {
 	// Followers report at each audited index, so they may have applied up to the next without our knowing.
 	followed := l.observations.majorityApplied + l.r.cfg.Limits.Machine.AuditEntries.Get()
+	unverified := last - min(last, l.r.state.agreement.verified.index)
 	switch {
-	case l.r.limits.MaxUncommitted.Reached(last - commit):
+	case l.r.limits.MaxUncommitted.Reached(l.pacer.Overdue(last - commit)):
 		return timeline.AwaitCommit
 	case l.r.limits.MaxUnapplied.Reached(l.r.state.runnable(commit)):
 		return timeline.AwaitApply
 	case l.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, followed)),
-		l.r.limits.MaxUnverified.Reached(last - min(last, l.r.state.agreement.verified.index)):
+		l.r.limits.MaxUnverified.Reached(l.pacer.Overdue(unverified)), unverified+1 >= l.r.limits.KeptTraces.Get():
 		return timeline.AwaitFollowers
 	}
 	return 0
@@ -309,30 +297,6 @@ func (l *leader) dequeue(batch machine.Inputs) {
 		l.batches[0] = nil
 		l.batches, l.callBytes = l.batches[1:], l.callBytes[1:]
 	}
-}
-
-// lowQuantile follows the shorter of its samples. On one core a commit is often seen late, behind the entry
-// before, and that says nothing of what commits cost.
-func lowQuantile(estimate, sample time.Duration) time.Duration {
-	if sample < estimate {
-		return estimate + (sample-estimate)/4
-	}
-	return estimate + (sample-estimate)/64
-}
-
-// gap is the least time between the last entry and the next.
-func (l *leader) gap(now time.Duration, committing bool) time.Duration {
-	hurried := l.urgent || l.observations.news != nil || len(l.batches) > 1 || l.backlogged
-	switch {
-	case !committing && (hurried || l.r.limits.CrowdMemory.Exceeded(now-l.crowdedAt)):
-		return 0
-	case hurried:
-		return l.r.limits.MinGap.Use()
-	}
-	// Commits are also slow when the leader's one core is busy, and longer entries would only add to that. A slow
-	// flush on every replica is a crowded disk, which fewer entries relieve.
-	slow := max(l.commitTime*5/4, l.observations.quickestFlush*7/4, (l.commitWait-l.r.limits.UsualWait.Use())*3/2)
-	return l.r.limits.MaxGap.Clamp(max(slow, l.streamSender.pause/2, l.r.limits.MinGap.Get()))
 }
 
 // due says when the next entry is wanted, if at all.
@@ -412,7 +376,8 @@ func (l *leader) tick() {
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
 	l.observations.askAround()
-	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
+	l.pacer.Observe(r.node.MajorityRoundTrip(), l.budget.busyShare(r.world.Elapsed()))
+	l.budget.adjust(r.world.Elapsed(), l.pacer.CommitTime(), r.cfg.Limits)
 	faster, slow := l.fasterSuccessor()
 	if l.blocked() {
 		r.cfg.Log.Warn("stepping down, because there is no disk space for an entry that keeps out all others")

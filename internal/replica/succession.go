@@ -56,7 +56,7 @@ func (l *leader) fasterSuccessor() (successor int, ok bool) {
 
 	// A slow network shows in the commits. Its own measure would keep the pings going for ever.
 	mostToGain, _ := in.Own.Excess(handover.Delay{handover.Network: in.Own[handover.Network], handover.Apply: s.bestQueue.Mean(window).Total()})
-	if r.limits.SlowBy.Reached(mostToGain) || l.timed != 0 && r.limits.SlowBy.Reached(now-l.timedAt) {
+	if r.limits.SlowBy.Reached(mostToGain) || r.limits.SlowBy.Reached(l.pacer.Waited(now)) {
 		s.troubledAt = now
 	}
 	if r.delays.fresh(s.troubledAt) {

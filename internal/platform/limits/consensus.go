@@ -22,6 +22,8 @@ type Consensus struct {
 	// ElectionTimeout is the leader's silence after which a follower campaigns, and so the length of the leader's
 	// lease on its vote. A leader steps down after its followers have been silent for twice as long.
 	ElectionTimeout Duration `default:"300ms" draw:"200ms..1s"`
+	// MaxRoundTrip is the longest round trip of the network by which these timers are lengthened.
+	MaxRoundTrip Duration `default:"500ms" draw:"1us.."`
 	// ElectionSpread is the most that is added to that at random. Below a round trip and a flush, votes would split
 	// for ever.
 	ElectionSpread Duration `default:"150ms" draw:"50ms..500ms"`
@@ -52,8 +54,10 @@ type Consensus struct {
 	BatchBytes Bytes `default:"256KiB" draw:"1B.."`
 	// BatchEntries is the number of entries at which it is.
 	BatchEntries Count `default:"64" draw:"1.."`
-	// HedgeEntries is the number of uncommitted entries at which nothing is held back.
+	// HedgeEntries is the number of entries that wait for a majority at which nothing is held back.
 	HedgeEntries Entries `default:"3" draw:"1..16"`
+	// FarBy is by how much a follower's round trip must exceed twice a majority's, for it to be the first to get batches.
+	FarBy Duration `default:"1ms" draw:"1us.."`
 	// BusyEntries is the number of entries in one tick from which a leader batches.
 	BusyEntries Entries `default:"5" draw:"1.."`
 }

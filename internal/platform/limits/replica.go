@@ -22,11 +22,13 @@ type Replica struct {
 	// less than KeptTraces.
 	MaxUnverified Entries `default:"15" draw:"3.."`
 	// MinGap is the least time between entries while inputs overlap.
-	MinGap Duration `default:"1ms" draw:"1us..5ms"`
+	MinGap Duration `default:"500us" draw:"1us..5ms"`
 	// MaxGap is the most.
 	MaxGap Duration `default:"40ms" draw:"1us.."`
-	// UsualWait is what a commit takes on a machine that isn't overloaded. Longer waits widen the gap.
-	UsualWait Duration `default:"4ms" draw:"1us.."`
+	// BusyGap is the gap of a group whose state machine works all the time.
+	BusyGap Duration `default:"8ms" draw:"1us.."`
+	// MaxTravelling is the most entries that are made in one round trip. They don't count toward MaxUncommitted or MaxUnverified.
+	MaxTravelling Entries `default:"32" draw:"1.."`
 	// CrowdMemory is how long the gap is kept after inputs last overlapped.
 	CrowdMemory Duration `default:"50ms" draw:"1us..1s"`
 	// MaxWork is the most handlers' time, by their fuel, that a leader allows one entry.

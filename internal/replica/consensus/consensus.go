@@ -56,11 +56,11 @@ type Config struct {
 // sent or written until Drive.
 type Node struct {
 	Config
-	raft   *raft.RawNode
-	peers  []peer // by index; this node's own is unused
-	trust  trust
-	vote   election
-	thrift thrift
+	raft     *raft.RawNode
+	peers    []peer // by index; this node's own is unused
+	trust    trust
+	vote     election
+	batching batching
 
 	role     raft.StateType
 	term     uint64
@@ -98,12 +98,13 @@ type peer struct {
 	fencedAt   time.Duration
 	answeredAt time.Duration // an append or a heartbeat
 	flowing    bool          // its last response accepted an append
-	batched    bool          // it isn't among the prompt ones
+	batched    bool          // it gets its entries in batches
 	dawdledAt  time.Duration
 	held       *pb.Message // an append that has been kept back
 	heldBytes  int
 	awaited    uint64 // see AwaitCommit
 	toldCommit uint64
+	hashed     uint64 // the last entry of which it has sent a hash
 }
 
 // Raft's ids are indices plus one. A leader tracks a replica that doesn't count yet as a learner.
@@ -221,9 +222,10 @@ func (n *Node) Propose(data []byte) bool { return n.raft.Propose(data) == nil }
 // Tick lets time pass. It is to be called every Limits.TickInterval.
 func (n *Node) Tick() {
 	n.refused = false
+	n.measureDistance()
 	if n.Leading() {
 		n.learnCommit(n.knownCommit())
-		n.choosePrompt()
+		n.chooseBatched()
 		n.releaseHeld()
 		// An idle group beats half as often: that is most of what it costs.
 		n.ticks++

@@ -14,6 +14,7 @@ import (
 
 type election struct {
 	at           time.Duration // when to campaign next
+	roundTrip    time.Duration // see measureDistance
 	gaveWay      bool          // that has been put off for another candidate
 	early        bool          // campaignIfAllMet is about to bring it forward
 	ledAt        time.Duration // when a leader was last heard
@@ -53,14 +54,14 @@ func (n *Node) heardLeader() {
 // campaign: a candidate that can't hear its votes never stops asking, and would keep all others from standing.
 func (n *Node) giveWay() {
 	n.vote.early = false
-	if at := n.World.Elapsed() + n.Limits.ElectionSpread.Get(); at > n.vote.at && !n.vote.gaveWay {
+	if at := n.World.Elapsed() + n.electionSpread(); at > n.vote.at && !n.vote.gaveWay {
 		n.vote.at, n.vote.gaveWay = at, true
 	}
 }
 
 func (n *Node) postpone() {
 	n.vote.gaveWay, n.vote.early = false, false
-	n.vote.at = n.World.Elapsed() + n.Limits.ElectionTimeout.Get() + time.Duration(n.World.Random()%uint64(n.Limits.ElectionSpread.Use()))
+	n.vote.at = n.World.Elapsed() + n.electionTimeout() + time.Duration(n.World.Random()%uint64(n.electionSpread()))
 }
 
 // Lost takes the hint that a peer's connection broke. If it led, there is no need to wait out the timeout.
@@ -72,7 +73,7 @@ func (n *Node) Lost(index int) {
 	if n.lead != voterID(index) || n.Leading() {
 		return
 	}
-	wait := time.Duration((int(n.Self.Index)-index+n.Replicas)%n.Replicas) * n.Limits.RankGap.Use()
+	wait := time.Duration((int(n.Self.Index)-index+n.Replicas)%n.Replicas) * (n.Limits.RankGap.Use() + n.vote.roundTrip)
 	n.vote.leased, n.vote.at = false, n.World.Elapsed()+wait
 	n.campaignAfter(wait)
 }
@@ -92,7 +93,7 @@ func (n *Node) campaignIfAllMet() {
 	}
 	n.postpone()
 	n.vote.early = true
-	n.Lane.After(time.Duration(n.Self.Index)*n.Limits.RankGap.Use(), func() {
+	n.Lane.After(time.Duration(n.Self.Index)*(n.Limits.RankGap.Use()+n.vote.roundTrip), func() {
 		if n.vote.early {
 			n.vote.at = n.World.Elapsed()
 			n.maybeCampaign()
@@ -117,7 +118,7 @@ func (n *Node) maybeCampaign() {
 	// After a restart of the whole group all of them are replaying their logs, and none gains by waiting.
 	slow := !n.trust.fit || n.trust.steady && n.Limits.CaughtUpEntries.Exceeded(n.trust.lag)
 	slow = slow || n.Burdened != nil && n.Burdened()
-	if slow && now < n.vote.ledAt+2*n.Limits.ElectionTimeout.Get()+n.Limits.ElectionSpread.Get() {
+	if slow && now < n.vote.ledAt+2*n.electionTimeout()+n.electionSpread() {
 		return
 	}
 	n.postpone()
@@ -201,7 +202,7 @@ func (n *Node) countVotes() {
 		}
 	}
 	now := n.World.Elapsed()
-	waited := n.Limits.Patience.Reached(now-since) && !v.vetoed && (v.round.kind == pb.MsgVoteResp || n.Limits.VetoTime.Reached(now-v.begunAt))
+	waited := n.Limits.Patience.Reached(now-since) && !v.vetoed && (v.round.kind == pb.MsgVoteResp || n.Limits.VetoTime.Reached(now-v.begunAt-v.roundTrip))
 	if !n.enough(voters, waited) {
 		return
 	}
@@ -223,7 +224,7 @@ func (n *Node) countVotes() {
 func (n *Node) checkQuorum() {
 	now, answering, voters := n.World.Elapsed(), 1, 1
 	for i, p := range n.others {
-		if now-max(p.answeredAt, n.vote.tookOfficeAt) < 2*n.Limits.ElectionTimeout.Get() {
+		if now-max(p.answeredAt, n.vote.tookOfficeAt) < 2*n.electionTimeout() {
 			if answering++; p.id == voterID(i) {
 				voters++
 			}

@@ -39,6 +39,7 @@ func (n *Node) takeHashes(from int, e *envelope) {
 		n.release(from)
 	}
 	for _, h := range e.hashes {
+		p.hashed = h.Index
 		n.Hashed(from, h)
 	}
 }

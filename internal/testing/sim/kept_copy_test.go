@@ -160,7 +160,7 @@ func TestAFullGroupGoesOnAfterATakeoverInALargeLastEntry(t *testing.T) {
 		s.when(phaseCommitted, func(*sighting) {
 			s.ask(read, largeCall(200<<10))
 			for _, m := range except(g.members, g.leader()) { // so the call is logged before the takeover is verified
-				s.After(50*time.Millisecond, s.pause(m))
+				s.After(200*time.Millisecond, s.pause(m))
 			}
 		})
 		thaw()

@@ -10,15 +10,15 @@ import (
 )
 
 // An entry costs each replica a wake-up, two packets and a flush, whatever its size, and only a majority's
-// are waited for. So a busy leader sends each entry at once to a few followers, the prompt ones, and to
-// the rest in batches. To Raft that is a slow link, so it can cost time and nothing else. When commits fall
-// behind, everyone is sent everything, and a prompt follower that has dawdled changes places with another.
+// are waited for. So a busy leader sends each entry at once to the nearest and quickest followers, and to
+// the rest in batches. To Raft that is a slow link, so it can cost time and nothing else. When answers fall
+// behind, everyone is sent everything, and a follower that has dawdled changes places with another.
 
-// spareFollowers is the number of prompt followers beyond what a commit needs, so that one hiccup costs nothing.
+// spareFollowers is the number of those beyond what a commit needs, so that one hiccup costs nothing.
 const spareFollowers = 1
 
-// thrift is a leader's record of this.
-type thrift struct {
+// batching is a leader's record of this.
+type batching struct {
 	busy    bool
 	last    uint64 // the log's last index, at the last tick
 	commit  uint64
@@ -26,11 +26,11 @@ type thrift struct {
 }
 
 // Busy reports whether this node leads, and makes entries so often that its followers get them in batches.
-func (n *Node) Busy() bool { return n.thrift.busy && n.Leading() }
+func (n *Node) Busy() bool { return n.batching.busy && n.Leading() }
 
-// choosePrompt is called at each tick.
-func (n *Node) choosePrompt() {
-	t, match, now := &n.thrift, n.matches(), n.World.Elapsed()
+// chooseBatched is called at each tick.
+func (n *Node) chooseBatched() {
+	t, match, now := &n.batching, n.matches(), n.World.Elapsed()
 	var order []*peer
 	for step := 1; step < n.Replicas; step++ { // as they would campaign
 		i := (int(n.Self.Index) + step) % n.Replicas
@@ -38,8 +38,10 @@ func (n *Node) choosePrompt() {
 		switch {
 		case !n.Live(i) || !p.flowing:
 			p.dawdledAt = now + 2 // the very last
-		case match[i] < t.commit:
+		case match[i] < t.commit || p.hashed < t.commit:
 			p.dawdledAt = now + 1
+		case n.far(i):
+			p.dawdledAt = now
 		}
 		order = append(order, p)
 	}
@@ -84,7 +86,18 @@ func (n *Node) mayBatch(to int, m *pb.Message) bool {
 	p := &n.peers[to]
 	behind := m.GetIndex()+uint64(len(m.Entries)) <= n.commit
 	return p.batched && p.flowing && !behind && !n.eager && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
-		!n.Limits.BatchEntries.Reached(len(p.held.GetEntries())) && !n.Limits.HedgeEntries.Reached(n.Log.Last()-n.commit)
+		!n.Limits.BatchEntries.Reached(len(p.held.GetEntries())) && !n.answersLag()
+}
+
+// answersLag reports whether a majority's acknowledgements, or its hashes, are several entries behind.
+func (n *Node) answersLag() bool {
+	last, current := n.Log.Last(), 1
+	for _, p := range n.others {
+		if !n.Limits.HedgeEntries.Reached(last - min(last, n.commit, p.hashed)) {
+			current++
+		}
+	}
+	return current < grid.Majority(n.Replicas)
 }
 
 func entryBytes(m *pb.Message) (bytes int) {
@@ -95,12 +108,12 @@ func entryBytes(m *pb.Message) (bytes int) {
 }
 
 func (n *Node) releaseLater() {
-	if n.thrift.waiting {
+	if n.batching.waiting {
 		return
 	}
-	n.thrift.waiting = true
+	n.batching.waiting = true
 	n.Lane.After(n.Limits.BatchInterval.Use(), func() {
-		n.thrift.waiting = false
+		n.batching.waiting = false
 		for i, p := range n.others {
 			if len(p.held.GetEntries()) > 0 {
 				n.release(i)

@@ -1,0 +1,103 @@
+// Package pacing decides when a leader makes its next entry.
+//
+// An entry costs every replica packets, wake-ups and a flush, as much as dozens of calls do. So while inputs overlap, entries
+// keep a gap, for half of which a call waits. The gap is the largest of:
+//
+//   - The cost of a commit: its time beyond the network's round trip. That rises when cores or disks are crowded, which fewer
+//     entries relieve. Distance is no cost, since any number of entries can be on the wire.
+//   - BusyGap, times the share of the time in which the state machine works. A busy group has better uses for its cores.
+//   - The round trip, divided among MaxTravelling entries.
+//
+// A lone caller has nothing to gain from a gap, and a move's messages can't afford one. journal/pacing-entries.md has the figures.
+package pacing
+
+import (
+	"time"
+
+	"meridian/internal/platform/limits"
+)
+
+// A Pacer serves one leader. It has no clock: times are the leader's elapsed time.
+type Pacer struct {
+	limits *limits.Replica
+
+	roundTrip time.Duration // to the nearest majority
+	cost      time.Duration // the median of a commit's time beyond that
+	busyShare float64
+
+	proposedAt time.Duration
+	crowdedAt  time.Duration // when an input last found another ahead of it
+	timed      uint64        // the entry whose commit is being timed, or 0
+	timedAt    time.Duration
+}
+
+// New returns a Pacer that has measured nothing.
+func New(l *limits.Replica) Pacer { return Pacer{limits: l} }
+
+// Observe takes, at each tick, the round trip to the nearest majority, and for what share of the tick the state machine worked.
+func (p *Pacer) Observe(roundTrip time.Duration, busyShare float64) {
+	p.roundTrip = roundTrip
+	p.busyShare += (min(busyShare, 1) - p.busyShare) / busyTicks
+}
+
+const (
+	// busyTicks is over about how many ticks the busy share is averaged.
+	busyTicks = 4
+	// medianSteps is by what part of itself the cost moves toward each sample. So a hiccup counts no more than any slow commit.
+	medianSteps = 16
+	// leastStep lets it grow from zero.
+	leastStep = 20 * time.Microsecond
+)
+
+// Crowded notes that an input has found another ahead of it.
+func (p *Pacer) Crowded(now time.Duration) { p.crowdedAt = now }
+
+// Proposed notes a new entry.
+func (p *Pacer) Proposed(now time.Duration, index uint64) {
+	if p.proposedAt = now; p.timed == 0 {
+		p.timed, p.timedAt = index, now
+	}
+}
+
+// Committed takes the commit index.
+func (p *Pacer) Committed(now time.Duration, index uint64) {
+	if p.timed == 0 || index < p.timed {
+		return
+	}
+	sample, step := max(now-p.timedAt-p.roundTrip, 0), max(p.cost/medianSteps, leastStep)
+	p.cost, p.timed = min(max(sample, p.cost-step), p.cost+step), 0
+}
+
+// CommitTime returns how long a commit usually takes.
+func (p *Pacer) CommitTime() time.Duration { return p.roundTrip + p.cost }
+
+// Waited returns for how long some entry has been waiting for its commit, or 0.
+func (p *Pacer) Waited(now time.Duration) time.Duration {
+	if p.timed == 0 {
+		return 0
+	}
+	return now - p.timedAt
+}
+
+// ProposedAt returns the time of the last entry.
+func (p *Pacer) ProposedAt() time.Duration { return p.proposedAt }
+
+// Gap returns the least time from the last entry to the next. Hurried inputs can't afford a gap, or already fill an entry.
+func (p *Pacer) Gap(now time.Duration, hurried, committing bool) time.Duration {
+	switch {
+	case !committing && (hurried || p.limits.CrowdMemory.Exceeded(now-p.crowdedAt)):
+		return 0
+	case hurried:
+		return p.leastGap()
+	}
+	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost, time.Duration(p.busyShare*float64(p.limits.BusyGap.Use()))))
+}
+
+func (p *Pacer) leastGap() time.Duration {
+	return max(p.limits.MinGap.Use(), p.roundTrip/time.Duration(p.limits.MaxTravelling.Use()))
+}
+
+// Overdue returns how many of the entries that wait for the followers' answers can't just be on the wire.
+func (p *Pacer) Overdue(waiting uint64) uint64 {
+	return waiting - min(waiting, uint64(p.roundTrip/p.leastGap()))
+}

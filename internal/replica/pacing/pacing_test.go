@@ -1,0 +1,57 @@
+package pacing
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/platform/limits"
+)
+
+const ms = time.Millisecond
+
+// after returns a Pacer that has seen a crowd of inputs, and commits that took these times in turn.
+func after(roundTrip time.Duration, busyShare float64, commits ...time.Duration) (p Pacer, now time.Duration) {
+	p = New(&limits.Default().Replica)
+	for index := range uint64(500) {
+		p.Observe(roundTrip, busyShare)
+		p.Proposed(now, index+1)
+		now += commits[int(index)%len(commits)]
+		p.Committed(now, index+1)
+		p.Crowded(now)
+	}
+	return p, now
+}
+
+func TestTheGapFollowsCostAndNotDistance(t *testing.T) {
+	l := &limits.Default().Replica
+	for name, c := range map[string]struct {
+		roundTrip time.Duration
+		busyShare float64
+		commits   []time.Duration
+		gap       time.Duration
+	}{
+		"near":         {0, 0, []time.Duration{2 * ms}, 2 * ms},
+		"far":          {20 * ms, 0, []time.Duration{22 * ms}, 2 * ms},
+		"crowded":      {0, 0, []time.Duration{22 * ms}, 22 * ms},
+		"with hiccups": {0, 0, []time.Duration{2 * ms, 2 * ms, 2 * ms, time.Second}, 2 * ms},
+		"hanging":      {0, 0, []time.Duration{time.Second}, l.MaxGap.Get()},
+		"busy":         {0, 1, []time.Duration{ms}, l.BusyGap.Get()},
+	} {
+		p, now := after(c.roundTrip, c.busyShare, c.commits...)
+		if gap := p.Gap(now, false, true); (gap - c.gap).Abs() > c.gap/8 {
+			t.Errorf("%s: the gap is %v, not %v", name, gap, c.gap)
+		}
+		if p.Gap(now, true, false) != 0 || p.Gap(now+time.Second, false, false) != 0 {
+			t.Errorf("%s: an urgent input or a lone caller waits, though no entry is on its way", name)
+		}
+	}
+}
+
+func TestEntriesOnTheWireAreNotOverdue(t *testing.T) {
+	near, _ := after(0, 0, ms)
+	far, _ := after(80*ms, 0, 81*ms)
+	most := far.limits.MaxTravelling.Get()
+	if near.Overdue(5) != 5 || far.Overdue(most) != 0 || far.Overdue(most+5) != 5 {
+		t.Fatal(near.Overdue(5), far.Overdue(most), far.Overdue(most+5))
+	}
+}
