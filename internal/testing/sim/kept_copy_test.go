@@ -145,7 +145,7 @@ func TestADestinationOutlivesAHolderThoughAMinorityIsFull(t *testing.T) {
 	})
 }
 
-// A large call comes right behind the takeover, so the log waits for a checkpoint. That has no room for a duplicate, and needs none
+// A large call is committed with the takeover, so the log waits for a checkpoint. That has no room for a duplicate, and needs none
 // once a further entry has made the takeover stable.
 func TestAFullGroupGoesOnAfterATakeoverInALargeLastEntry(t *testing.T) {
 	scenario(t, cramped(2, 3), func(s *simulation) {
@@ -156,13 +156,10 @@ func TestAFullGroupGoesOnAfterATakeoverInALargeLastEntry(t *testing.T) {
 			m.fill(0, 20)
 		}
 		s.pass(1500 * time.Millisecond)
-		s.watch.promptly = phaseCommitted
-		s.when(phaseCommitted, func(*sighting) {
-			s.ask(read, largeCall(200<<10))
-			for _, m := range except(g.members, g.leader()) { // so the call is logged before the takeover is verified
-				s.After(200*time.Millisecond, s.pause(m))
-			}
-		})
+		for _, m := range except(g.members, g.leader()) { // so both are logged before either is committed
+			s.After(200*time.Millisecond, s.pause(m))
+		}
+		s.ask(read, largeCall(200<<10))
 		thaw()
 		s.expectEvent("checkpoint waited for disk space")
 		s.pass(time.Minute)
