@@ -157,7 +157,16 @@ func (o *ordering) pursue(ctx context.Context, r *remote, goal *apiv1.PlanReques
 	for _, note := range plan.Notes {
 		r.note("%s", note)
 	}
+	if !o.forecasts() { // which shows them itself
+		warn(r, plan)
+	}
 	return o.give(ctx, r, &apiv1.OrderRequest{Moves: plan.Moves, KeepOthers: plan.KeepOthers, Goal: goalName(goal)})
+}
+
+func warn(r *remote, plan *apiv1.PlanResponse) {
+	for _, warning := range plan.GetForecast().GetWarnings() {
+		r.note("Warning: %s.", warning)
+	}
 }
 
 // goalName lets the grid tell a repeat of an order whose moves are chosen afresh each time.

@@ -99,6 +99,7 @@ func (o *ordering) drain(ctx context.Context, r *remote, group uint32) error {
 		}
 		moves := state.Plan.GetMoves()
 		if len(moves) > 0 {
+			warn(r, state.Plan)
 			if err := o.drainSome(ctx, r, group, moves); err != nil {
 				return advise(err, "Group %d is still draining. Run \"meridian drain %[1]d\" again, or give up with --undo.", group)
 			}
@@ -208,15 +209,18 @@ func autopilotCommand() *cobra.Command {
 	var (
 		hot            float64
 		moves          uint32
-		bytes          sizeFlag
+		bytes, staged  sizeFlag
 		coolDown, rest time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "autopilot [on|off]",
 		Short: "Rebalance unattended, within a budget",
-		Long: `The autopilot gives the orders that "meridian rebalance" would propose, when a group stays
-hot. It is off until it is turned on. With no argument or flag, this shows its settings
-and what it has spent; "meridian audit" lists its orders.`,
+		Long: `The autopilot gives the orders that "meridian rebalance" would propose, when a group is
+overloaded or stays hot. It stages the large, busy services of a group that is only warm,
+so that it can move them within a second. It is off until it is turned on.
+
+With no argument or flag, this shows its settings and what it has spent;
+"meridian audit" lists its orders.`,
 		Example: `  meridian autopilot on --moves-per-hour 200 --bytes-per-hour 10GiB
   meridian autopilot off`,
 		ValidArgs: []string{"on", "off"},
@@ -226,6 +230,7 @@ and what it has spent; "meridian audit" lists its orders.`,
 				Hot:          ifGiven(r, "hot", &hot),
 				MovesPerHour: ifGiven(r, "moves-per-hour", &moves),
 				BytesPerHour: ifGiven(r, "bytes-per-hour", new(int64(bytes))),
+				StagedBytes:  ifGiven(r, "staged-bytes", new(int64(staged))),
 				CoolDown:     ifGiven(r, "cool-down", durationpb.New(coolDown)),
 				Rest:         ifGiven(r, "rest", durationpb.New(rest)),
 			}
@@ -248,6 +253,7 @@ and what it has spent; "meridian audit" lists its orders.`,
 	f.Float64Var(&hot, "hot", 0, "relieve a group that stays busy for more than this share of its time")
 	f.Uint32Var(&moves, "moves-per-hour", 0, "order at most this many moves in any hour")
 	f.Var(&bytes, "bytes-per-hour", "and at most this much copying")
+	f.Var(&staged, "staged-bytes", "keep at most this much of one group staged; 0 stages nothing")
 	f.DurationVar(&coolDown, "cool-down", 0, "wait this long from the end of one order to the next")
 	f.DurationVar(&rest, "rest", 0, "leave a service alone for this long after it has moved")
 	return cmd
@@ -266,6 +272,7 @@ func writeAutopilot(w io.Writer, a *apiv1.Autopilot) {
 	t.row("autopilot", onOff(a.On))
 	t.row("hot", "above "+percentText(a.Hot))
 	t.row("last hour", fmt.Sprintf("%d of %d moves, %s of %s", a.MovesSpent, a.MovesPerHour, sizeText(a.BytesSpent), sizeText(a.BytesPerHour)))
+	t.row("staged", "up to "+sizeText(a.GetStagedBytes())+" of each warm group")
 	t.row("cool-down", durationText(a.CoolDown.AsDuration())+" between orders")
 	t.row("rest", durationText(a.Rest.AsDuration())+" between moves of one service")
 	if a.LastOrder != 0 {

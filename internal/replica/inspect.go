@@ -149,10 +149,18 @@ func (r *Replica) answer(q *control.Question, done func(*control.Report)) {
 			if q.GetExport() != nil {
 				a.export(q.GetExport(), done)
 			} else {
-				done(a.machine.Answer(q))
+				done(a.answer(q))
 			}
 		})
 	}
+}
+
+func (a *applier) answer(q *control.Question) *control.Report {
+	report := a.machine.Answer(q)
+	if report.Load != nil {
+		report.Load.Totals = &control.ApplyTotals{Replica: uint32(a.r.cfg.Self.Index), ElapsedNanos: int64(a.r.world.Elapsed()), BusyNanos: int64(a.busy)}
+	}
+	return report
 }
 
 // answersAsItIs reports whether a question is about this replica, or else is one without which a registry that has lost its

@@ -1,8 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,7 +20,11 @@ import (
 )
 
 const (
-	lookEvery = time.Second
+	lookEvery    = 200 * time.Millisecond // while it is on
+	lookWhileOff = time.Second
+	prepareEvery = 3 * time.Second
+	retryAfter   = 2 * time.Second  // when it could not relieve a group
+	unstageAfter = 10 * time.Minute // that a copy has been needless
 	// maxAutopilotMoves keeps one misjudged overload from spending the whole budget.
 	maxAutopilotMoves = 250
 )
@@ -32,63 +40,163 @@ func (s *Server) SetAutopilot(ctx context.Context, r *connect.Request[apiv1.SetA
 	return command[apiv1.Autopilot](ctx, s, &request.Command{Kind: &request.Command_SetAutopilot{SetAutopilot: r.Msg}})
 }
 
-// fly is this gateway's autopilot, until ctx ends. Every gateway has one, so none has to be elected: the
-// registry takes the first order, and refuses the others.
+// An autopilot is one gateway's. Every gateway has one, so none has to be elected: the registry takes the first
+// order, and refuses the others.
+type autopilot struct {
+	*Server
+	began      time.Time
+	preparedAt time.Time
+	watches    map[uint32]*balance.Watch
+	last       map[uint32]*control.Load // of the last look
+	baselines  map[uint32]*control.Load // with all services, from when a group was first suspected
+	needless   map[uint64]time.Time     // since when, by staged move
+}
+
+// fly runs the autopilot until ctx ends.
 func (s *Server) fly(ctx context.Context) {
 	ctx = WithCaller(ctx, token.Claims{Subject: "autopilot"})
-	var watch balance.Watch
-	for process.Sleep(ctx, lookEvery) {
-		survey, err := s.survey(ctx, false, lookEvery)
-		if err != nil || !survey.AutopilotMayOrder {
-			watch = balance.Watch{}
-			continue
+	for process.Sleep(ctx, lookWhileOff) {
+		a := &autopilot{
+			Server: s, began: time.Now(), preparedAt: time.Now(),
+			watches: map[uint32]*balance.Watch{}, last: map[uint32]*control.Load{}, baselines: map[uint32]*control.Load{},
 		}
-		if overloaded := watch.Look(s.glance(ctx, survey.Groups), survey.Autopilot.Hot); len(overloaded) > 0 {
-			watch = balance.Watch{}
-			if err := s.relieve(ctx, overloaded, survey.Autopilot.LastOrder); err != nil {
-				s.cfg.Log.Info("the autopilot gave no order", "overloaded", overloaded, "reason", err)
-			}
+		for a.step(ctx) && process.Sleep(ctx, lookEvery) {
 		}
 	}
 }
 
-// glance returns how busy the groups are, without their services.
-func (s *Server) glance(ctx context.Context, groups []*apiv1.Group) balance.Grid {
-	return inParallel(groups, func(g *apiv1.Group) balance.Group {
-		load := s.load(ctx, g.Group, new(control.LoadQuestion), queryTimeout)
-		return balance.Group{ID: g.Group, Busy: load.GetBusy(), Waiting: load.GetWaiting(), Modules: modulesOf(load.GetModules())}
-	})
+// step looks at the groups, and acts. It returns false if the autopilot is off, or can't tell.
+func (a *autopilot) step(ctx context.Context) bool {
+	survey, err := a.survey(ctx, false, lookWhileOff)
+	if err != nil || !survey.Autopilot.On {
+		return false
+	}
+	overloaded, warm := a.look(ctx, survey)
+	switch {
+	case !survey.AutopilotMayOrder: // what it sees while its moves run says nothing of the load afterwards
+		clear(a.watches)
+		clear(a.baselines)
+	case len(overloaded) > 0:
+		if err := a.relieve(ctx, overloaded, survey.Autopilot.LastOrder); err != nil {
+			a.cfg.Log.Warn("the autopilot gave no order", "overloaded", overloaded, "reason", err)
+			process.Sleep(ctx, retryAfter)
+		}
+		clear(a.watches)
+		clear(a.baselines)
+	case time.Since(a.preparedAt) >= prepareEvery && (len(warm) > 0 || survey.MovesStaged > 0):
+		a.preparedAt = time.Now()
+		if err := a.prepare(ctx, warm, survey.Autopilot.LastOrder); err != nil {
+			a.cfg.Log.Info("the autopilot staged nothing", "warm", warm, "reason", err)
+		}
+	}
+	return true
 }
 
-func (s *Server) relieve(ctx context.Context, overloaded []uint32, lastOrder uint64) error {
-	land, err := s.landscape(ctx, func(group uint32) bool { return slices.Contains(overloaded, group) })
+// look returns the groups that need relief, and those that may soon.
+func (a *autopilot) look(ctx context.Context, survey *request.Survey) (overloaded, warm []uint32) {
+	loads := inParallel(survey.Groups, func(g *apiv1.Group) *control.Load {
+		return a.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout)
+	})
+	refused, hot := a.turnedAway(ctx, loads), survey.Autopilot.Hot
+	var suspects []uint32
+	for i, g := range survey.Groups {
+		id, load := g.Group, loads[i]
+		if load == nil {
+			continue
+		}
+		group, watch := groupOf(g, load), cmp.Or(a.watches[id], new(balance.Watch))
+		lately, _ := busySince(a.last[id], load)
+		a.watches[id], a.last[id] = watch, load
+		reading := balance.Reading{Busy: load.Busy, Lately: lately, Waiting: load.Waiting, Refusing: len(refused[id]) > 0, Short: group.Short()}
+		switch {
+		case watch.Look(time.Since(a.began), reading, hot):
+			overloaded = append(overloaded, id)
+		case !watch.Pressed():
+			delete(a.baselines, id)
+		case a.baselines[id] == nil && survey.AutopilotMayOrder:
+			suspects = append(suspects, id)
+		}
+		if group.Warm(hot) {
+			warm = append(warm, id)
+		}
+	}
+	maps.Copy(a.baselines, a.loads(ctx, suspects, func(uint32) *control.LoadQuestion { return &control.LoadQuestion{All: true} }))
+	return overloaded, warm
+}
+
+// landscapeOf returns a landscape in which only the services of some groups may move, unless they have to rest.
+func (a *autopilot) landscapeOf(ctx context.Context, groups []uint32, earlier map[uint32]*control.Load) (*landscape, error) {
+	land, err := a.landscapeSince(ctx, earlier, func(group uint32) bool { return slices.Contains(groups, group) })
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, g := range land.grid {
 		for i := range g.Services {
 			_, resting := slices.BinarySearch(land.survey.Resting, land.ids[g.Services[i].Address])
-			g.Services[i].Fixed = g.Services[i].Fixed || resting || !slices.Contains(overloaded, g.ID)
+			g.Services[i].Fixed = g.Services[i].Fixed || resting || !slices.Contains(groups, g.ID)
 		}
 	}
-	pilot := land.survey.Autopilot
-	plan := land.grid.Rebalance(balance.Limits{
+	return land, nil
+}
+
+func limitsOf(pilot *apiv1.Autopilot) balance.Limits {
+	return balance.Limits{
 		Hot:   pilot.Hot,
 		Moves: min(int(pilot.MovesPerHour)-int(pilot.MovesSpent), maxAutopilotMoves),
-		Bytes: pilot.BytesPerHour - pilot.BytesSpent,
-	})
-	if len(plan.Moves) == 0 {
-		s.cfg.Log.Warn("the autopilot can't cool a group", "overloaded", overloaded, "notes", plan.Notes)
-		return nil
+		Bytes: max(pilot.BytesPerHour-pilot.BytesSpent, 0),
 	}
-	order := &request.Order{Request: &apiv1.OrderRequest{Moves: placements(plan)}, AutopilotAfter: &lastOrder}
-	for _, m := range plan.Moves {
-		order.Sizes = append(order.Sizes, &request.Size{Service: land.ids[m.Address], Bytes: m.Bytes, Load: m.Busy})
-	}
-	response := new(apiv1.OrderResponse)
-	if err := s.submit(ctx, &request.Command{Kind: &request.Command_Order{Order: order}}, response, commandTimeout); err != nil {
+}
+
+func (a *autopilot) relieve(ctx context.Context, overloaded []uint32, lastOrder uint64) error {
+	land, err := a.landscapeOf(ctx, overloaded, a.baselines)
+	if err != nil {
 		return err
 	}
-	s.cfg.Log.Info("the autopilot gave an order", "order", response.Order, "overloaded", overloaded, "moves", len(response.Moves), "notes", plan.Notes)
+	plan := land.grid.Rebalance(limitsOf(land.survey.Autopilot))
+	if len(plan.Moves) == 0 {
+		return errors.New(strings.Join(plan.Notes, "; "))
+	}
+	return a.give(ctx, land, plan, &request.Order{Request: new(apiv1.OrderRequest), AutopilotAfter: &lastOrder})
+}
+
+// prepare stages what a surge would have to move, and drops the copies that have long been needless.
+func (a *autopilot) prepare(ctx context.Context, warm []uint32, lastOrder uint64) error {
+	land, err := a.landscapeOf(ctx, warm, nil)
+	if err != nil {
+		return err
+	}
+	pilot := land.survey.Autopilot
+	limits := limitsOf(pilot)
+	limits.Bytes -= pilot.BytesPerHour / 2 // the other half is kept for relief
+	plan, needless := land.grid.Prepare(limits, pilot.GetStagedBytes())
+	order := &request.Order{Request: &apiv1.OrderRequest{Stage: true, Goal: "prepare"}, AutopilotAfter: &lastOrder}
+	before := a.needless
+	a.needless = map[uint64]time.Time{}
+	for _, m := range land.survey.Moving {
+		if slices.ContainsFunc(needless, func(address string) bool { return land.ids[address] == m.Service }) {
+			move := m.Staged.GetMove()
+			if a.needless[move] = cmp.Or(before[move], time.Now()); time.Since(a.needless[move]) >= unstageAfter || pilot.GetStagedBytes() == 0 {
+				order.Unstage = append(order.Unstage, move)
+			}
+		}
+	}
+	if len(plan.Moves)+len(order.Unstage) == 0 {
+		return nil
+	}
+	return a.give(ctx, land, plan, order)
+}
+
+func (a *autopilot) give(ctx context.Context, land *landscape, plan balance.Plan, order *request.Order) error {
+	order.Request.Moves = placements(plan)
+	busy := map[uint32]float64{}
+	for _, m := range plan.Moves {
+		busy[m.From] = land.grid.Find(m.From).Busy
+		order.Sizes = append(order.Sizes, &request.Size{Service: land.ids[m.Address], Bytes: m.Bytes, Load: m.Busy, Urgent: busy[m.From] > balance.DefaultHot})
+	}
+	response := new(apiv1.OrderResponse)
+	if err := a.submit(ctx, &request.Command{Kind: &request.Command_Order{Order: order}}, response, commandTimeout); err != nil {
+		return err
+	}
+	a.cfg.Log.Info("the autopilot gave an order", "order", response.Order, "stage", order.Request.Stage, "busy", busy, "moves", len(response.Moves), "notes", plan.Notes)
 	return nil
 }

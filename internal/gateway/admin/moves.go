@@ -39,7 +39,7 @@ func (s *Server) order(ctx context.Context, o *request.Order) (*apiv1.OrderRespo
 		cancel()
 		for _, load := range loads {
 			for _, service := range load.GetTop() {
-				o.Sizes = append(o.Sizes, &request.Size{Service: service.Service, Bytes: service.Bytes, Load: service.Busy})
+				o.Sizes = append(o.Sizes, &request.Size{Service: service.Service, Bytes: service.Bytes, Load: service.Busy, Urgent: load.Busy > balance.DefaultHot})
 			}
 		}
 	}

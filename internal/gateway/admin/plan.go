@@ -21,9 +21,8 @@ import (
 // maxPlanMoves is as many as one order may have.
 const maxPlanMoves = 50_000
 
-// usualPace is that of replicas with their default tuning (replica.DefaultTuning). It is only for forecasts:
-// a copy starts slower than this, and a long one, or one off an overloaded group, goes faster.
-var usualPace = balance.Pace{MoveBytesPerSecond: 48 << 20, GroupBytesPerSecond: 48 << 20, Slots: 64, Overhead: 300 * time.Millisecond}
+// usualPace is only for forecasts. The real rate follows the machines, and the callers' waits.
+var usualPace = balance.Pace{MoveBytesPerSecond: 128 << 20, GroupBytesPerSecond: 128 << 20, Slots: 512, Overhead: 500 * time.Millisecond}
 
 // A landscape is the grid as plans see it: the groups' loads, joined with what the registry knows.
 type landscape struct {
@@ -60,6 +59,11 @@ func (s *Server) survey(ctx context.Context, services bool, timeout time.Duratio
 
 // landscape lists the services of the groups that are of interest, and of those that are giving some away.
 func (s *Server) landscape(ctx context.Context, ofInterest func(group uint32) bool) (*landscape, error) {
+	return s.landscapeSince(ctx, nil, ofInterest)
+}
+
+// landscapeSince takes the load of each group that has an earlier reading over just the time since then.
+func (s *Server) landscapeSince(ctx context.Context, earlier map[uint32]*control.Load, ofInterest func(group uint32) bool) (*landscape, error) {
 	survey, err := s.survey(ctx, true, queryTimeout)
 	if err != nil {
 		return nil, err
@@ -70,48 +74,45 @@ func (s *Server) landscape(ctx context.Context, ofInterest func(group uint32) bo
 	}
 	loads := inParallel(survey.Groups, func(g *apiv1.Group) *control.Load {
 		if ofInterest(g.Group) {
-			return s.load(ctx, g.Group, &control.LoadQuestion{All: true}, queryTimeout)
+			return since(earlier[g.Group], s.load(ctx, g.Group, &control.LoadQuestion{All: true}, queryTimeout))
 		}
 		return s.load(ctx, g.Group, &control.LoadQuestion{All: giving[g.Group]}, glanceTimeout)
 	})
-	land := &landscape{survey: survey, ids: make(map[string]uint32)}
+	land, refused := &landscape{survey: survey, ids: make(map[string]uint32)}, s.turnedAway(ctx, loads)
 	var underWay []balance.Move
 	for i, g := range survey.Groups {
 		if loads[i] == nil {
 			land.silent = append(land.silent, g.Group)
 			continue
 		}
-		group := balance.Group{ID: g.Group, Count: int(loads[i].Services), Bytes: loads[i].Bytes, Closed: g.Draining, Modules: modulesOf(loads[i].Modules)}
-		demand, scale := believe(loads[i])
+		countOffered(loads[i], refused[g.Group])
+		group := groupOf(g, loads[i])
 		for _, load := range loads[i].Top {
-			m := moving[load.Service]
-			_, pinned := slices.BinarySearch(survey.Pinned, load.Service)
-			service := balance.Service{Address: load.Address, Busy: load.Busy * scale, Bytes: load.Bytes, Pinned: pinned, Fixed: m != nil, Module: moduleOf(loads[i].Modules, load.Module)}
-			if m != nil && m.Source == g.Group {
+			service := balance.Service{Address: load.Address, Busy: load.Busy, Bytes: load.Bytes, Memory: load.RecordBytes, Module: moduleOf(loads[i].Modules, load.Module)}
+			_, service.Pinned = slices.BinarySearch(survey.Pinned, load.Service)
+			if m := moving[load.Service]; m.GetStaged() != nil {
+				service.Staged = &balance.Staged{To: m.Destination, Ready: m.Staged.Ready, Own: m.Staged.ByAutopilot}
+			} else if service.Fixed = m != nil; service.Fixed && m.Source == g.Group {
 				underWay = append(underWay, balance.Move{Service: service, From: m.Source, To: m.Destination})
 			}
 			group.Services, land.ids[load.Address] = append(group.Services, service), load.Service
 		}
-		group.Busy = demand
 		land.grid = append(land.grid, group)
 	}
 	land.grid = land.grid.After(underWay)
 	return land, nil
 }
 
-// maxDemand bounds what a group is believed to be asked for, in multiples of what it gets done. Demand is guessed
-// from the growth of mailboxes, and a burst would make every service look too large to fit anywhere.
-const maxDemand = 2
-
-// believe returns a group's demand, and the factor that makes its services' add up to no more.
-func believe(load *control.Load) (demand, scale float64) {
-	for _, service := range load.Top {
-		demand += service.Busy
+// groupOf leaves out the services.
+func groupOf(g *apiv1.Group, load *control.Load) balance.Group {
+	group := balance.Group{
+		ID: g.Group, Busy: load.Busy, Count: int(load.Services), Bytes: load.Bytes, Closed: g.Draining, Modules: modulesOf(load.Modules),
+		Memory: balance.Space{Used: load.RecordMemory.GetUsed(), Size: load.RecordMemory.GetSize()},
 	}
-	if limit := maxDemand * load.Busy; demand > limit {
-		return limit, limit / demand
+	if load.SpareDiskBytes != nil {
+		group.Disk = balance.Space{Used: load.Bytes, Size: load.Bytes + max(load.GetSpareDiskBytes(), 1)}
 	}
-	return max(demand, load.Busy), 1
+	return group
 }
 
 func (land *landscape) group(id uint32) (*balance.Group, error) {
@@ -127,9 +128,9 @@ func (land *landscape) group(id uint32) (*balance.Group, error) {
 func (land *landscape) forecast(moves []balance.Move, bytesPerSecond int64) *apiv1.Forecast {
 	pace := usualPace
 	pace.MoveBytesPerSecond = cmp.Or(bytesPerSecond, pace.MoveBytesPerSecond)
-	f := &apiv1.Forecast{Time: durationpb.New(balance.Duration(moves, pace))}
+	f := &apiv1.Forecast{Time: durationpb.New(balance.Duration(moves, pace)), Warnings: land.grid.Warnings(moves)}
 	for _, m := range moves {
-		f.Bytes += m.Bytes
+		f.Bytes += m.ToCopy()
 	}
 	for i, after := range land.grid.After(moves) {
 		before := land.grid[i]

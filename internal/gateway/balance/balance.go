@@ -16,9 +16,26 @@ type Service struct {
 	Address string
 	Busy    float64
 	Bytes   int64
+	Memory  int64 // that its records take
 	Module  Module
+	Staged  *Staged
 	Pinned  bool // only a drain moves it
 	Fixed   bool // no plan moves it: it is moving already, or has to rest
+}
+
+// Staged describes a service's staged move.
+type Staged struct {
+	To    uint32
+	Ready bool // nothing is left to copy
+	Own   bool // the autopilot has staged it. Otherwise a rebalancing moves the service nowhere else
+}
+
+// bytesTo is what has to be copied to move the service to a group.
+func (s Service) bytesTo(group uint32) int64 {
+	if s.Staged != nil && s.Staged.Ready && s.Staged.To == group {
+		return 0
+	}
+	return s.Bytes
 }
 
 // A Group's Services may be only some of those that its totals count.
@@ -27,7 +44,8 @@ type Group struct {
 	Busy     float64 // above 1 if work is piling up
 	Count    int
 	Bytes    int64
-	Waiting  int64 // calls that have not run yet
+	Disk     Space
+	Memory   Space // for its services' records
 	Closed   bool  // it takes no services
 	Modules  Modules
 	Services []Service
@@ -72,10 +90,12 @@ func (g Grid) After(moves []Move) Grid {
 func (g Grid) shift(m Move) {
 	if from := g.Find(m.From); from != nil {
 		from.Busy, from.Count, from.Bytes = max(from.Busy-m.Busy, 0), from.Count-1, from.Bytes-m.Bytes
+		from.Disk.Used, from.Memory.Used = from.Disk.Used-m.Bytes, from.Memory.Used-m.Memory
 		from.Modules.remove(m.Module)
 	}
 	if to := g.Find(m.To); to != nil {
 		to.Busy, to.Count, to.Bytes = to.Busy+m.Busy, to.Count+1, to.Bytes+m.Bytes
+		to.Disk.Used, to.Memory.Used = to.Disk.Used+m.bytesTo(to.ID), to.Memory.Used+m.Memory
 		to.Modules.add(m.Module)
 	}
 }
@@ -85,10 +105,20 @@ func (g *Group) pressure() float64 {
 	return g.Busy + float64(g.Count)/10_000 + float64(g.Bytes)/(32<<30)
 }
 
-// coolest returns the open group, other than from, that has room for a module and is least pressed; or nil.
-func (g Grid) coolest(from uint32, m Module) (best *Group) {
+// destination returns the group that a service is staged on, if that would be no busier than ceiling, or else the coolest
+// that has space for it; or nil.
+func (g Grid) destination(from uint32, s Service, ceiling float64) *Group {
+	roomy := func(to *Group) bool { return to.Disk.fits(s.bytesTo(to.ID)) && to.Memory.fits(s.Memory) }
+	staged := func(to *Group) bool {
+		return s.Staged != nil && s.Staged.To == to.ID && roomy(to) && to.Busy+s.Busy <= ceiling
+	}
+	return cmp.Or(g.coolest(from, s.Module, staged), g.coolest(from, s.Module, roomy))
+}
+
+// coolest returns the open group, other than from, that has room for a module, is suitable, and is least pressed; or nil.
+func (g Grid) coolest(from uint32, m Module, suitable func(*Group) bool) (best *Group) {
 	for i := range g {
-		if group := &g[i]; !group.Closed && group.ID != from && group.Modules.fit(m) && (best == nil || group.pressure() < best.pressure()) {
+		if group := &g[i]; !group.Closed && group.ID != from && suitable(group) && group.Modules.fit(m) && (best == nil || group.pressure() < best.pressure()) {
 			best = group
 		}
 	}
@@ -111,7 +141,10 @@ func (g Grid) spread(from uint32, services []Service) (p Plan) {
 	g = g.clone()
 	homeless := 0
 	for _, s := range services {
-		to := g.coolest(from, s.Module)
+		to := g.destination(from, s, DefaultHot)
+		if to == nil { // an operator has asked for it, and is warned
+			to = g.coolest(from, s.Module, func(*Group) bool { return true })
+		}
 		if to == nil {
 			homeless++
 			continue
@@ -152,6 +185,27 @@ func (g Grid) Drain(from *Group) Plan {
 	return p
 }
 
+// Warnings names each way in which the moves would overload a destination.
+func (g Grid) Warnings(moves []Move) []string {
+	var p Plan
+	for i, after := range g.After(moves) {
+		before := &g[i]
+		if after.Busy >= saturated && after.Busy > before.Busy+minRelief {
+			p.note("group %d would be overloaded, at %.0f%%", after.ID, 100*after.Busy)
+		}
+		if after.Disk.Short() && after.Disk.Used > before.Disk.Used {
+			p.note("group %d would be short of disk space", after.ID)
+		}
+		if after.Memory.Short() && after.Memory.Used > before.Memory.Used {
+			p.note("group %d would be short of memory", after.ID)
+		}
+	}
+	return p.Notes
+}
+
+// ToCopy returns the bytes that a move has yet to copy.
+func (m Move) ToCopy() int64 { return m.bytesTo(m.To) }
+
 // A Pace is how fast moves go, for Duration.
 type Pace struct {
 	MoveBytesPerSecond  int64 // of one move
@@ -171,9 +225,9 @@ func Duration(moves []Move, pace Pace) (longest time.Duration) {
 		return time.Duration(float64(bytes) / float64(rate) * float64(time.Second))
 	}
 	for _, m := range moves {
-		longest = max(longest, pace.Overhead+copying(m.Bytes, pace.MoveBytesPerSecond))
+		longest = max(longest, pace.Overhead+copying(m.ToCopy(), pace.MoveBytesPerSecond))
 		for _, e := range []end{{m.From, false}, {m.To, true}} {
-			bytes[e] += m.Bytes
+			bytes[e] += m.ToCopy()
 			count[e.group]++
 			waves := time.Duration((count[e.group] + pace.Slots - 1) / pace.Slots)
 			longest = max(longest, waves*pace.Overhead+copying(bytes[e], max(pace.GroupBytesPerSecond, pace.MoveBytesPerSecond)))

@@ -165,21 +165,73 @@ func BenchmarkRelief(b *testing.B) {
 	}
 }
 
-func TestWatchIgnoresBurstsAndRecoveries(t *testing.T) {
-	var w Watch
-	looks := []Group{{Busy: 0.9}, {Busy: 0.1}, {Busy: 1, Waiting: 9000}, {Busy: 1, Waiting: 6000}, {Busy: 1, Waiting: 3000}, {Busy: 1, Waiting: 3000}, {Busy: 1, Waiting: 3100}}
-	for i, g := range looks {
-		if got := w.Look(Grid{g}, DefaultHot); (len(got) > 0) != (i == len(looks)-1) {
-			t.Errorf("look %d found %v", i, got)
+func TestWatch(t *testing.T) {
+	calm, full, hot := Reading{Busy: 0.1, Lately: 0.1}, Reading{Busy: 0.3, Lately: 1}, Reading{Busy: 0.8, Lately: 0.8}
+	backlog := func(busy float64, calls ...int64) (looks []Reading) {
+		for _, n := range calls {
+			looks = append(looks, Reading{Busy: busy, Lately: busy, Waiting: n})
+		}
+		return looks
+	}
+	for name, looks := range map[string][]Reading{ // only the last look finds that the group needs relief
+		"a burst, and then an overload":  {full, full, calm, full, full, full},
+		"a backlog that stops shrinking": backlog(1, 9000, 6000, 4500, 3000, 3000, 3100, 3100),
+		"calls that pile up":             backlog(0.6, 2000, 6000, 9000),
+		"refusals":                       slices.Repeat([]Reading{{Lately: 0.8, Refusing: true}}, 3),
+		"heat that lasts":                slices.Concat([]Reading{hot, hot, hot, calm}, slices.Repeat([]Reading{hot}, 6)),
+		"a disk that is nearly full":     slices.Repeat([]Reading{{Short: true}}, 6),
+	} {
+		var w Watch
+		for i, r := range looks {
+			if got := w.Look(time.Duration(i)*200*time.Millisecond, r, DefaultHot); got != (i == len(looks)-1) {
+				t.Errorf("%s: look %d found %v", name, i, got)
+			}
 		}
 	}
 }
 
-func TestWatchSeesCallsPileUp(t *testing.T) {
-	var w Watch
-	w.Look(Grid{{Busy: 0.4, Waiting: 2000}}, DefaultHot)
-	if got := w.Look(Grid{{Busy: 0.7, Waiting: 6000}}, DefaultHot); len(got) != 1 {
-		t.Errorf("found %v", got)
+func TestAWarmGroupsLargeServicesAreStagedAndJustEnoughAreFinished(t *testing.T) {
+	large := func(address string, busy float64) Service {
+		return Service{Address: address, Busy: busy, Bytes: 1 << 30}
+	}
+	g := Grid{group(0, large("a", 0.16), large("b", 0.12), large("c", 0.1), large("idle", 0.001), Service{Address: "small", Busy: 0.02, Bytes: 8 << 20}), group(1), group(2)}
+	plan, _ := g.Prepare(unlimited, 2<<30)
+	expect(t, plan, "a>1 b>2", "")
+	plan, _ = g.Prepare(unlimited, 8<<30)
+	expect(t, plan, "a>1 b>2 c>2", "")
+	for i, m := range plan.Moves {
+		g[0].Services[i].Staged = &Staged{To: m.To, Ready: true, Own: true}
+	}
+	plan, needless := g.Prepare(unlimited, 8<<30)
+	if expect(t, plan, "", ""); needless != nil {
+		t.Errorf("%v are needless already", needless)
+	}
+
+	surge := slices.Clone(g)
+	surge[0] = group(0, g[0].Services[0], g[0].Services[1], g[0].Services[4], Service{Address: "c", Busy: 0.6, Bytes: 1 << 30, Staged: g[0].Services[2].Staged})
+	expect(t, surge.Rebalance(Limits{Hot: DefaultHot, Moves: 9}), "c>2", "")
+	surge[2].Busy = 0.3
+	expect(t, surge.Rebalance(unlimited), "c>1", "")
+
+	g[0].Busy = 0.1
+	if _, needless := g.Prepare(unlimited, 8<<30); len(needless) != 3 {
+		t.Errorf("of a cool group's copies, %v are needless", needless)
+	}
+}
+
+func TestPlansGoByDiskAndMemory(t *testing.T) {
+	g := Grid{group(0, Service{Address: "big", Busy: 0.5, Bytes: 50}, Service{Address: "timers", Busy: 0.2, Bytes: 1, Memory: 40}), group(1), group(2, Service{Busy: 0.1})}
+	g[0].Disk, g[1].Disk = Space{95, 100}, Space{45, 100}
+	expect(t, g.Rebalance(unlimited), "big>2", "")
+	g[0].Disk, g[0].Memory = Space{}, Space{95, 100}
+	expect(t, g.Rebalance(unlimited), "timers>1", "")
+	g[1].Memory, g[2].Memory = Space{60, 100}, Space{60, 100}
+	expect(t, g.Rebalance(unlimited), "", "group 0 stays short of memory")
+
+	g[1].Busy = 0.4
+	want := "group 1 would be overloaded, at 110%; group 1 would be short of disk space; group 1 would be short of memory"
+	if got := strings.Join(g.Warnings(g[:2].Drain(&g[0]).Moves), "; "); got != want {
+		t.Errorf("a drain warns that %s", got)
 	}
 }
 

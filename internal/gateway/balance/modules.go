@@ -74,7 +74,7 @@ func (r *rebalancing) thin(from *Group) {
 	slices.SortStableFunc(families, func(a, b *family) int { return cmp.Compare(worth(b), worth(a)) })
 	why := "the others have services that are pinned, or have just moved"
 	for _, f := range families {
-		switch to := r.grid.coolest(from.ID, f.module); {
+		switch to := r.grid.destination(from.ID, Service{Module: f.module, Bytes: f.bytes}, 0); {
 		case !from.Modules.Crowded() || len(f.services) < from.Modules.Users[f.module.ID]:
 		case len(f.services) > r.left.Moves || f.bytes > r.left.Bytes:
 			why = "more moves would be beyond the limits"

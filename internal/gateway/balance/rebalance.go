@@ -38,14 +38,16 @@ const (
 	minRelief = 1e-4
 )
 
-// Rebalance first brings groups within their budgets for modules. Then it cools the hot groups, hottest first,
-// with the services that take away most load for their bytes.
+// Rebalance first brings groups within their budgets for modules, disk and memory. Then it cools the hot groups, hottest first,
+// with the services that take away most load for the bytes that are left to copy.
 func (g Grid) Rebalance(limits Limits) Plan {
 	r := rebalancing{grid: g.clone(), left: limits, moved: map[string]bool{}}
 	for i := range r.grid {
 		if r.grid[i].Modules.Crowded() {
 			r.thin(&r.grid[i])
 		}
+		r.free(&r.grid[i], &r.grid[i].Disk, "disk space", func(s Service) int64 { return s.Bytes })
+		r.free(&r.grid[i], &r.grid[i].Memory, "memory", func(s Service) int64 { return s.Memory })
 	}
 	var hot []*Group
 	total, open := 0.0, 0
@@ -85,25 +87,39 @@ func (r *rebalancing) move(m Move) {
 	r.plan.Moves, r.moved[m.Address] = append(r.plan.Moves, m), true
 	r.grid.shift(m)
 	r.left.Moves--
-	r.left.Bytes -= m.Bytes
+	r.left.Bytes -= m.ToCopy()
+}
+
+// destination is Grid.destination, but drops no copy that an operator has staged.
+func (r *rebalancing) destination(from uint32, s Service, ceiling float64) *Group {
+	to := r.grid.destination(from, s, ceiling)
+	if to != nil && s.Staged != nil && !s.Staged.Own && s.Staged.To != to.ID {
+		return nil
+	}
+	return to
 }
 
 func (r *rebalancing) cool(from *Group, target, ceiling float64) {
 	services := from.busiestFirst(func(s Service) bool { return free(s) && !r.moved[s.Address] && s.Busy >= minRelief })
 	// Load beyond what has to go is no relief, so it doesn't make a large service a bargain.
 	excess := from.Busy - target
-	worth := func(s Service) float64 { return min(s.Busy, excess) / float64(s.Bytes+moveCostBytes) }
+	worth := func(s Service) float64 {
+		if s.Staged != nil {
+			s.Bytes = s.bytesTo(s.Staged.To)
+		}
+		return min(s.Busy, excess) / float64(s.Bytes+moveCostBytes)
+	}
 	slices.SortStableFunc(services, func(a, b Service) int { return cmp.Compare(worth(b), worth(a)) })
 
 	why := "its other load is pinned, has just moved, or is spread too thin"
 	// When room runs out, what is left of it isn't worth a crowd of moves of next to nothing.
 	crumb := 0.0
 	for _, s := range services {
-		switch to := r.grid.coolest(from.ID, s.Module); {
+		switch to := r.destination(from.ID, s, ceiling); {
 		case from.Busy <= target:
 			why = "the grid as a whole is that busy: add a group"
 		case s.Busy < crumb:
-		case r.left.Moves <= 0 || s.Bytes > r.left.Bytes:
+		case r.left.Moves <= 0 || to != nil && s.bytesTo(to.ID) > r.left.Bytes:
 			why = "more moves would be beyond the limits"
 		case to == nil || to.Busy+s.Busy > ceiling:
 			why = "no other group has room for more of its load"

@@ -1,38 +1,56 @@
 package balance
 
-// A Watch tells the autopilot which groups need relief: not those in a burst, nor those that are only
-// working off a backlog, as they are after relief. Its zero value has seen nothing.
+import "time"
+
+// A Watch tells the autopilot when a group needs relief: not in a burst, nor while it only works off a
+// backlog, as it does after relief. Its zero value has seen nothing.
 type Watch struct {
-	last map[uint32]look
+	pressed, hot spell
+	waiting      int64
 }
 
-type look struct {
-	streak  int // of looks that found the group hot
-	waiting int64
+// A Reading is what one look at a group shows.
+type Reading struct {
+	Busy     float64 // over the last few seconds
+	Lately   float64 // since the last look
+	Waiting  int64   // calls that have not run yet
+	Refusing bool
+	Short    bool // see Group.Short
 }
 
 const (
-	// waitLimit is how many looks in a row must find a group hot. Loads are averages of a few seconds already.
-	waitLimit = 2
+	// pressedFor is how long a group must be found unable to keep up. Callers suffer meanwhile, so it is as short as will show the services' loads.
+	pressedFor = 400 * time.Millisecond
+	// hotFor is how long one that keeps up must be found hot, or short of room.
+	hotFor = time.Second
+	// flatOut is the load from which a group is taken not to keep up.
+	flatOut = 0.9
 	// minBacklog is the least number of waiting calls whose rise or fall means anything.
 	minBacklog = 1000
 )
 
-// Look takes the latest loads, and returns the groups that have stayed hot.
-func (w *Watch) Look(g Grid, hot float64) (overloaded []uint32) {
-	looks := make(map[uint32]look)
-	for _, group := range g {
-		last, now := w.last[group.ID], look{waiting: group.Waiting}
-		// A backlog shows an overload seconds before the average of the load does.
-		backlogged, step := max(last.waiting, now.waiting) >= minBacklog, last.waiting/20
-		piling, recovering := backlogged && now.waiting > last.waiting+step, backlogged && now.waiting < last.waiting-step
-		if piling || group.Modules.Crowded() || group.Busy > hot && !recovering {
-			now.streak = last.streak + 1
-		}
-		if looks[group.ID] = now; now.streak >= waitLimit {
-			overloaded = append(overloaded, group.ID)
-		}
-	}
-	w.last = looks
-	return overloaded
+// A spell is a time in which every look has found the same.
+type spell struct {
+	on    bool
+	since time.Duration
 }
+
+func (s *spell) lasts(now time.Duration, found bool, least time.Duration) bool {
+	if !s.on {
+		s.since = now
+	}
+	s.on = found
+	return found && now-s.since >= least
+}
+
+// Look takes a reading, and reports whether the group needs relief.
+func (w *Watch) Look(now time.Duration, r Reading, hot float64) bool {
+	backlogged, step := max(w.waiting, r.Waiting) >= minBacklog, w.waiting/20
+	piling, recovering := backlogged && r.Waiting > w.waiting+step, backlogged && r.Waiting < w.waiting-step
+	w.waiting = r.Waiting
+	pressed := w.pressed.lasts(now, piling || r.Lately > hot && (r.Refusing || r.Lately >= flatOut && !recovering), pressedFor)
+	return w.hot.lasts(now, r.Short || r.Busy > hot && !recovering, hotFor) || pressed
+}
+
+// Pressed reports whether the last look found that the group doesn't keep up.
+func (w *Watch) Pressed() bool { return w.pressed.on }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,15 +20,18 @@ const movesTimeout = 20 * time.Second
 // prepare returns the order with its id and its signature, once no move is under way.
 func (r *Rollout) prepare(ctx context.Context, order *upgrade.Order) (*upgrade.Order, error) {
 	request := &apiv1.RolloutRequest{Step: &apiv1.RolloutRequest_Prepare{Prepare: control.Append(nil, order)}}
-	var beforeAbort *apiv1.ListMovesResponse
+	before, err := retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{Active: true}) // staged moves are aborted at once
+	if err != nil {
+		return nil, fmt.Errorf("listing the moves: %w", err)
+	}
 	for began, first := time.Now(), true; ; first = false {
 		view, err := r.ask(ctx, request)
 		switch moves := view.GetRegistry().GetMoves(); {
 		case err != nil:
 			return nil, fmt.Errorf("waiting until no move is under way: %w", err)
 		case moves == 0:
-			if request.AbortMoves {
-				r.requeue(ctx, beforeAbort)
+			if request.AbortMoves || slices.ContainsFunc(before.Moves, (*apiv1.Move).GetStaged) {
+				r.requeue(ctx, before)
 			}
 			order = orderIn(view)
 			order.Signature, err = r.Sign(order.Signed())
@@ -35,10 +39,11 @@ func (r *Rollout) prepare(ctx context.Context, order *upgrade.Order) (*upgrade.O
 		case first:
 			r.Note("Moves under way: %d. They get %v to finish.", moves, movesTimeout)
 		case !request.AbortMoves && time.Since(began) > movesTimeout:
-			if beforeAbort, err = retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{Active: true}); err != nil {
+			now, err := retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{Active: true})
+			if err != nil {
 				return nil, err
 			}
-			request.AbortMoves = true
+			before.Moves, request.AbortMoves = append(before.Moves, now.Moves...), true
 		}
 		process.Sleep(ctx, poll)
 	}
@@ -56,7 +61,7 @@ func (r *Rollout) requeue(ctx context.Context, before *apiv1.ListMovesResponse) 
 		paused[m.Id] = m.Paused
 	}
 	for _, m := range changed.GetMoves() {
-		if !strings.Contains(m.AbortReason, "switch to another build") {
+		if !strings.Contains(m.AbortReason, "switch to another build") || m.Staged && m.ByAutopilot {
 			continue
 		}
 		fate := "it was paused, so order it again when you want it"
@@ -70,7 +75,7 @@ func (r *Rollout) requeue(ctx context.Context, before *apiv1.ListMovesResponse) 
 // orderAgain returns what has come of that, in words.
 func (r *Rollout) orderAgain(ctx context.Context, m *apiv1.Move) string {
 	again, err := retry(ctx, r, r.API.Order, &apiv1.OrderRequest{
-		Key: rand.Text(), Moves: []*apiv1.Placement{{Address: m.Address, Group: m.Destination}}, BytesPerSecond: m.RateLimit,
+		Key: rand.Text(), Moves: []*apiv1.Placement{{Address: m.Address, Group: m.Destination}}, BytesPerSecond: m.RateLimit, Stage: m.Staged,
 	})
 	switch {
 	case err != nil:

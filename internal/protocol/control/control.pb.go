@@ -287,7 +287,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60, 0}
 }
 
 type BlockedService_Cause int32
@@ -342,7 +342,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -5213,6 +5213,8 @@ type Load struct {
 	Refusals         uint64            `protobuf:"varint,75,opt,name=refusals,proto3" json:"refusals,omitempty"`                                           // since this replica started
 	LongWaits        []*LongWait       `protobuf:"bytes,76,rep,name=long_waits,json=longWaits,proto3" json:"long_waits,omitempty"`                         // that its services expect in their mailboxes
 	Modules          *ModuleLoad       `protobuf:"bytes,50,opt,name=modules,proto3" json:"modules,omitempty"`
+	SpareDiskBytes   *int64            `protobuf:"zigzag64,320,opt,name=spare_disk_bytes,json=spareDiskBytes,proto3,oneof" json:"spare_disk_bytes,omitempty"` // by which its services may grow, if the disks have been measured
+	Totals           *ApplyTotals      `protobuf:"bytes,321,opt,name=totals,proto3" json:"totals,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5415,6 +5417,81 @@ func (x *Load) GetModules() *ModuleLoad {
 	return nil
 }
 
+func (x *Load) GetSpareDiskBytes() int64 {
+	if x != nil && x.SpareDiskBytes != nil {
+		return *x.SpareDiskBytes
+	}
+	return 0
+}
+
+func (x *Load) GetTotals() *ApplyTotals {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+// ApplyTotals only rise, so two readings of one replica give its load over just the time between them.
+type ApplyTotals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	ElapsedNanos  int64                  `protobuf:"varint,2,opt,name=elapsed_nanos,json=elapsedNanos,proto3" json:"elapsed_nanos,omitempty"`
+	BusyNanos     int64                  `protobuf:"varint,3,opt,name=busy_nanos,json=busyNanos,proto3" json:"busy_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyTotals) Reset() {
+	*x = ApplyTotals{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyTotals) ProtoMessage() {}
+
+func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
+func (*ApplyTotals) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ApplyTotals) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *ApplyTotals) GetElapsedNanos() int64 {
+	if x != nil {
+		return x.ElapsedNanos
+	}
+	return 0
+}
+
+func (x *ApplyTotals) GetBusyNanos() int64 {
+	if x != nil {
+		return x.BusyNanos
+	}
+	return 0
+}
+
 // A ModuleLoad describes the modules that a group's services use.
 type ModuleLoad struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -5434,7 +5511,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5523,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5536,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -5538,7 +5615,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5550,7 +5627,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5563,7 +5640,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -5606,7 +5683,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5618,7 +5695,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5631,7 +5708,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -5668,7 +5745,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5680,7 +5757,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5693,7 +5770,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Refused) GetAddress() string {
@@ -5736,7 +5813,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5748,7 +5825,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5761,7 +5838,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -5799,7 +5876,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5811,7 +5888,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5824,7 +5901,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -5874,13 +5951,16 @@ type ServiceLoad struct {
 	RecordBytes    int64                  `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // of Load.record_memory
 	WaitNanos      int64                  `protobuf:"varint,9,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`          // that a further call may expect
 	Module         uint64                 `protobuf:"fixed64,50,opt,name=module,proto3" json:"module,omitempty"`                               // see ModuleLoad.ids
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Running totals, like Load.totals.
+	Fuel          int64 `protobuf:"varint,320,opt,name=fuel,proto3" json:"fuel,omitempty"`
+	Calls         int64 `protobuf:"varint,321,opt,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5892,7 +5972,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5905,7 +5985,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -5978,6 +6058,20 @@ func (x *ServiceLoad) GetModule() uint64 {
 	return 0
 }
 
+func (x *ServiceLoad) GetFuel() int64 {
+	if x != nil {
+		return x.Fuel
+	}
+	return 0
+}
+
+func (x *ServiceLoad) GetCalls() int64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
 type ExportPage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Image  uint64                 `protobuf:"varint,1,opt,name=image,proto3" json:"image,omitempty"`
@@ -5997,7 +6091,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6009,7 +6103,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6022,7 +6116,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -6520,7 +6614,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12#\n" +
 	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\x12&\n" +
-	"\x0fonly_roll_calls\x18) \x01(\bR\ronlyRollCalls\"\xc6\a\n" +
+	"\x0fonly_roll_calls\x18) \x01(\bR\ronlyRollCalls\"\xc3\b\n" +
 	"\x04Load\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x14\n" +
@@ -6548,7 +6642,15 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\brefusals\x18K \x01(\x04R\brefusals\x129\n" +
 	"\n" +
 	"long_waits\x18L \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\x126\n" +
-	"\amodules\x182 \x01(\v2\x1c.meridian.control.ModuleLoadR\amodules\"\xeb\x01\n" +
+	"\amodules\x182 \x01(\v2\x1c.meridian.control.ModuleLoadR\amodules\x12.\n" +
+	"\x10spare_disk_bytes\x18\xc0\x02 \x01(\x12H\x00R\x0espareDiskBytes\x88\x01\x01\x126\n" +
+	"\x06totals\x18\xc1\x02 \x01(\v2\x1d.meridian.control.ApplyTotalsR\x06totalsB\x13\n" +
+	"\x11_spare_disk_bytes\"k\n" +
+	"\vApplyTotals\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12#\n" +
+	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x1d\n" +
+	"\n" +
+	"busy_nanos\x18\x03 \x01(\x03R\tbusyNanos\"\xeb\x01\n" +
 	"\n" +
 	"ModuleLoad\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x14\n" +
@@ -6600,7 +6702,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x01\x12\x10\n" +
 	"\fOUT_OF_ORDER\x10\x02\x12\x11\n" +
 	"\rUNKNOWN_ROUTE\x10\x03\x12\r\n" +
-	"\tDISK_FULL\x10#\"\xae\x02\n" +
+	"\tDISK_FULL\x10#\"\xda\x02\n" +
 	"\vServiceLoad\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -6612,7 +6714,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\frecord_bytes\x18\b \x01(\x03R\vrecordBytes\x12\x1d\n" +
 	"\n" +
 	"wait_nanos\x18\t \x01(\x03R\twaitNanos\x12\x16\n" +
-	"\x06module\x182 \x01(\x06R\x06module\"\xe2\x01\n" +
+	"\x06module\x182 \x01(\x06R\x06module\x12\x13\n" +
+	"\x04fuel\x18\xc0\x02 \x01(\x03R\x04fuel\x12\x15\n" +
+	"\x05calls\x18\xc1\x02 \x01(\x03R\x05calls\"\xe2\x01\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\x04R\x05image\x12\x14\n" +
@@ -6643,7 +6747,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                 // 0: meridian.control.Strain
 	(Ready_Stage)(0),            // 1: meridian.control.Ready.Stage
@@ -6707,16 +6811,17 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*GatewayClock)(nil),        // 59: meridian.control.GatewayClock
 	(*Backlog)(nil),             // 60: meridian.control.Backlog
 	(*Load)(nil),                // 61: meridian.control.Load
-	(*ModuleLoad)(nil),          // 62: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 63: meridian.control.LongWait
-	(*Pool)(nil),                // 64: meridian.control.Pool
-	(*Refused)(nil),             // 65: meridian.control.Refused
-	(*CalendarLead)(nil),        // 66: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 67: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 68: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 69: meridian.control.ExportPage
-	(*v1.SnapshotRequest)(nil),  // 70: meridian.v1.SnapshotRequest
-	(*v1.SnapshotResponse)(nil), // 71: meridian.v1.SnapshotResponse
+	(*ApplyTotals)(nil),         // 62: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),          // 63: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 64: meridian.control.LongWait
+	(*Pool)(nil),                // 65: meridian.control.Pool
+	(*Refused)(nil),             // 66: meridian.control.Refused
+	(*CalendarLead)(nil),        // 67: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 68: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 69: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 70: meridian.control.ExportPage
+	(*v1.SnapshotRequest)(nil),  // 71: meridian.v1.SnapshotRequest
+	(*v1.SnapshotResponse)(nil), // 72: meridian.v1.SnapshotResponse
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	7,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -6769,7 +6874,7 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	53, // 47: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
 	54, // 48: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
 	55, // 49: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	70, // 50: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	71, // 50: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
 	50, // 51: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
 	51, // 52: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
 	47, // 53: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
@@ -6777,34 +6882,35 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	7,  // 55: meridian.control.Report.rows:type_name -> meridian.control.Rows
 	57, // 56: meridian.control.Report.health:type_name -> meridian.control.Health
 	61, // 57: meridian.control.Report.load:type_name -> meridian.control.Load
-	69, // 58: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	71, // 59: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	70, // 58: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	72, // 59: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
 	52, // 60: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
 	48, // 61: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
 	60, // 62: meridian.control.Health.streams:type_name -> meridian.control.Backlog
 	58, // 63: meridian.control.Health.clock:type_name -> meridian.control.Clock
 	59, // 64: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	63, // 65: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	64, // 65: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
 	43, // 66: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
 	43, // 67: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	63, // 68: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	64, // 68: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
 	58, // 69: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	68, // 70: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	67, // 71: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	66, // 72: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	64, // 73: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	64, // 74: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	64, // 75: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	65, // 76: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	63, // 77: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	62, // 78: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	4,  // 79: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	5,  // 80: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	69, // 70: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	68, // 71: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	67, // 72: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	65, // 73: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	65, // 74: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	65, // 75: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	66, // 76: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	64, // 77: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	63, // 78: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	62, // 79: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	4,  // 80: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	5,  // 81: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -6855,14 +6961,15 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Usage)(nil),
 	}
 	file_internal_protocol_control_control_proto_msgTypes[48].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[57].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[55].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   64,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,12 +12,14 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/record"
+	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 )
 
 // A meter is one service's load as this replica has seen it.
 type meter struct {
 	fuel, calls          int64 // since the last sample
+	pastFuel, pastCalls  int64 // before it
 	busy, callsPerSecond float64
 	demand               float64 // busy, with the growth of its backlog added
 	waiting              int     // at the last sample
@@ -72,6 +74,7 @@ func (h *Host) Sample(period time.Duration, busy float64) {
 		blend(&m.demand, share*(1+float64(max(0, waiting-m.waiting))/float64(max(1, m.calls))))
 		blend(&m.callsPerSecond, float64(m.calls)/period.Seconds())
 		h.meters.calls += uint64(m.calls)
+		m.pastFuel, m.pastCalls = m.pastFuel+m.fuel, m.pastCalls+m.calls
 		m.fuel, m.calls, m.waiting = 0, 0, waiting
 		m.timing.fade()
 	}
@@ -125,6 +128,9 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	for _, c := range h.heldCopies {
 		load.Waiting += int64(len(c.waiting.messages))
 	}
+	if h.disk.reserve > 0 {
+		load.SpareDiskBytes = new(h.disk.usage().Spare(diskspace.Growth))
+	}
 	var listed []*service
 	for s := range h.services {
 		load.Waiting += s.waiting()
@@ -157,6 +163,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	}
 	for _, s := range listed {
 		load.Top = append(load.Top, &control.ServiceLoad{
+			Fuel: s.meter.pastFuel + s.meter.fuel, Calls: s.meter.pastCalls + s.meter.calls,
 			Service: uint32(s.id), Address: h.rows[s.id].address, Busy: s.meter.demand, Module: moduleID(s.module),
 			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.data.Bytes, Waiting: s.waiting(),
 			WaitingBytes: int64(s.mailBytes), RecordBytes: int64(s.account.Total()), WaitNanos: int64(s.expectedWait()),

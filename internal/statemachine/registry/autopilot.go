@@ -23,17 +23,15 @@ const (
 	defaultStagedBytes = 8 << 30
 )
 
-// The autopilot starts off. On, it cools a hot group with nobody watching: in one run of hot-group it moved 34 services, and
-// cleared the backlog 6 s after the overload began, though the p99 missed the target for relief (docs/performance.md). It is
-// off because it moves services that nobody asked to move, at times many for little gain (106 in one run). Turn it on, with
-// a budget and with the services pinned that must stay, if loads shift faster than an operator can follow. See
-// journal/choosing-moves.md.
+// The autopilot starts off. On, it cools an overloaded group within seconds, with nobody watching. It is off because it moves
+// services that nobody asked to move, and takes disk for the copies that it stages. Turn it on, with a budget and with the
+// services pinned that must stay, if loads shift faster than an operator can follow. See journal/an-autopilot-that-is-ready.md.
 func newAutopilot() *record.Autopilot {
 	return &record.Autopilot{View: &apiv1.Autopilot{
 		Hot:          0.75,
 		MovesPerHour: 1000,
 		BytesPerHour: 32 << 30,
-		CoolDown:     durationpb.New(5 * time.Second),
+		CoolDown:     durationpb.New(time.Second),
 		Rest:         durationpb.New(30 * time.Minute),
 	}}
 }
