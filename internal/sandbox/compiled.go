@@ -73,14 +73,18 @@ func buildArtifact(code []byte, initialise func(*compiled) (*instance, error)) (
 	}
 	defer runtime.KeepAlive(c)
 	defer p.Close()
-	a := &artifact{Code: native.SumOf(*fields.Code), Offsets: *fields.Offsets, ModuleBytes: len(code)}
+	machineCode, offsets, err := native.Compact(*fields.Code, *fields.Offsets)
+	if err != nil { // it only saves time
+		machineCode, offsets = bytes.Clone(*fields.Code), *fields.Offsets
+	}
+	a := &artifact{Code: native.SumOf(machineCode), Offsets: offsets, ModuleBytes: len(code)}
 	s := p.snapshot()
 	if from, to := extent(s.guest); to-from <= maxImage(len(code)) {
 		a.Snapshot, m.Data, m.Memory.Min = s.clone(), nil, uint32((rewrite.Base+s.Size)/wasm.PageSize)
 	}
 	a.setOutline(m)
 	_, err = compileOutline(a.Outline, &a.CompiledOutline)
-	return a, bytes.Clone(*fields.Code), err
+	return a, machineCode, err
 }
 
 // maxImage is the largest image that is kept for a module of some size. A few bytes of code can fill 64 MiB.

@@ -15,6 +15,9 @@ func (a added) addTo(m *wasm.Module, maxPages uint32) {
 		g := m.AddGlobal(wasm.Global{Type: wasm.I64, Mutable: true, Init: wasm.Code{}.I64(0)})
 		m.Exports = append(m.Exports, wasm.Export{Name: name, Kind: wasm.ExportGlobal, Index: g})
 	}
+	for range codeModelGlobals {
+		m.AddGlobal(wasm.Global{Type: wasm.I64, Mutable: true, Init: wasm.Code{}.I64(0)})
+	}
 	i32 := []wasm.Type{wasm.I32}
 	bulk := wasm.Signature{Params: []wasm.Type{wasm.I32, wasm.I32, wasm.I32}}
 	m.AddFunc(bulk, nil, a.bulk(wasm.MemoryCopy))

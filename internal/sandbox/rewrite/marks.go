@@ -41,7 +41,7 @@ func storedType(op wasm.Op) wasm.Type {
 
 // A sum says that the low 32 bits of a value are those of a local plus a constant.
 type sum struct {
-	local int // or constant, or unknown
+	local int // or constant, or unknown, or ofGlobal
 	plus  uint32
 }
 
@@ -51,6 +51,11 @@ const (
 
 	maxTracked = 16
 )
+
+// A global stands in a sum only on the operand stack, which is forgotten at whatever could change it.
+func ofGlobal(index uint32) int { return unknown - 1 - int(index) }
+func (s sum) isGlobal() bool    { return s.local < unknown }
+func (s sum) global() int       { return unknown - 1 - s.local }
 
 // A tracker follows addresses along code that no branch enters. Most stores go
 // to a frame or an object whose address is in a local, and only the first of them
@@ -70,7 +75,7 @@ func near(known []sum, address sum, offset uint32) bool {
 }
 
 func remember(known []sum, address sum) []sum {
-	if address.local == unknown {
+	if address.local == unknown || address.isGlobal() {
 		return known
 	}
 	return appendBounded(known, address)
@@ -94,7 +99,7 @@ func (t *tracker) follow(in wasm.Instruction) {
 	case (op == wasm.I32Sub || op == wasm.I64Sub) && t.peek(0).local == constant:
 		t.replace(2, sum{t.peek(1).local, t.peek(1).plus - t.peek(0).plus})
 	case op == wasm.GlobalGet:
-		t.replace(0, sum{local: unknown})
+		t.replace(0, sum{local: ofGlobal(in.Index)})
 	case op.IsLoad():
 		t.replace(1, sum{local: unknown})
 	case op.IsStore():

@@ -12,8 +12,8 @@ const (
 	Tags      = savedGlobals + 8*maxMutableGlobals
 	TagsBytes = 1 << (slotBits + tagShift)
 	slotBits  = 10
-	tagShift  = 2 // a tag has 4 bytes
-	lineShift = 6 // and a line 64
+	tagShift  = 1 // a tag has 2 bytes, and says in which 64 KiB the line is
+	lineShift = 6 // a line has 64
 	// Each 64 KiB is shifted among the slots by one of so many amounts. Large buffers are aligned alike, and a loop over two
 	// would otherwise miss at each byte. With more, the model could hold lines that a real cache can't hold together.
 	skews = 32
@@ -22,10 +22,10 @@ const (
 	priceMiss   = 200
 )
 
-// load emits a load. Before it comes a look-up in the model, unless its address is near that of an earlier load.
+// load emits a load. Before it comes a look-up in the model, unless its address is near an anchor or that of an earlier load.
 // The processor can begin such a load without waiting for another.
 func (f *function) load(in wasm.Instruction) {
-	if address := f.tracker.peek(0); !near(f.tracker.loaded, address, in.Index) {
+	if address := f.tracker.peek(0); !near(f.tracker.loaded, address, in.Index) && !f.anchored(address, in.Index) {
 		base := f.local(localAddress)
 		f.out = f.out.Op(wasm.LocalTee, base).Get(base)
 		if in.Index > reach {
@@ -41,12 +41,12 @@ func (f *function) load(in wasm.Instruction) {
 // lookUp takes an address from the stack, pays for it, and puts its line in the model.
 func (f *function) lookUp() {
 	tag, slot := f.scratch(wasm.I32), f.local(localAddress)
-	c := f.out.I32(lineShift).Op(wasm.I32ShrU).Op(wasm.LocalTee, tag)
-	c = c.I32(slotBits).Op(wasm.I32ShrU).I32(skews - 1).Op(wasm.I32And).I32(skews + 1).Op(wasm.I32Mul).Get(tag).Op(wasm.I32Add)
-	c = c.I32(1<<tagShift).Op(wasm.I32Mul).I32(TagsBytes-1).Op(wasm.I32And).Op(wasm.LocalSet, slot)
+	c := f.out.Op(wasm.LocalTee, slot).I32(lineShift+slotBits).Op(wasm.I32ShrU).Op(wasm.LocalTee, tag)
+	c = c.I32(skews - 1).Op(wasm.I32And).I32((skews + 1) << tagShift).Op(wasm.I32Mul)
+	c = c.Get(slot).I32(lineShift-tagShift).Op(wasm.I32ShrU).Op(wasm.I32Add).I32(TagsBytes-1<<tagShift).Op(wasm.I32And).Op(wasm.LocalSet, slot)
 	c = c.Op(wasm.GlobalGet, f.fuel).I64(0).I64(priceMiss)
-	c = c.Get(slot).Access(wasm.I32Load, Tags).Get(tag).Op(wasm.I32Eq).Op(wasm.Select).Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel)
-	f.out = c.Get(slot).Get(tag).Access(wasm.I32Store, Tags)
+	c = c.Get(slot).Access(wasm.I32Load16U, Tags).Get(tag).Op(wasm.I32Eq).Op(wasm.Select).Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel)
+	f.out = c.Get(slot).Get(tag).Access(wasm.I32Store16, Tags)
 	f.pay(priceLookUp)
 	f.size.values += 2
 }
@@ -54,12 +54,12 @@ func (f *function) lookUp() {
 // Code misses the cache too: megabytes of it run thirty times as slowly as a small loop. So the module also keeps a model of a
 // cache of whole functions, which leave it in the order that they came. A function's size is about the price of all its stretches.
 // A clock advances by the size of each that is fetched, and each has a stamp of when that was. Filling the cache once is free,
-// since every message must.
+// since every message must. Most handlers end before that, so the model begins only once a run has used unmodelledFuel.
 const (
-	codeClock     = Tags + TagsBytes
-	codeFreeUntil = codeClock + 8
-	codeStamps    = codeFreeUntil + 8
-	codeEnd       = codeStamps + 8*wasm.MaxFuncs
+	unmodelledFuel = 50_000
+
+	codeStamps = Tags + TagsBytes
+	codeEnd    = codeStamps + 8*wasm.MaxFuncs
 
 	codeCache     = 512 << 10
 	sizeOfStretch = 10 // beside its price: a jump may land there
@@ -70,22 +70,31 @@ const (
 	leastSize = 768
 )
 
+// A codeModel has the indices of the model's globals.
+type codeModel struct {
+	clock, freeUntil uint32
+	below            uint32 // the model runs while the fuel is less
+}
+
+const codeModelGlobals = 3
+
 // emptyCodeCache appends what begins a message. Until the first, the clock stands still and nothing is fetched.
-func emptyCodeCache(c wasm.Code) wasm.Code {
-	c = c.I32(0).I32(0).Access(wasm.I64Load, codeClock).I64(codeCache+1).Op(wasm.I64Add).Access(wasm.I64Store, codeClock)
-	return c.I32(0).I32(0).Access(wasm.I64Load, codeClock).I64(codeCache).Op(wasm.I64Add).Access(wasm.I64Store, codeFreeUntil)
+func (a added) emptyCodeCache(c wasm.Code) wasm.Code {
+	c = c.Op(wasm.GlobalGet, a.fuel).I64(unmodelledFuel).Op(wasm.I64Sub).Op(wasm.GlobalSet, a.code.below)
+	c = c.Op(wasm.GlobalGet, a.code.clock).I64(codeCache+1).Op(wasm.I64Add).Op(wasm.GlobalSet, a.code.clock)
+	return c.Op(wasm.GlobalGet, a.code.clock).I64(codeCache).Op(wasm.I64Add).Op(wasm.GlobalSet, a.code.freeUntil)
 }
 
 // fetch emits the look-up of the function, which is the module's nth.
 func (f *function) fetch(nth int) (size wasm.Blank) {
-	stamp, own := uint32(codeStamps+8*nth), f.scratch(wasm.I64)
-	clock := func(c wasm.Code) wasm.Code { return c.I32(0).Access(wasm.I64Load, codeClock) }
-	c := clock(f.out.I64(codeCache)).I32(0).Access(wasm.I64Load, stamp).Op(wasm.I64Sub).Op(wasm.I64LtS).Op(wasm.If)
-	c, size = clock(c.I32(0)).I64Blank()
-	c = c.Op(wasm.LocalTee, own).Op(wasm.I64Add).Access(wasm.I64Store, codeClock)
-	c = clock(c.I32(0)).Access(wasm.I64Store, stamp)
+	stamp, own, zero, clock := uint32(codeStamps+8*nth), f.scratch(wasm.I64), f.scratch(wasm.I32), f.code.clock
+	c := f.out.Op(wasm.GlobalGet, f.fuel).Op(wasm.GlobalGet, f.code.below).Op(wasm.I64LtS).Op(wasm.If)
+	c = c.I64(codeCache).Op(wasm.GlobalGet, clock).Get(zero).Access(wasm.I64Load, stamp).Op(wasm.I64Sub).Op(wasm.I64LtS).Op(wasm.If)
+	c, size = c.Op(wasm.GlobalGet, clock).I64Blank()
+	c = c.Op(wasm.LocalTee, own).Op(wasm.I64Add).Op(wasm.GlobalSet, clock)
+	c = c.Get(zero).Op(wasm.GlobalGet, clock).Access(wasm.I64Store, stamp)
 	c = c.Op(wasm.GlobalGet, f.fuel).Get(own).I64(priceFetch).Op(wasm.I64Mul).I64(0)
-	c = clock(c.I32(0).Access(wasm.I64Load, codeFreeUntil)).Op(wasm.I64LtS).Op(wasm.Select)
-	f.out = c.Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel).Op(wasm.End)
+	c = c.Op(wasm.GlobalGet, f.code.freeUntil).Op(wasm.GlobalGet, clock).Op(wasm.I64LtS).Op(wasm.Select)
+	f.out = c.Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel).Op(wasm.End).Op(wasm.End)
 	return size
 }

@@ -62,6 +62,7 @@ const (
 // added holds the indices of what the rewritten code refers to.
 type added struct {
 	fuel, stack      uint32 // globals
+	code             codeModel
 	copy, fill, grow uint32 // functions
 }
 
@@ -85,13 +86,13 @@ func Module(m *wasm.Module, entry string) error {
 	}
 	// Until the bodies are done, m must have nothing that the guest may not name.
 	globals, funcs := uint32(len(m.Globals)), m.NumFuncs()
-	a := added{fuel: globals, stack: globals + 1, copy: funcs, fill: funcs + 1, grow: funcs + 2}
+	a := added{fuel: globals, stack: globals + 1, code: codeModel{globals + 2, globals + 3, globals + 4}, copy: funcs, fill: funcs + 1, grow: funcs + 2}
 	if err := rewriteBodies(m, a); err != nil {
 		return err
 	}
 	maxPages := min(m.Memory.Max, MaxMemory/wasm.PageSize) + basePages
 	a.addTo(m, maxPages)
-	if err := wrapEntry(m, entry, emptyCodeCache(restore).I64(MaxStack).Op(wasm.GlobalSet, a.stack)); err != nil {
+	if err := wrapEntry(m, entry, a.emptyCodeCache(restore).I64(MaxStack).Op(wasm.GlobalSet, a.stack)); err != nil {
 		return err
 	}
 	m.Exports = append(m.Exports, wasm.Export{Name: Save, Index: m.AddFunc(wasm.Signature{}, nil, save)})
@@ -114,8 +115,9 @@ func rewriteBodies(m *wasm.Module, a added) error {
 			mutableGlobals++
 		}
 	}
+	anchors := findAnchors(m)
 	for i, f := range m.Funcs {
-		rewritten, size, err := rewriteFunc(m, a, mutableGlobals, i, f)
+		rewritten, size, err := rewriteFunc(m, a, anchors, mutableGlobals, i, f)
 		if err == nil {
 			err = total.spend(size)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
 
+	"meridian/internal/sandbox/native"
 	"meridian/internal/sandbox/wasm"
 )
 
@@ -25,11 +27,36 @@ func instantiate(t *testing.T, config wazero.RuntimeConfig, code []byte) api.Mod
 	t.Helper()
 	r := wazero.NewRuntimeWithConfig(t.Context(), config)
 	t.Cleanup(func() { r.Close(context.Background()) })
-	m, err := r.Instantiate(t.Context(), code)
+	m, free, err := instantiateCompacted(r, code)
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(free)
 	return m
+}
+
+// instantiateCompacted runs a compiler's code as the sandbox does, but fails where that would fall back on the original.
+func instantiateCompacted(r wazero.Runtime, code []byte) (m api.Module, free func(), err error) {
+	compiled, err := r.CompileModule(context.Background(), code)
+	if err != nil {
+		return nil, nil, err
+	}
+	free = func() {}
+	if fields, err := native.FieldsOf(compiled); err == nil && runtime.GOARCH == "amd64" { // the interpreter has none
+		compacted, offsets, err := native.Compact(*fields.Code, *fields.Offsets)
+		if err != nil {
+			return nil, nil, err
+		}
+		mapped, err := native.Copy(bytes.NewReader(compacted), native.SumOf(compacted))
+		if err != nil {
+			return nil, nil, err
+		}
+		free = fields.Replace(mapped, offsets)
+	}
+	if m, err = r.InstantiateModule(context.Background(), compiled, wazero.NewModuleConfig()); err != nil {
+		free()
+	}
+	return m, free, err
 }
 
 // rewritten returns an instance of the rewritten code, with plenty of fuel.
