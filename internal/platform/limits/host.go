@@ -25,13 +25,16 @@ type Host struct {
 	// MaxSavedBytes is how many bytes of outcomes it keeps for clients. Further calls are refused. Replies that were put
 	// off may take as much again, and all of it has to be copied when the service moves.
 	MaxSavedBytes DiskBytes `default:"128MiB" draw:"1B.."`
-	// ShelfBytes is how much it keeps on disk of outcomes that have had their time, and again of the marks of idle sessions. With
+	// HistoryBytes is how much it keeps on disk of outcomes that have had their time, and again of the marks of idle sessions. With
 	// more than this in copies of the outcomes that it has sent to services, it asks those which they lack.
-	ShelfBytes DiskBytes `default:"16MiB" draw:"1B.."`
+	HistoryBytes DiskBytes `default:"16MiB" draw:"1B.."`
 	// StampSpans is in how many spans it keeps the stamps that it has seen, and again those whose marks had no room.
 	StampSpans Count `default:"24" draw:"1.."`
-	// GivenOutcomes is at how many copies for one caller it asks too. An inquiry reads them all.
-	GivenOutcomes Count `default:"16384" draw:"1.."`
+	// RetainedOutcomes is at how many copies for one caller it asks too. An inquiry reads them all.
+	RetainedOutcomes Count `default:"16384" draw:"1.."`
+	// InlineOutcomesBytes is how much of those copies may be in their caller's record. A move sends that whole record with each
+	// entry that changes it.
+	InlineOutcomesBytes Bytes `default:"1KiB" draw:"1B.."`
 	// ReceivedSearch is how many of its earlier calls it looks at, with each new one, to tell the callee which copies may go.
 	ReceivedSearch Count `default:"64" draw:"1.."`
 	// MaxHeldAttempts is how many attempts at one client's call it holds while it waits for a lower number.

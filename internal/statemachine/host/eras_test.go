@@ -44,7 +44,7 @@ func TestFreshCallsAreServedWhenTheTrueTimeReachesForgottenStamps(t *testing.T) 
 
 // The wall time goes back in the very moment in which the session is forgotten, so only its era can stop the resend.
 func TestAnEraIsStaleByTheTimeThatItsSessionIsForgotten(t *testing.T) {
-	lower(t, &defaults.Host.ShelfBytes, 1)
+	lower(t, &defaults.Host.HistoryBytes, 1)
 	g := newBench(t)
 	g.setWall(0)
 	c := g.freshCall(2, g.expectStatus(g.freshCall(1, 0), grid.Replied))
@@ -65,7 +65,7 @@ func TestACallDoesNotRunBeforeItsEra(t *testing.T) {
 }
 
 func TestACallThatHasExpiredStaysSoThoughItsEraIsRecent(t *testing.T) {
-	lower(t, &defaults.Host.ShelfBytes, 1)
+	lower(t, &defaults.Host.HistoryBytes, 1)
 	g := newBench(t)
 	c := g.freshCall(2, g.expectStatus(g.freshCall(1, 0), grid.Replied))
 	g.setWall(time.Hour)

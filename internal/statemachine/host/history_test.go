@@ -42,7 +42,7 @@ func (g *bench) expectShelvesCounted() {
 }
 
 func TestAnUnacknowledgedOutcomeStaysUntilItsRoomIsNeeded(t *testing.T) {
-	lower(t, &defaults.Host.ShelfBytes, 100<<10)
+	lower(t, &defaults.Host.HistoryBytes, 100<<10)
 	g, runs := newBench(t), 0
 	g.handler = func(h sandbox.Host, _ *sandbox.Message) error { runs++; return h.Reply(make([]byte, 30<<10)) }
 	var stamps []grid.Time
@@ -126,7 +126,7 @@ func TestStampsFromTheFutureStopOnlyTheirOwnSessions(t *testing.T) {
 
 func TestNoCallRunsAgainOnceItsMarkHasGone(t *testing.T) {
 	for _, deleted := range []bool{false, true} {
-		lower(t, &defaults.Host.ShelfBytes, 500)
+		lower(t, &defaults.Host.HistoryBytes, 500)
 		g := newBench(t)
 		g.setWall(0)
 		first := g.now
@@ -197,7 +197,7 @@ func TestAnOldCallBehindOneThatHasExpiredIsToldOfTheGapOnce(t *testing.T) {
 	g.expect(first(4), "4 expired")
 
 	// A call that has run is never told of a gap, though its session has been forgotten.
-	lower(t, &defaults.Host.ShelfBytes, 1)
+	lower(t, &defaults.Host.HistoryBytes, 1)
 	g.passSeconds(2 * grid.SessionTTL)
 	g.expect(g.host.rows[a].service.sessions.Len(), "0")
 	g.expect(first(2), "2 expired")

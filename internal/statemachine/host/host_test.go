@@ -259,7 +259,7 @@ func TestAFailedHandlerLeavesNoEffect(t *testing.T) {
 }
 
 func TestAResendIsAnsweredFromItsRecordUntilThatExpires(t *testing.T) {
-	lower(t, &defaults.Host.ShelfBytes, 1) // see shelf_test.go for a service with room
+	lower(t, &defaults.Host.HistoryBytes, 1) // see shelf_test.go for a service with room
 	g := newBench(t)
 	first := g.now
 	g.client(1, first, "set")

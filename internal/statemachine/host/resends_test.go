@@ -27,7 +27,7 @@ func TestRandomResendsRunOnceAndGetOnlyTheirOwnOutcomes(t *testing.T) {
 }
 
 func resendAtRandom(t *testing.T, random *rand.Rand) {
-	lower(t, &defaults.Host.ShelfBytes, 1<<random.IntN(14))
+	lower(t, &defaults.Host.HistoryBytes, 1<<random.IntN(14))
 	g, ahead := newBench(t), time.Duration(0)
 	g.now = g.now.Add(1000 * time.Hour)
 	g.setWall(0)

@@ -14,6 +14,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/calls"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/diskspace"
@@ -30,19 +31,28 @@ func (g *bench) copies(callee, caller grid.ServiceID) (n int) {
 	return n
 }
 
+// expectRetained counts a's copies after a restart. Each must be in its caller's record, or in a pair that is counted.
 func (g *bench) expectRetained(copies int64) {
 	g.t.Helper()
 	g.restart()
-	s, sum := g.host.rows[a].service, store.Sum{}
+	s, found := g.host.rows[a].service, 0
+	for caller := range s.incoming.Callers {
+		found += g.copies(a, caller)
+	}
+	var stored, listed store.Sum
 	g.store.Scan(s.space, []byte{record.TagRetained}, []byte{record.TagRetained + 1}, func(key, value []byte) bool {
-		sum = sum.Plus(store.SumOf(key, value))
+		stored = stored.Plus(store.SumOf(key, value))
 		return true
 	})
-	g.expect(fmt.Sprint(sum.Keys, sum.Bytes), fmt.Sprint(copies, s.retainedBytes))
+	s.incoming.ScanStored(nil, func(key, value []byte) bool {
+		listed = listed.Plus(store.SumOf(key, value))
+		return true
+	})
+	g.expect(fmt.Sprint(found, stored, stored.Bytes), fmt.Sprint(copies, listed, s.retainedBytes))
 }
 
 func TestACalleeKeepsAnOutcomeUntilItsCallerHasIt(t *testing.T) {
-	lower(t, &defaults.Host.GivenOutcomes, 3)
+	lower(t, &defaults.Host.RetainedOutcomes, 3)
 	g := newBench(t)
 	g.stream(1, callHaving(1, 0), callHaving(2, 0), callHaving(3, 1))
 	g.expectRetained(2)
@@ -65,8 +75,8 @@ func TestACalleeKeepsAnOutcomeUntilItsCallerHasIt(t *testing.T) {
 
 // The first call stays unanswered, so no later one says that its caller has had anything. One outcome never arrives.
 func TestCopiesAreDroppedOnlyOnTheirCallersWord(t *testing.T) {
-	lower(t, &defaults.Host.GivenOutcomes, 20)
-	lower(t, &defaults.Host.ShelfBytes, 1000)
+	lower(t, &defaults.Host.RetainedOutcomes, 20)
+	lower(t, &defaults.Host.HistoryBytes, 1000)
 	g := newBench(t)
 	g.stream(1, call(a, 1, 0, "defer"))
 	answer := func(place, latest uint64) {
@@ -89,7 +99,7 @@ func TestCopiesAreDroppedOnlyOnTheirCallersWord(t *testing.T) {
 
 // Both ends are here, and there are more copies than one step drops.
 func TestACallerSaysWhichOutcomesItLacks(t *testing.T) {
-	lower(t, &defaults.Host.GivenOutcomes, 5000)
+	lower(t, &defaults.Host.RetainedOutcomes, 5000)
 	g := newBench(t)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
 		switch {
@@ -113,7 +123,7 @@ func TestACallerSaysWhichOutcomesItLacks(t *testing.T) {
 
 // Many callers that each have one would otherwise fill the disks until they are asked for their consent.
 func TestACalleeAsksAtOnceAboutALargeCopyThatHasNoRoom(t *testing.T) {
-	lower(t, &defaults.Host.ShelfBytes, 1)
+	lower(t, &defaults.Host.HistoryBytes, 1)
 	g := newBench(t)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 		if m.Self == "a" {
@@ -395,11 +405,12 @@ func TestSmallCallsOnFullDisksDoNotRewriteTheCopiesThatTheirCallerLacks(t *testi
 
 // Answers come late, twice and out of order, and take many steps. The callee restarts between those, and its disks fill and empty.
 func TestNoAnswerAboutCopiesLosesOrDoublesOneThatIsNeeded(t *testing.T) {
-	lower(t, &defaults.Host.GivenOutcomes, 3)
+	lower(t, &defaults.Host.RetainedOutcomes, 3)
 	work := defaults.Host.TaskWork.Get()
 	t.Cleanup(func() { defaults.Host.TaskWork.Set(work) })
 	defaults.Host.TaskWork.Set(time.Microsecond)
 	for seed := range uint64(10) {
+		lower(t, &defaults.Host.InlineOutcomesBytes, 1<<(seed%3*5))
 		g, rng := newBench(t), rand.New(rand.NewPCG(seed, 0))
 		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 			return h.Reply(append(make([]byte, rng.IntN(2)*rng.IntN(20<<10)), m.Body...))
@@ -459,4 +470,39 @@ func TestNoAnswerAboutCopiesLosesOrDoublesOneThatIsNeeded(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The callers never say that they have had an outcome, until the end.
+func TestSmallCopiesStayInTheirCallersRecordsWhileThereIsMemoryForThem(t *testing.T) {
+	const callers, each, size = 200, 12, 100
+	g := newBench(t)
+	g.farIsUp = true
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error { return h.Reply(append(make([]byte, size), m.Body...)) }
+	send := func(from grid.ServiceID, n, received uint64) {
+		g.stream(1, (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: from, Number: n, After: n - 1, Received: received, Body: []byte{byte(n)}}).Append(nil))
+	}
+	for from := far; from < far+callers; from++ {
+		g.rows(&control.Row{Service: uint32(from), Address: fmt.Sprint("caller", from), Owner: 1, Epoch: 1})
+		for n := range uint64(each) {
+			if send(from, n+1, 0); from == far && n < each/2 {
+				g.expect(g.host.rows[a].service.retainedBytes, "0")
+			}
+		}
+	}
+	g.expectRetained(callers * each)
+	s, inline := g.host.rows[a].service, 0
+	g.store.Scan(s.space, []byte{record.TagCaller}, []byte{record.TagCaller + 1}, func(_, value []byte) bool {
+		g.atMost("bytes of one caller's record", len(value), defaults.Host.InlineOutcomesBytes.Get()+budgets.PeerBytes)
+		inline += len(value) / size * size
+		return true
+	})
+	g.atMost("bytes of copies in memory", inline, defaults.Host.ReserveBytes.Get()+callers*budgets.PeerBytes)
+
+	g.sent = nil
+	g.stream(1, inquiry(1, each))
+	g.expect(fmt.Sprint(g.sent[0].Body[size:], g.sent[1].Body[size:]), "[1] [12]")
+	for from := far; from < far+callers; from++ {
+		send(from, each+1, each-1)
+	}
+	g.expectRetained(callers * 2)
 }

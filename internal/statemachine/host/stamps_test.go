@@ -14,7 +14,7 @@ import (
 // overflowAhead has a service with no room for marks called once a day, and then for an hour in which all clocks are three hours
 // ahead. One session spans the jump, and half have eras. It returns a function that sends all those calls again.
 func overflowAhead(t *testing.T) (g *bench, resendAll func()) {
-	lower(t, &defaults.Host.ShelfBytes, 1)
+	lower(t, &defaults.Host.HistoryBytes, 1)
 	g = newBench(t)
 	var calls [][]byte
 	send := func(session, number uint64, ahead time.Duration) {

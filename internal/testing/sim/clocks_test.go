@@ -316,7 +316,7 @@ func resendAfterClocksWentBack(t *testing.T, shape setup, want code.Code) {
 }
 
 func withShelves(bytes int64, shape setup) setup {
-	shape.limits = func(l *limits.Set) { l.Host.ShelfBytes.Set(bytes) }
+	shape.limits = func(l *limits.Set) { l.Host.HistoryBytes.Set(bytes) }
 	return shape
 }
 

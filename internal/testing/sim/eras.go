@@ -29,7 +29,7 @@ func (s *simulation) takeEra(c *call, said router.Outcome) router.Outcome {
 // forgetSoon has services soon keep nothing of a session but its stamps.
 func (s *simulation) forgetSoon() {
 	values := s.setup.drawn.values
-	values["Host.ShelfBytes"], values["Machine.SettlingTime"] = 1, int64(time.Second)
+	values["Host.HistoryBytes"], values["Machine.SettlingTime"] = 1, int64(time.Second)
 	values["Client.OutcomeTTL"], values["Client.SessionTTL"] = int64(time.Minute), int64(s.Between(5*time.Second, time.Minute))
 	delete(values, "Client.MaxStampLead")
 	s.keepRoomForRecords()

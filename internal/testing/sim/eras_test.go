@@ -11,7 +11,7 @@ import (
 
 func TestOnlyCallsWithErasAreServedAmongForgottenStamps(t *testing.T) {
 	shape := calm(2, 3)
-	shape.drawn.values = map[string]int64{"Host.ShelfBytes": 1}
+	shape.drawn.values = map[string]int64{"Host.HistoryBytes": 1}
 	shape.wide = new(widening) // whose gateways can say that an attempt has not run, as real ones can
 	scenario(t, shape, func(s *simulation) {
 		c := s.deployOn(0)[0]

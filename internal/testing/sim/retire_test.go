@@ -61,7 +61,7 @@ func withNoCopies() setup {
 	shape := calm(3, 3)
 	shape.limits = func(l *limits.Set) {
 		l.Move.HeldCopyBytes.Set(1)
-		l.Host.ShelfBytes.Set(1)
+		l.Host.HistoryBytes.Set(1)
 	}
 	return shape
 }

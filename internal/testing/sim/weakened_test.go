@@ -103,7 +103,7 @@ func TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock(t *testing.T) {
 	shape := calm(1, 3)
 	shape.limits = func(l *limits.Set) {
 		l.Host.RecordBytes.Set(1)
-		l.Host.ShelfBytes.Set(1)
+		l.Host.HistoryBytes.Set(1)
 	}
 	scenario(t, shape, func(s *simulation) {
 		c := s.deployOn(0)[0]

@@ -63,10 +63,10 @@ func (l *Ledger) HistoryBytes() int64 {
 	if l.Pools.Disk.Low() {
 		return l.LeastHistoryBytes()
 	}
-	return l.Limits.ShelfBytes.Get()
+	return l.Limits.HistoryBytes.Get()
 }
 
 // LeastHistoryBytes is HistoryBytes on disks that are nearly full.
 func (l *Ledger) LeastHistoryBytes() int64 {
-	return min(l.Limits.ShelfBytes.Get(), int64(l.Limits.ReserveBytes.Get()))
+	return min(l.Limits.HistoryBytes.Get(), int64(l.Limits.ReserveBytes.Get()))
 }

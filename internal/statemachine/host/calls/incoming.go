@@ -30,7 +30,11 @@ func (c caller) AppendValue(b []byte) []byte {
 }
 
 func readCaller(r *wire.Reader) caller {
-	return caller{r.Uint(), grid.Time(r.Uint()), r.Bool(), retained{first: r.Uint(), next: r.Uint(), asked: r.Uint(), inline: append([]byte(nil), r.Rest()...)}}
+	c := caller{r.Uint(), grid.Time(r.Uint()), r.Bool(), retained{first: r.Uint(), next: r.Uint(), asked: r.Uint(), inline: append([]byte(nil), r.Rest()...)}}
+	for copies := wire.Read(c.inline); copies.More(); c.inlineCount++ {
+		_, _, _ = copies.Uint(), copies.Uint(), copies.Bytes()
+	}
+	return c
 }
 
 // Incoming is what one service remembers of the services that call it: the order of their calls, and the outcomes that they may lack.

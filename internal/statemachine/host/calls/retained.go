@@ -28,6 +28,7 @@ type retained struct {
 	// The places of those in the store, mostly in the order in which they were sent. The caller has been asked about those before the third.
 	first, next, asked uint64
 	inline             []byte // of each: the call's number, the status, and the body behind its length
+	inlineCount        int
 }
 
 // LeastToAsk is how many new copies of small outcomes are worth a question, unless they lie in the disks' reserve.
@@ -41,6 +42,7 @@ func (in *Incoming) Retain(to grid.ServiceID, number uint64, status grid.Status,
 	c := in.callers.Edit(callerKey(to))
 	if size := len(c.inline); in.fitsInline(c, len(body)) {
 		in.setInline(c, wire.Bytes(wire.Uint(wire.Uint(c.inline, number), status), body))
+		c.inlineCount++
 		in.account.Written += int64(len(c.inline) - size)
 	} else {
 		in.store(to, c.next, append(wire.Uint(wire.Uint(in.space.Value[:0], number), status), body...))
@@ -54,10 +56,11 @@ func (in *Incoming) inlineAllowance() int {
 	return in.account.Pools.Records.Reserve + in.account.Held(budgets.Callers)
 }
 
-// fitsInline is false on full disks, where each copy should go as soon as its caller can be asked.
+// fitsInline is false wherever the caller should soon be asked, since only stored copies bring a question: when it has many, and on full disks.
 func (in *Incoming) fitsInline(c *caller, bytes int) bool {
-	return false && !in.account.Limits.HeldOutcomeBytes.Reached(len(c.inline)+bytes+1) && in.inlineBytes+bytes < in.inlineAllowance() &&
-		in.account.DiskAllows(diskspace.Growth)
+	l := in.account.Limits
+	return !l.InlineOutcomesBytes.Reached(len(c.inline)+bytes+1) && c.inlineCount*LeastToAsk < l.RetainedOutcomes.Get() &&
+		in.inlineBytes+bytes < in.inlineAllowance() && in.account.DiskAllows(diskspace.Growth)
 }
 
 func (in *Incoming) setInline(c *caller, inline []byte) {
@@ -69,10 +72,12 @@ func (in *Incoming) setInline(c *caller, inline []byte) {
 // keepInline drops the inline copies that are not needed.
 func (in *Incoming) keepInline(c *caller, needed func(number uint64) bool) {
 	left := c.inline[:0]
+	c.inlineCount = 0
 	for r := wire.Read(c.inline); r.More(); {
 		in.account.Charge(budgets.ReviewWork, 0)
 		if number, status, body := r.Uint(), r.Uint(), r.Bytes(); needed(number) {
 			left = wire.Bytes(wire.Uint(wire.Uint(left, number), status), body)
+			c.inlineCount++
 		}
 	}
 	in.setInline(c, left)
@@ -82,6 +87,7 @@ func (in *Incoming) keepInline(c *caller, needed func(number uint64) bool) {
 func (in *Incoming) confirm(from grid.ServiceID, c *caller, upTo uint64) {
 	if upTo >= c.lastRun {
 		in.setInline(c, c.inline[:0])
+		c.inlineCount = 0
 	} else if oldest := wire.Read(c.inline); oldest.More() && oldest.Uint() <= upTo {
 		in.keepInline(c, func(number uint64) bool { return number > upTo })
 	}
@@ -98,7 +104,7 @@ func (in *Incoming) confirm(from grid.ServiceID, c *caller, upTo uint64) {
 func (in *Incoming) ask(c *caller, lastBytes int) uint64 {
 	a, copies, unasked := in.account, c.next-c.first, c.next-max(c.first, c.asked)
 	worth := unasked >= max(1, copies/2) && (unasked >= LeastToAsk || lastBytes > a.Limits.SmallReplyBytes.Get() || !a.DiskAllows(diskspace.Growth))
-	if !worth || !a.Limits.GivenOutcomes.Reached(int(copies)) && *in.storedBytes <= a.HistoryBytes() {
+	if !worth || !a.Limits.RetainedOutcomes.Reached(int(copies)+c.inlineCount) && *in.storedBytes <= a.HistoryBytes() {
 		return 0
 	}
 	c.asked = c.next
@@ -152,19 +158,24 @@ func (in *Incoming) TakeLacks(m *grid.Message) (done bool, ask uint64) {
 	return true, in.ask(c, 0) // no further outcome may come to ask about the rest
 }
 
-// EachRetained visits the copies for a caller. A body is valid only during its visit.
+// EachRetained visits the copies for a caller, mostly in the order of their calls. A body is valid only during its visit.
 func (in *Incoming) EachRetained(from grid.ServiceID, visit func(number uint64, status grid.Status, body []byte)) {
 	c, _ := in.callers.Get(callerKey(from))
-	for r := wire.Read(c.inline); r.More(); {
-		in.account.Charge(budgets.ReviewWork, 0)
-		visit(r.Uint(), grid.Status(r.Uint()), r.Bytes())
+	inline := wire.Read(c.inline)
+	visitInline := func(upTo uint64) {
+		for next := inline; next.More() && next.Uint() <= upTo; next = inline {
+			in.account.Charge(budgets.ReviewWork, 0)
+			visit(inline.Uint(), grid.Status(inline.Uint()), inline.Bytes())
+		}
 	}
 	for place := c.first; place < c.next; place++ {
 		value := in.load(from, place)
 		in.account.Charge(budgets.OutcomeWork, len(value)*budgets.ReadByteWork)
+		visitInline(numberOf(value))
 		r := wire.Read(value)
 		visit(r.Uint(), grid.Status(r.Uint()), r.Rest())
 	}
+	visitInline(^uint64(0))
 }
 
 // A stored copy is the call's number, the status and the body.

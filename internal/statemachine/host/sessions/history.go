@@ -159,7 +159,7 @@ func (t *Table) overfull(f *History) bool {
 	if f.Bytes <= t.account.HistoryBytes() {
 		return false
 	}
-	t.account.Limits.ShelfBytes.Use()
+	t.account.Limits.HistoryBytes.Use()
 	return f != &t.head.Watermarks || t.ttl.OutcomeTTL.Exceeded(t.env.Wall().Sub(f.oldest))
 }
 
