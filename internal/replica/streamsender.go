@@ -29,8 +29,7 @@ type streamSender struct {
 	links [grid.Registry + 1]*link
 	all   []*link
 
-	dirty     []*link       // with slices to send
-	pause     time.Duration // after the last round
+	dirty     []*link // with slices to send
 	rounds    pacing.Rounds
 	sendTimer bool
 	ackTimer  bool
@@ -148,7 +147,6 @@ func (c *streamSender) sendDirty() {
 		})
 		return
 	}
-	c.pause = c.rounds.Pause(len(c.dirty))
 	c.rounds.Begin(now, len(c.dirty))
 	for _, k := range c.dirty {
 		k.dirty = false

@@ -88,6 +88,8 @@ type Host struct {
 	// those of callers with over StreamShareBytes unanswered are. Large replies wait from twice that backlog. In a large grid
 	// calls are refused sooner, so that what all groups hold for one fits in its WaitingBytes.
 	BacklogBytes Bytes `default:"32MiB" draw:"1B.."`
+	// CreditTTL is for how long after a group's last acknowledgement calls to it are not refused sooner for the size of the grid.
+	CreditTTL Duration `default:"250ms" draw:"1us.."`
 	// RoomInterval is how often a service looks whether the replies of the calls that it has set aside have room.
 	RoomInterval Duration `default:"50ms" draw:"5ms.."`
 	// SmallReplyBytes is the size of a reply that doesn't wait for room, and is not refused for a full disk.

@@ -1,4 +1,4 @@
-// Package pacing decides when a leader makes its next entry.
+// Package pacing decides when a leader makes its next entry, and how often and how much it sends to other groups (streams.go).
 //
 // An entry costs every replica packets, wake-ups and a flush, as much as dozens of calls do. So while inputs overlap, entries
 // keep a gap, for half of which a call waits. The gap is the largest of:

@@ -1,5 +1,3 @@
-// Package pacing decides how often, and how much, a leader sends to other groups. It has no clock: its callers pass the time.
-// journal/pacing-streams.md has the measurements.
 package pacing
 
 import "time"
@@ -17,6 +15,7 @@ const (
 
 // Rounds spaces the rounds in which a leader sends a frame to each peer that has slices waiting. A leader with few peers, or
 // with cheap packets, sends after every entry. One with many batches more, and doesn't spend its core on packets.
+// It has no clock. journal/pacing-streams.md has the figures.
 type Rounds struct {
 	least time.Duration
 	cost  time.Duration // about the median of the samples, so a send that was interrupted counts for little

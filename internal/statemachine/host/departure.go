@@ -482,7 +482,7 @@ func (h *Host) depart(s *service) {
 	}
 	h.env.Note("source left")
 	d, r := s.leaving, &h.rows[s.id]
-	r.service = nil
+	h.setService(s.id, nil)
 	h.disown(s)
 	h.dropOriginals(d)
 	forward := func(message []byte) {

@@ -62,6 +62,7 @@ type Host struct {
 	rows    []row // by ServiceID
 	ids     map[string]grid.ServiceID
 	owned   map[grid.GroupID]int // how many of the rows each group has, if any
+	own     []grid.ServiceID     // of the rows that have a service here, in order
 	living  int                  // services that run here and have not been deleted
 	tenants tenants
 	parked  map[grid.ServiceID]parked // by the row that they wait for

@@ -234,11 +234,27 @@ func (h *Host) loadRows() {
 	})
 }
 
-// services yields those that this group owns, in order.
+// setService gives a row its service, or with nil takes that away.
+func (h *Host) setService(id grid.ServiceID, s *service) {
+	h.rows[id].service = s
+	if i, listed := slices.BinarySearch(h.own, id); s != nil && !listed {
+		h.own = slices.Insert(h.own, i, id)
+	} else if s == nil && listed {
+		h.own = slices.Delete(h.own, i, i+1)
+	}
+}
+
+// services yields those that this group owns, in order. Some may come or go meanwhile.
 func (h *Host) services(yield func(*service) bool) {
-	for i := range h.rows {
-		if s := h.rows[i].service; s != nil && !yield(s) {
+	for i := 0; i < len(h.own); {
+		id := h.own[i]
+		if !yield(h.rows[id].service) {
 			return
+		}
+		if i < len(h.own) && h.own[i] == id {
+			i++
+		} else {
+			i, _ = slices.BinarySearch(h.own, id+1)
 		}
 	}
 }

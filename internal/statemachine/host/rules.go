@@ -121,10 +121,10 @@ func (w *shard) streamFull(to grid.GroupID, sent, unanswered int) bool {
 
 // hasItsPart reports whether this group holds as much for another, with what the running handler has sent, as all may.
 // If that one is down, it gets what they all hold at once when it is back, and should have memory for that. So they divide
-// a little less than its pool lends.
+// a little less than its pool lends. Each of its acknowledgements is credit: it lifts this bound for CreditTTL.
 func (w *shard) hasItsPart(to grid.GroupID, sent int) bool {
 	part, held := w.limits.WaitingBytes.Get()/8*5/max(1, len(w.host.owned)-1), w.env.Streams.Backlog(to)
-	if to == w.env.Group || held+sent <= part {
+	if to == w.env.Group || held+sent <= part || w.limits.CreditTTL.Undercut(w.env.Streams.SinceAck(to)) {
 		return false
 	}
 	staged := w.executor.Staged().Calls

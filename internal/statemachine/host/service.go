@@ -160,7 +160,7 @@ func (h *Host) newService(id grid.ServiceID, space store.SpaceID) *service {
 
 // adopt makes s the copy that runs here.
 func (h *Host) adopt(s *service) {
-	h.rows[s.id].service = s
+	h.setService(s.id, s)
 	s.join(&h.rows[s.id])
 	s.incoming.Adopt()
 	s.outgoing.Adopt()

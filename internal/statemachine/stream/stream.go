@@ -11,6 +11,7 @@ package stream
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -248,6 +249,14 @@ func (s *Set) Waited(to grid.GroupID) time.Duration {
 		return s.now.Sub(max(e.unacked[0].At, e.ackedAt))
 	}
 	return 0
+}
+
+// SinceAck returns the time since a group last acknowledged a slice, or the longest duration if it never has.
+func (s *Set) SinceAck(by grid.GroupID) time.Duration {
+	if e := s.peers[by]; e != nil && e.ackedAt != 0 {
+		return s.now.Sub(e.ackedAt)
+	}
+	return math.MaxInt64
 }
 
 // Mark returns a number that Acked reaches once the group has applied all that has a place on its stream so far.
