@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -20,7 +21,8 @@ import (
 // An object names stored data. The last part of its name is the SHA-256 of the data before it was compressed.
 type object struct {
 	Name  string `json:"name"`
-	Bytes int64  `json:"bytes"` // as it is stored
+	Bytes int64  `json:"bytes"`           // as it is stored
+	Plain bool   `json:"plain,omitempty"` // it is not compressed
 }
 
 var (
@@ -35,19 +37,35 @@ var (
 )
 
 func writeObject(ctx context.Context, p place.Place, id string, data []byte) (object, error) {
-	packed := encoder().EncodeAll(data, make([]byte, 0, encoder().MaxEncodedSize(len(data))))
-	o := object{path.Join(dataFolder, id, hashOf(data)), int64(len(packed))}
-	return o, p.Put(ctx, o.Name, packed)
+	o := object{Name: path.Join(dataFolder, id, hashOf(data)), Plain: !compressible(data)}
+	if !o.Plain {
+		data = encoder().EncodeAll(data, make([]byte, 0, encoder().MaxEncodedSize(len(data))))
+	}
+	o.Bytes = int64(len(data))
+	return o, p.Put(ctx, o.Name, data)
+}
+
+// compressible tries a few samples. Compressing is most of a backup's work, even where it gains nothing.
+func compressible(data []byte) bool {
+	const samples, sampleBytes = 4, 16 << 10
+	for part := range slices.Chunk(data, max(sampleBytes, len(data)/samples+1)) {
+		if sample := part[:min(len(part), sampleBytes)]; len(encoder().EncodeAll(sample, nil)) < len(sample)*9/10 {
+			return true
+		}
+	}
+	return false
 }
 
 func (o object) read(ctx context.Context, p place.Place) ([]byte, error) {
-	packed, err := p.Get(ctx, o.Name)
+	data, err := p.Get(ctx, o.Name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, o.damage("is missing")
 	} else if err != nil {
 		return nil, err
 	}
-	data, err := decoder().DecodeAll(packed, nil)
+	if !o.Plain {
+		data, err = decoder().DecodeAll(data, nil)
+	}
 	if err != nil || hashOf(data) != path.Base(o.Name) {
 		return nil, o.damage("doesn't match its checksum")
 	}

@@ -5,7 +5,7 @@
 //
 //	backups/ID.json        a Manifest. It is written last, so a backup that has one was finished
 //	running/ID.json        the mark of a backup that is being taken: see prune.go
-//	data/ID/HASH           a compressed object that this backup has written: a chunk of a group's pairs, or the index of those
+//	data/ID/HASH           an object that this backup has written: a chunk of a group's pairs, or the index of those
 //	data/ID/HASH.damaged   says that Verify has found the object damaged, so that no later backup builds on it
 //
 // Every manifest names all that its backup needs. It shares the chunks that have not changed with the backup before it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/backup"
 	"meridian/internal/backup/place"
+	"meridian/internal/platform/process"
 )
 
 const (
@@ -71,6 +73,8 @@ not encrypted. docs/backups.md has the rest.`,
 
 func (j backupJob) run(ctx context.Context, r *remote, to place.Place) error {
 	g := backedUp{remote: r}
+	process.GiveWay()       // it may share a machine with nodes
+	debug.SetGCPercent(400) // its heap is small, and every page passes through it
 	if r.cmd.Flags().Changed("max-age") {
 		g.maxAge = durationpb.New(j.maxAge)
 	} else if j.every > 0 {

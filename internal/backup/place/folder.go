@@ -7,22 +7,31 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 )
 
 // A folder is a Place that only its owner can read. It is made by the first Put.
-type folder string
+type folder struct {
+	root     string
+	unsynced sync.Map // has as keys the subfolders in which names are not durable yet
+}
 
-func (f folder) String() string { return string(f) }
+func (f *folder) String() string { return f.root }
 
 // path keeps a name from a manifest inside the folder.
-func (f folder) path(name string) string { return filepath.Join(string(f), filepath.Clean("/"+name)) }
+func (f *folder) path(name string) string { return filepath.Join(f.root, filepath.Clean("/"+name)) }
 
 // Put leaves an object whose name ends in .partial if it is interrupted.
-func (f folder) Put(ctx context.Context, name string, data []byte) error {
+func (f *folder) Put(ctx context.Context, name string, data []byte) error {
 	path := f.path(name)
 	dir := filepath.Dir(path)
 	if err := errors.Join(ctx.Err(), makeDir(dir)); err != nil {
 		return err
+	}
+	if !nested(name) {
+		if err := f.syncSubfolders(); err != nil {
+			return err
+		}
 	}
 	file, err := os.CreateTemp(dir, filepath.Base(path)+".*.partial")
 	if err != nil {
@@ -34,8 +43,23 @@ func (f folder) Put(ctx context.Context, name string, data []byte) error {
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
+	} else if nested(name) {
+		f.unsynced.Store(dir, nil)
+		return nil
 	}
 	return syncDir(dir)
+}
+
+func nested(name string) bool { return strings.Count(name, "/") > 1 }
+
+func (f *folder) syncSubfolders() error {
+	for dir := range f.unsynced.Range {
+		f.unsynced.Delete(dir)
+		if err := syncDir(dir.(string)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // makeDir is os.MkdirAll, made durable.
@@ -60,15 +84,15 @@ func syncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-func (f folder) Get(ctx context.Context, name string) ([]byte, error) {
+func (f *folder) Get(ctx context.Context, name string) ([]byte, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	return os.ReadFile(f.path(name))
 }
 
-func (f folder) List(_ context.Context, under string) (objects []Object, err error) {
-	err = fs.WalkDir(os.DirFS(string(f)), under, func(name string, entry fs.DirEntry, err error) error {
+func (f *folder) List(_ context.Context, under string) (objects []Object, err error) {
+	err = fs.WalkDir(os.DirFS(f.root), under, func(name string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil && !entry.IsDir() {
 			if info, err = entry.Info(); err == nil {
@@ -84,14 +108,14 @@ func (f folder) List(_ context.Context, under string) (objects []Object, err err
 }
 
 // Delete also removes a subfolder that it has emptied. The top ones stay, since someone may be about to write there.
-func (f folder) Delete(_ context.Context, name string) error {
+func (f *folder) Delete(_ context.Context, name string) error {
 	dir := filepath.Dir(f.path(name))
 	switch err := os.Remove(f.path(name)); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
 		return err
-	case strings.Count(name, "/") > 1:
+	case nested(name):
 		_ = os.Remove(dir)
 		return nil
 	}

@@ -14,7 +14,7 @@ import (
 // A Place holds objects, whose names are paths with slashes. Its methods may be called from any goroutine, and each sees
 // what all that have returned before it have done.
 type Place interface {
-	// Put stores an object durably, and all or nothing.
+	// Put stores an object, all or nothing. One in a top folder is then durable, and so are all that were put before it.
 	Put(ctx context.Context, name string, data []byte) error
 	// Get returns fs.ErrNotExist for an object that isn't there.
 	Get(ctx context.Context, name string) ([]byte, error)
@@ -46,7 +46,7 @@ func Open(name string) (Place, error) {
 		return nil, errors.New("a bucket is named as s3://BUCKET/PREFIX, with two slashes")
 	}
 	path, err := filepath.Abs(name)
-	return folder(path), err
+	return &folder{root: path}, err
 }
 
 func inOrder(objects []Object) []Object {

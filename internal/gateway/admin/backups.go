@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
@@ -37,9 +38,10 @@ func (s *Server) Snapshot(ctx context.Context, r *connect.Request[apiv1.Snapshot
 	if in.Step == apiv1.SnapshotRequest_STEP_UNSPECIFIED || in.Step == apiv1.SnapshotRequest_STEP_RELEASE {
 		timeout = glanceTimeout
 	}
-	report, err := s.askNode(ctx, node, q, timeout)
+	encoded, err := await(ctx, func(done func([]byte, error)) { s.cfg.Router.AskForBulk(node, q, within(ctx, timeout), done) })
+	report := new(control.Report)
 	switch {
-	case err != nil:
+	case err != nil || proto.Unmarshal(encoded, report) != nil:
 		return nil, errorf(connect.CodeFailedPrecondition, "replica %v has not answered", node)
 	case report.Error != "":
 		return nil, errorf(connect.CodeFailedPrecondition, "replica %v: %s", node, report.Error)

@@ -1,7 +1,9 @@
 package process
 
 import (
+	"os"
 	"runtime"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,5 +24,17 @@ func RunInBackground() {
 	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
 		attr.Policy, attr.Runtime = unix.SCHED_BATCH, uint64(backgroundSlice)
 		_ = unix.SchedSetAttr(0, attr, 0) // it is only a hint
+	}
+}
+
+// GiveWay has this whole process leave the CPUs to any other that wants them, but for a tenth of a share.
+func GiveWay() {
+	threads, _ := os.ReadDir("/proc/self/task") // later ones inherit it
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+			attr.Policy, attr.Runtime, attr.Nice = unix.SCHED_BATCH, uint64(backgroundSlice), max(attr.Nice, 10)
+			_ = unix.SchedSetAttr(id, attr, 0) // it is only a hint
+		}
 	}
 }

@@ -4,3 +4,6 @@ package process
 
 // RunInBackground does nothing here.
 func RunInBackground() {}
+
+// GiveWay does nothing but on Linux.
+func GiveWay() {}
