@@ -38,22 +38,52 @@ func pastCopy(it *pebble.Iterator, r pebble.KeyRange) pebble.KeyRange {
 
 // ReadRange is ReadPage for a backup, up to a key.
 func (p *Snapshot) ReadRange(from, end []byte, maxBytes int) (Page, error) {
-	page := Page{Index: p.index}
-	err := p.read(func(it *pebble.Iterator) {
-		r := pastCopy(it, boundedRange(from, end))
-		if it.Error() != nil {
+	page, r := Page{Index: p.index}, boundedRange(from, end)
+	for {
+		rest, err := p.readSmallSpaces(&page, r, maxBytes)
+		sp, own, large := cutDataKey(rest)
+		if err != nil || !large {
+			return page, err
+		}
+		key := appendDataKey(nil, sp, nil)
+		if err := p.scan(sp, own, func(own, value []byte) bool {
+			key = append(key[:dataPrefixBytes], own...)
+			return bytes.Compare(key, r.End) < 0 && page.add(key, value, true, maxBytes)
+		}); err != nil || page.Next != nil {
+			return page, err
+		}
+		r.Start = minKey(spaceRange(sp).End, r.End)
+	}
+}
+
+// smallSpaceBytes is how much of a space is read through the block cache. Going past that means opening its tables.
+const smallSpaceBytes = 64 << 10
+
+// readSmallSpaces adds to a page, until it comes to a space that is not small. It returns the key at which it has then stopped.
+func (p *Snapshot) readSmallSpaces(page *Page, r pebble.KeyRange, maxBytes int) (rest []byte, err error) {
+	err = p.read(func(it *pebble.Iterator) {
+		if r = pastCopy(it, r); it.Error() != nil {
 			return
 		}
 		it.SetBounds(r.Start, r.End)
+		current, began := SpaceID(0), len(page.Pairs)
 		for ok := it.First(); ok; {
-			if sp, in := spaceOfKey(it.Key()); in && len(it.Key()) == dataPrefixBytes && it.Key()[dataPrefixBytes-1] == inSpaceArrival {
+			key := it.Key()
+			sp, in := spaceOfKey(key)
+			if sp != current || !in {
+				current, began = sp, len(page.Pairs)
+			}
+			switch {
+			case in && len(key) == dataPrefixBytes && key[dataPrefixBytes-1] == inSpaceArrival:
 				ok = it.SeekGE(spaceRange(sp).End)
-			} else {
-				ok = page.add(it.Key(), it.Value(), true, maxBytes) && it.Next()
+			case len(page.Pairs)-began > smallSpaceBytes && key[dataPrefixBytes-1] == inSpaceData:
+				rest, ok = bytes.Clone(key), false
+			default:
+				ok = page.add(key, it.Value(), true, maxBytes) && it.Next()
 			}
 		}
 	})
-	return page, err
+	return rest, err
 }
 
 // Version names the tables that have anything to say of a range, without reading the range. Tables never change, so two snapshots
