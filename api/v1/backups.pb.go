@@ -749,6 +749,7 @@ type ServiceSpace struct {
 	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Move          uint64                 `protobuf:"varint,3,opt,name=move,proto3" json:"move,omitempty"`
 	Space         uint64                 `protobuf:"fixed64,4,opt,name=space,proto3" json:"space,omitempty"`
+	Address       string                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -809,6 +810,13 @@ func (x *ServiceSpace) GetSpace() uint64 {
 		return x.Space
 	}
 	return 0
+}
+
+func (x *ServiceSpace) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 var File_api_v1_backups_proto protoreflect.FileDescriptor
@@ -874,12 +882,13 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x04R\x04sent\x12\"\n" +
 	"\facknowledged\x18\x03 \x01(\x04R\facknowledged\x12\x1a\n" +
-	"\breceived\x18\x04 \x01(\x04R\breceived\"h\n" +
+	"\breceived\x18\x04 \x01(\x04R\breceived\"\x82\x01\n" +
 	"\fServiceSpace\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04move\x18\x03 \x01(\x04R\x04move\x12\x14\n" +
-	"\x05space\x18\x04 \x01(\x06R\x05spaceB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
+	"\x05space\x18\x04 \x01(\x06R\x05space\x12\x18\n" +
+	"\aaddress\x18\x05 \x01(\tR\aaddressB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_backups_proto_rawDescOnce sync.Once

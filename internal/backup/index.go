@@ -110,6 +110,7 @@ type index struct {
 // A serviceSpace is an apiv1.ServiceSpace.
 type serviceSpace struct {
 	Service uint32        `json:"service,omitempty"`
+	Address string        `json:"address,omitempty"`
 	Epoch   uint32        `json:"epoch,omitempty"`
 	Move    uint64        `json:"move,omitempty"`
 	Space   store.SpaceID `json:"space,omitempty"`

@@ -176,7 +176,7 @@ func (u *upload) store(ctx context.Context, from, pairs []byte) (chunk, error) {
 func (u *upload) finish(ctx context.Context, x *index) (Group, error) {
 	g := Group{Group: u.group.id}
 	for _, s := range u.group.snapshot.Spaces {
-		if x.Spaces = append(x.Spaces, serviceSpace{s.Service, s.Epoch, s.Move, store.SpaceID(s.Space)}); s.Move == 0 {
+		if x.Spaces = append(x.Spaces, serviceSpace{s.Service, s.Address, s.Epoch, s.Move, store.SpaceID(s.Space)}); s.Move == 0 {
 			g.Services++
 		}
 	}

@@ -6,11 +6,13 @@ import apiv1 "meridian/api/v1"
 func (h *Host) ServiceSpaces() (spaces []*apiv1.ServiceSpace) {
 	for s := range h.services {
 		if !s.deleted {
-			spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(s.id), Epoch: uint32(h.rows[s.id].Epoch), Space: uint64(s.space)})
+			spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(s.id), Address: h.rows[s.id].address, Epoch: uint32(h.rows[s.id].Epoch), Space: uint64(s.space)})
 		}
 	}
 	for _, move := range inOrder(h.arrivals) {
-		spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(h.arrivals[move].service.id), Move: uint64(move)})
+		if id := h.arrivals[move].service.id; h.knows(id) {
+			spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(id), Address: h.rows[id].address, Move: uint64(move)})
+		}
 	}
 	for _, move := range inOrder(h.oldCopies) {
 		spaces = append(spaces, &apiv1.ServiceSpace{Move: uint64(move), Space: uint64(h.oldCopies[move].space)})

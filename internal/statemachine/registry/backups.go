@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -56,14 +55,6 @@ func (r *Registry) Membership() (groups, retired []uint32) {
 func (r *Registry) Restored() {
 	r.state.Replicas, r.state.Rollout = nil, nil
 	r.state.DirectoryVersion++
-	var tokens []string
-	for t := range record.Each[apiv1.Token](r.records, record.Key(record.TokenKeys), nil) {
-		tokens = append(tokens, t.Id)
-	}
-	for _, id := range tokens {
-		r.records.Delete(record.NamedKey(record.TokenKeys, id))
-		r.records.Delete(record.NamedKey(record.RevokedKeys, id))
-	}
-	r.state.Tokens = 0
+	r.forgetTokens(func(*apiv1.Token) bool { return true })
 	r.audit(new(request.Command), 0, "restore", "the grid was restored to this moment, and all its tokens ended")
 }

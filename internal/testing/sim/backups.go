@@ -123,7 +123,7 @@ func (b *backups) checkRestore(plot func(restored *simulation)) {
 	old.say("RESTORING backup %s", b.last.ID)
 	s := newSimulation(old.seed, old.log)
 	s.setup, s.coverage, s.reached, s.interruption, s.load = old.setup, old.coverage, old.reached, old.interruption, old.load
-	s.setup.weather, s.origin = simworld.Calm, b
+	s.setup.weather, s.setup.groups, s.origin = simworld.Calm, b.last.GroupNumbers(), b
 	s.Leap(old.TrueTime().Sub(s.TrueTime()) + time.Second)
 	result := s.play(func() {
 		s.inherit(old)
@@ -151,9 +151,12 @@ func (s *simulation) format(m *member) error {
 	if b == nil {
 		return replica.Format(m.config())
 	}
-	g := b.last.Groups[slices.IndexFunc(b.last.Groups, func(g backup.Group) bool { return g.Group == m.id.Group })]
+	i := slices.IndexFunc(b.last.Groups, func(g backup.Group) bool { return g.Group == m.id.Group })
+	if i < 0 { // it was still being added
+		return replica.Format(m.config())
+	}
 	m.installed.build = b.restoreOn
-	index, err := backup.Restore(context.Background(), b.place, b.last.Manifest, g, m.config(), s.TrueTime())
+	index, err := backup.Restore(context.Background(), b.place, b.last.Manifest, b.last.Groups[i], m.config(), s.TrueTime())
 	if err != nil {
 		return err
 	}
