@@ -7,8 +7,9 @@ D58 promises that what would wait too long is refused at once. On six cores the 
 
 **The cause,** by reading. A gateway knows a service's speed only from its answers, and sends all that comes until those show a wait. A call that has been sent may run, so it can no longer be refused.
 
-**Open.** It was found too late for a fix to be built. A first window for every service would bound it, and would cost each burst to a fast service some round trips.
+**The fix.** At the end of an entry, a group turns back the newest clients' calls that would wait for over 2 s. The gateway then knows that they have not run, and refuses those that
+have no chance. A first window for every service would have cost each burst to a fast service some round trips, and not helped when a fast service turns slow. See [admission by delay](admission-by-delay.md).
 
-**The test,** which is expected to fail, is `TestTheFirstMomentsOfAGreatFloodAreRefusedToo`, in `internal/gateway/router`.
+**The tests** are `TestTheFirstMomentsOfAGreatFloodAreRefusedToo`, in `internal/gateway/router`, whose scripted group now turns calls back too, and `TestTheClientsCallsThatWouldWaitVeryLongAreTurnedBack`, in the host.
 
 **Found by** an independent tester, in the check of the promises.

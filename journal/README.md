@@ -50,6 +50,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [backlog-at-the-gateway](backlog-at-the-gateway.md): one window for each service, and refusing early and evenly.
 - [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
 - [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
+- [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
 - [overload](overload.md): finishing old work first, and moving a backlog back to where it comes from.
 - [after-an-outage](after-an-outage.md): four reasons why calls stuck or crawled when a group came back.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
@@ -335,4 +336,4 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P162](P162-status-listed-the-first-groups.md): without the registry, a restarted gateway's `status` listed the groups that the grid began with.
 - [P163](P163-status-guessed-without-the-registry.md): `status` said "0 moves running, 0 queued; autopilot off" when the registry hadn't answered.
 - [P164](P164-a-move-lifted-the-ceiling.md): each move of an overloaded service let in a second's calls more, which then timed out.
-- [P165](P165-a-great-flood-is-admitted-at-first.md): the first moments of a great flood are admitted, and time out (open).
+- [P165](P165-a-great-flood-is-admitted-at-first.md): the first moments of a great flood are admitted, and time out.

@@ -18,7 +18,6 @@ import (
 type gate struct {
 	access    *control.Access
 	strangers []stranger
-	overQuota Outcome // the last refusal for that
 }
 
 // A stranger is a call that waits for a newer row.
@@ -72,9 +71,9 @@ func (r *Router) dismissStrangers(s *service) {
 // refuseForQuota takes the answer grid.OverQuota.
 func (r *Router) refuseForQuota(c *call, a *grid.Answer) {
 	s, grain := c.service, r.limits.QueueTarget.Get()
-	if after := a.Wait.Truncate(grain) + grain; after != s.overQuota.RetryAfter {
+	if after := a.Wait.Truncate(grain) + grain; s.ledTo != nil || after != s.refusedByGroup.RetryAfter {
 		detail := fmt.Appendf(nil, "%s: try again in %v", grid.OverQuotaOf(grid.Prefix(s.address), "cpu"), after)
-		s.overQuota = Outcome{Code: outcome.Overloaded, RetryAfter: after, Body: detail, TurnedAway: true}
+		s.ledTo, s.refusedByGroup = nil, Outcome{Code: outcome.Overloaded, RetryAfter: after, Body: detail, TurnedAway: true}
 	}
 	r.refuse(c, outcome.Overloaded)
 }

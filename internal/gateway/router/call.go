@@ -113,6 +113,10 @@ type call struct {
 
 	outcomeMayBeLost bool // some of its group's answers have been lost since it was last taken
 
+	avoided     bool // its latest attempt named groups to avoid
+	awaitsLower bool // it has come before a lower number, so it names none, and waits for that in its group
+
+	ticket    ticket
 	countedIn *largeBytes // see largeCalls
 
 	place  uint64 // in its service's queue
@@ -124,6 +128,11 @@ type call struct {
 
 // inWindow reports whether a call counts in its service's window. One that was taken before costs the service little.
 func (c *call) inWindow() bool { return c.state == flying && !c.wasTaken }
+
+// timeLeft returns for how long its latest caller may go on waiting.
+func (c *call) timeLeft(now time.Duration) time.Duration {
+	return c.waiters[len(c.waiters)-1].waitLimit - now
+}
 
 func (r *Router) accept(in *Call, done func(Outcome)) {
 	if r.resigned {
@@ -140,7 +149,6 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	}
 	s.noteSubject(in.Session.Subject())
 	if c == nil {
-		r.balance.come()
 		if o, refused := r.turnAway(id, f, in); refused {
 			o.Tag, o.TurnedAway = in.Tag, true
 			done(o)
@@ -227,7 +235,10 @@ func (r *Router) send(c *call) {
 	}
 	if c.ack {
 		attempt.Received = c.number
+	} else if !c.awaitsLower && !c.wasTaken {
+		attempt.Avoid = s.groupQueue.tenant.avoid
 	}
+	c.avoided = attempt.Avoid != 0
 	if c.takenAt != 0 {
 		attempt.Waited = r.now - c.takenAt
 	}
@@ -306,7 +317,10 @@ func (r *Router) settle(c *call, a *grid.Answer) {
 	case grid.Taken:
 		if c.state == flying && slices.Contains(c.open, a.Attempt) {
 			r.acknowledged(c)
-			c.service.setState(c, taken)
+			if c.service.setState(c, taken); a.Onward.Wait > 0 {
+				c.ticket.waitIn(c.service.groupQueue.tenant.queue(a.Onward.Group))
+				r.admitter.noteDelay(c.ticket.queue, a.Onward.Wait)
+			}
 			c.sentAt, c.takenAt, c.outcomeMayBeLost = r.now, cmp.Or(c.takenAt, r.now), false
 			r.reviewBy(c, r.now+r.takenWait(c))
 		}
@@ -339,8 +353,14 @@ func (r *Router) turnedAway(c *call, a *grid.Answer) {
 		r.refuse(c, outcome.UnknownAddress)
 	case grid.OverQuota:
 		r.refuseForQuota(c, a)
+	case grid.Overloaded:
+		r.refuseOnward(c, a.Onward.Group)
 	case grid.Gap:
-		r.gap(c, outcome.Gap)
+		if c.avoided {
+			r.takeEarlyGap(c)
+		} else {
+			r.gap(c, outcome.Gap)
+		}
 	case grid.UnknownSession:
 		r.gap(c, outcome.UnknownSession)
 	case grid.BadStamp:
@@ -416,7 +436,7 @@ func (r *Router) giveUp(c *call) {
 	case c.mayRun():
 		r.finish(c, Outcome{Code: outcome.Timeout})
 	case c.refusal == outcome.Overloaded:
-		r.finish(c, s.overQuota)
+		r.finish(c, s.refusedByGroup)
 	case c.refusal == outcome.Busy, c.refusal == outcome.Unavailable && s.window.Limited() && !r.down(s.group):
 		r.finish(c, r.refusal(s, outcome.Busy, s.pause))
 	default:
@@ -484,7 +504,6 @@ func (r *Router) takenWait(c *call) time.Duration {
 func (r *Router) finish(c *call, o Outcome) {
 	r.history.record(&c.service.waits, r.now, r.now-c.arrived)
 	r.cfg.Timeline.Call(0, c.service.id, r.now-c.arrived)
-	r.balance.end()
 	c.service.remove(c)
 	r.leaveFlow(c)
 	r.timers.stop(c)

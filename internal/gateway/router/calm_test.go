@@ -15,7 +15,7 @@ func BenchmarkCalmCall(b *testing.B) {
 			s, services, addresses := newScript(b), make([]*service, count), make([][]byte, count)
 			g, body := s.group(0), make([]byte, 128)
 			for i := range services {
-				to := &service{address: fmt.Sprint(i), id: grid.ServiceID(1000 + i), route: home, group: g}
+				to := &service{address: fmt.Sprint(i), id: grid.ServiceID(1000 + i), route: home, group: g, groupQueue: s.admitter.tenant("").queue(0)}
 				services[i], addresses[i], s.byAddress[to.address], s.byID[to.id] = to, []byte(to.address), to, to
 			}
 			const underWay = 4096

@@ -121,7 +121,7 @@ func (r *Router) takeHint(g *group, from uint16, by grid.Path, hint grid.Leaders
 		if !wasUsable {
 			r.counts.leaders.Add(1)
 		}
-		g.suspect, g.heard, g.backAt, r.backAt = false, r.now, r.now, r.now
+		g.suspect, g.heard, g.backAt = false, r.now, r.now
 		r.resendGroup(g)
 	case g.leads(from) && !claims:
 		r.suspect(g)

@@ -3,146 +3,15 @@ package router
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
-	"meridian/internal/platform/admission"
-	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
 )
 
-// A service that can't keep up has about QueueTarget of work in its group. The router holds the rest, where waiting
-// costs least, and refuses at the tail of that queue what would wait too long. A service with no window is never
-// refused a call, and neither is one whose group is down: how fast it will be served then is not known.
-
-// load is what the router knows of a service's backlog: the calls that are held, and those in the window.
-type load struct {
-	window  admission.Window
-	queue   admission.Queue // it is measured only while the window is limited
-	ceiling admission.Ceiling
-
-	paused   bool // the service has had no room, so nothing is sent until resumeAt
-	resumeAt time.Duration
-	pause    time.Duration // the next one; 0 if the service has taken a call since the last
-
-	subject uint32 // of the latest call
-	mixed   bool   // calls of several subjects have come since it last had none under way
-}
-
-func (s *service) noteSubject(subject uint32) {
-	s.subject, s.mixed = subject, s.calls.first != nil && (s.mixed || subject != s.subject)
-}
-
-func (s *service) backlog() int { return len(s.held) + s.window.Out }
-
-// measureAfresh forgets how fast a service was, and for how long its calls have waited.
-func (r *Router) measureAfresh(s *service) {
-	s.queue.Begin(r.now)
-	s.ceiling = admission.Ceiling{}
-}
-
-func (r *Router) shrink(s *service, least int) {
-	if !s.window.Limited() {
-		r.measureAfresh(s)
-	}
-	s.window.Shrink(least)
-}
-
-// pace takes the wait that a service's owner has reported. First says that the report was the first acknowledgement
-// of a call.
-func (r *Router) pace(s *service, wait time.Duration, first bool) {
-	if first && s.window.Limited() {
-		s.ceiling.Serve(r.limits.StandingWait.Reached(r.standing(s)))
-		s.queue.Serve(r.now)
-	}
-	if r.limits.QueueTarget.Exceeded(wait) && s.calls.first != nil {
-		r.shrink(s, 1)
-	} else if first {
-		s.window.Grow(len(s.held))
-	}
-}
-
-// backAway reacts to a refusal by a service's group. The pause grows while the service takes nothing.
-func (r *Router) backAway(s *service) {
-	r.shrink(s, r.limits.FirstWindow.Use())
-	if !s.paused {
-		s.paused, s.resumeAt = true, r.now+s.pause
-		s.pause = r.limits.LongestPause.Clamp(max(2*s.pause, r.limits.TickEvery.Get()))
-	}
-}
-
-// resumeGently gives a service a window after a long outage. Its backlog may be many seconds of work, and a leader that
-// was only paused still has the first attempts.
-func (r *Router) resumeGently(s *service) {
-	if c := s.calls.first; c != nil && r.now-c.arrived >= r.limits.LongSilence.Get() && len(s.held) > r.limits.FirstWindow.Get() && !s.window.Limited() {
-		r.shrink(s, r.limits.FirstWindow.Use())
-	}
-}
-
-// release sends the held calls that the service's route, leader and window allow.
-func (r *Router) release(s *service) {
-	for s.maySend() && !r.awaitsTurn(s, s.firstHeld()) {
-		r.dispatch(s, s.firstHeld())
-	}
-}
-
-func (s *service) maySend() bool {
-	return len(s.held) > 0 && s.window.Open() && !s.paused && s.reachable()
-}
-
-// dispatch sends a held call, or ends it if it is too late for that.
-func (r *Router) dispatch(s *service, c *call) {
-	switch {
-	case !s.window.Limited() || c.mayRun():
-		r.send(c)
-	case r.limits.LastChance.Undercut(c.waiters[len(c.waiters)-1].waitLimit - r.now):
-		// An attempt just before the timeout would only turn a clean refusal into a doubt.
-		r.giveUp(c)
-	case r.pastDeadline(c) && !c.late && c == c.flow.last():
-		// No later number waits for this one, so the group needn't hear of it.
-		r.leaveHole(c.flowID, c.number)
-		r.finish(c, r.refusal(s, outcome.Overloaded, 0))
-	default:
-		r.send(c)
-	}
-}
-
-func (r *Router) pastDeadline(c *call) bool { return c.deadline != 0 && r.wall.Now() > c.deadline }
-
-// A balance says whether the gateway as a whole is working a backlog off. One service's calls are too few to tell: after an
-// outage many a queue goes on growing for seconds, while older work is finished elsewhere. Calls that end raise it, calls
-// that come lower it by a little more, and each survey halves it. So neither chance nor one bad second turns it.
-type balance int64
-
-// drainMargin is the part of the calls by which more must end than come.
-const drainMargin = 16
-
-func (b *balance) come()         { *b -= drainMargin + 1 }
-func (b *balance) end()          { *b += drainMargin }
-func (b *balance) fade()         { *b /= 2 }
-func (b balance) draining() bool { return b > 0 }
-
-// mustStopGrowing reports whether a backlog has stood for long enough to get a ceiling. That takes longer just after an
-// outage of any group, when the groups are busy with what they have held for each other, and with resent calls.
-func (r *Router) mustStopGrowing(standing time.Duration) bool {
-	if r.now-r.backAt < r.limits.StandingWait.Get() {
-		return r.limits.StandingWait.Reached(standing)
-	}
-	return r.limits.GrowingWait.Reached(standing)
-}
-
-// standing returns how long the oldest held call has waited, since the service's group last came back.
-func (r *Router) standing(s *service) time.Duration {
-	if s.queue.Since < s.group.backAt {
-		r.measureAfresh(s)
-	}
-	if len(s.held) == 0 {
-		s.ceiling = admission.Ceiling{}
-		return 0
-	}
-	return r.now - max(s.firstHeld().arrived, s.queue.Since)
-}
+// A call is refused at the tail of its service's queue, if it would not begin in time for its caller, or if it would be held while
+// its group is overloaded (admitter.go). A service with no window is refused no call here, and neither is one whose group is down: how
+// fast it will be served then is not known. A call that would only wait at some other service is refused by its group (host/admit.go).
 
 // turnAway decides whether a new call is refused, and if so says how.
 func (r *Router) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused bool) {
@@ -161,7 +30,7 @@ func (r *Router) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused bool
 	behindHole := hole != 0 && in.Number > hole
 	if excess, overloaded := r.overloaded(s, in); overloaded {
 		if !behindHole {
-			r.leaveHole(id, in.Number)
+			r.holes.leave(id, in.Number)
 		}
 		return r.refusal(s, outcome.Overloaded, excess), true
 	}
@@ -178,15 +47,97 @@ func (r *Router) overloaded(s *service, in *Call) (excess time.Duration, overloa
 	if now := r.wall.Now(); in.Deadline != 0 && in.Deadline >= now {
 		left = min(left, in.Deadline.Sub(now))
 	}
-	standing := r.mustStopGrowing(r.standing(s))
-	wait := s.queue.Wait(r.now, s.backlog())
+	wait := r.expectedWait(s, s.backlog())
+	if r.admitter.noteDelay(s.groupQueue, wait); s.groupQueue.overloaded() || s.shedding {
+		held := r.expectedWait(s, len(s.held))
+		unmeasured := s.shedding && len(s.held) > 0 && r.now-s.queue.Since < r.limits.DelayTarget.Get()
+		if s.shedding = unmeasured || r.limits.DelayTarget.Exceeded(held); s.shedding {
+			return held, true
+		}
+	}
 	// The other half is for the estimate's error, and for the call itself.
-	return wait - min(left/2, r.limits.StandingWait.Get()), !s.ceiling.Admits(s.backlog(), standing) && !r.balance.draining() || wait > left/2
+	return wait - min(left/2, r.limits.StandingWait.Get()), wait > left/2
+}
+
+// expectedWait is that behind so many of the calls to a service that has a window, by its rate since its group last came back.
+func (r *Router) expectedWait(s *service, calls int) time.Duration {
+	if s.queue.Since < s.group.backAt {
+		s.queue.Begin(r.now)
+	}
+	return s.queue.Wait(r.now, calls)
+}
+
+// trim refuses the newest of a service's held calls, if they were let in before its rate was known and have no chance.
+func (r *Router) trim(s *service) {
+	if !s.window.Limited() || r.now-s.answeredAt > r.limits.QueueTarget.Get() {
+		return
+	}
+	for c := s.calls.last; c != nil && c.state == held && !c.mayRun() && !c.ack && c == c.flow.last(); c = s.calls.last {
+		excess := r.expectedWait(s, s.backlog()) - c.timeLeft(r.now)
+		if excess <= 0 {
+			return
+		}
+		r.refuseHeld(c, excess)
+	}
+}
+
+// refuseHeld ends a call that can't run, and for which no later number waits.
+func (r *Router) refuseHeld(c *call, retryAfter time.Duration) {
+	r.holes.leave(c.flowID, c.number)
+	r.finish(c, r.refusal(c.service, outcome.Overloaded, retryAfter))
+}
+
+// refuseOnward takes the answer grid.Overloaded.
+func (r *Router) refuseOnward(c *call, at grid.GroupID) {
+	s := c.service
+	q := s.groupQueue.tenant.queue(at)
+	if r.admitter.noteRefusal(q); s.ledTo != q {
+		after := r.limits.QueueTarget.Get()
+		detail := fmt.Appendf(nil, "the call leads to a service in group %d that has more calls than it can take in time: try again in %v", at, after)
+		s.ledTo, s.refusedByGroup = q, Outcome{Code: outcome.Overloaded, RetryAfter: after, Body: detail, TurnedAway: true}
+	}
+	r.holes.leave(c.flowID, c.number)
+	r.refuse(c, outcome.Overloaded)
+}
+
+// maxRenumbered is how many of the calls behind one that its group has refused get gap, so that their client sends them
+// again. That takes a round trip for each refusal, so a busy session would fall ever further behind if all did.
+const maxRenumbered = 1
+
+// takeEarlyGap takes the gap of an attempt that was to avoid some groups, and so has not waited for the lower number.
+func (r *Router) takeEarlyGap(c *call) {
+	switch hole := r.holes.find(c.flowID); {
+	case hole == 0 || hole > c.number:
+		if c.awaitsLower = true; c.state != closing {
+			c.service.setState(c, held)
+		}
+	case c.flow.last().number-c.number >= maxRenumbered && c.service.ledTo != nil:
+		r.refuse(c, outcome.Overloaded)
+	default:
+		r.refuse(c, outcome.Gap)
+	}
+}
+
+// sampleQueues has the admitter judge the groups, and warns the other gateways of each overload that it finds.
+func (r *Router) sampleQueues() {
+	silent := func(id grid.GroupID) bool {
+		g := r.groups[id]
+		return g != nil && (!g.usable() || r.limits.ShortestOutage.Reached(r.unconfirmedFor(g)))
+	}
+	for _, tenant := range r.admitter.sample(r.now, silent) {
+		for i := range uint16(r.cfg.Gateways) {
+			if i != r.cfg.Gateway {
+				r.world.Send(grid.NodeID{Group: grid.Gateways, Index: i}, grid.Urgent, append([]byte{byte(grid.FrameOverload)}, tenant...))
+			}
+		}
+	}
 }
 
 // refusal counts and describes a refusal for want of a service's capacity. A flood of them shares one description.
 func (r *Router) refusal(s *service, code outcome.Code, retryAfter time.Duration) Outcome {
-	s.refused.add(r.now)
+	if s.refused.add(r.now); code == outcome.Overloaded {
+		r.admitter.noteRefusal(s.groupQueue)
+	}
 	grain := r.limits.QueueTarget.Get()
 	retryAfter = max(grain, retryAfter.Round(grain))
 	if o := &s.lastRefusal; o.Code != code || o.RetryAfter != retryAfter {
@@ -216,103 +167,9 @@ func (h *holes) remove(id flowID) {
 
 func (h *holes) age() { h.recent, h.older = nil, h.recent }
 
-func (r *Router) leaveHole(id flowID, number uint64) {
-	if r.holes.recent == nil {
-		r.holes.recent = map[flowID]uint64{}
+func (h *holes) leave(id flowID, number uint64) {
+	if h.recent == nil {
+		h.recent = map[flowID]uint64{}
 	}
-	r.holes.recent[id] = number
-}
-
-// findLongWaits notes, for each group, the services whose calls have waited longest for their turn.
-func (r *Router) findLongWaits() {
-	for _, g := range r.ordered {
-		g.longWaits = nil
-	}
-	for _, s := range r.active {
-		if wait := r.waitSoFar(s); s.group != nil && wait >= r.limits.StandingWait.Get() {
-			s.group.longWaits = append(s.group.longWaits, &control.LongWait{
-				Address: s.address, Calls: int64(s.backlog()), Nanos: int64(wait), Gateway: new(uint32(r.cfg.Gateway)),
-			})
-		}
-	}
-	for _, g := range r.ordered {
-		g.longWaits = control.Longest(g.longWaits)
-	}
-}
-
-// waitSoFar returns how long the first of a service's calls that has not had its turn has waited, here or in the group.
-// A call that has been taken doesn't count, since a service may put its reply off for as long as it likes.
-func (r *Router) waitSoFar(s *service) time.Duration {
-	if s.backlog() == 0 {
-		return 0
-	}
-	for c := s.calls.first; c != nil; c = c.links[byArrival].next {
-		switch {
-		case c.wasTaken || c.state == closing:
-		case s.window.Limited():
-			// It may have timed out and been resent. Only its stamp shows that, and the client's clock may be wrong,
-			// so the stamp is believed only for the time in which the service has been overloaded.
-			return max(r.now-c.arrived, min(r.wall.Now().Sub(c.firstSent), r.now-s.queue.Since))
-		default:
-			return r.now - c.arrived
-		}
-	}
-	return 0
-}
-
-// A Backlog describes a service whose calls one gateway holds back, or has refused.
-type Backlog struct {
-	Address       string
-	Service       grid.ServiceID
-	Owner         grid.GroupID
-	Held          int           // calls that wait at the gateway, for the window or for a leader
-	Window        int           // how many may be in the service's queue; 0 if there is no limit
-	Wait          time.Duration // about how long a new call would wait, if there is a window
-	Refused       uint64        // calls that were refused as overloaded or busy, since the gateway began
-	RefusedLately uint64        // those of the last whole second
-}
-
-// A secondCount counts events, and remembers how many fell in the latest two seconds.
-type secondCount struct {
-	total, current, previous uint64
-	second                   time.Duration // the start of the current one
-}
-
-func (c *secondCount) add(now time.Duration) {
-	if second := now.Truncate(time.Second); second != c.second {
-		c.current, c.previous, c.second = 0, c.lastSecond(now), second
-	}
-	c.total, c.current = c.total+1, c.current+1
-}
-
-func (c *secondCount) lastSecond(now time.Duration) uint64 {
-	switch now.Truncate(time.Second) - c.second {
-	case 0:
-		return c.previous
-	case time.Second:
-		return c.current
-	}
-	return 0
-}
-
-// Backlogs gives done the services that have calls held or have had calls refused, those that hold most first.
-func (r *Router) Backlogs(done func([]Backlog)) {
-	r.do(func() {
-		var backlogs []Backlog
-		for _, s := range r.byID {
-			if len(s.held) == 0 && s.refused.total == 0 {
-				continue
-			}
-			b := Backlog{Address: s.address, Service: s.id, Held: len(s.held), Window: s.window.Size, Refused: s.refused.total}
-			b.Owner, b.RefusedLately = s.route.Owner, s.refused.lastSecond(r.now)
-			if s.window.Limited() {
-				b.Wait = s.queue.Wait(r.now, s.backlog())
-			}
-			backlogs = append(backlogs, b)
-		}
-		slices.SortFunc(backlogs, func(a, b Backlog) int {
-			return cmp.Or(cmp.Compare(b.Held, a.Held), cmp.Compare(b.Refused, a.Refused), cmp.Compare(a.Service, b.Service))
-		})
-		done(backlogs)
-	})
+	h.recent[id] = number
 }

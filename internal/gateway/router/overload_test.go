@@ -9,7 +9,6 @@ import (
 	"meridian/internal/platform/admission"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
-	"meridian/internal/testing/knownbug"
 )
 
 const (
@@ -201,6 +200,7 @@ func TestAHeldCallCarriesTheLatestAcknowledgement(t *testing.T) {
 // A flood offers calls to a service of a fixed capacity, each in a session of its own, a millisecond at a time.
 type flood struct {
 	capacity, rate          int // calls a second
+	burst                   int // calls at the start
 	roundTrip               time.Duration
 	waitLimit, deadline     time.Duration
 	calm                    time.Duration // before it begins
@@ -208,7 +208,10 @@ type flood struct {
 }
 
 // A second counts what happened in one second of a flood.
-type second struct{ reached, replied, refused, other, longestQueue int }
+type second struct {
+	reached, replied, refused, other, longestQueue int
+	longestWait                                    time.Duration
+}
 
 func (f flood) run(t *testing.T) []second {
 	s, seconds := newScript(t), make([]second, f.seconds+1)
@@ -222,16 +225,18 @@ func (f flood) run(t *testing.T) []second {
 	var queue []grid.ClientCall
 	var rate admission.Queue
 	for ms, calls, turns := 0, 0, 0; ms < 1000*f.seconds; ms++ {
-		for ; calls < ms*f.rate/1000; calls++ {
+		for ; calls < f.burst+ms*f.rate/1000; calls++ {
 			c := Call{Address: []byte("a"), Session: grid.SessionID{uint64(calls + 1)}, Number: 1, Timeout: min(f.waitLimit, 10*time.Second), Patience: f.waitLimit}
 			if f.deadline != 0 {
 				c.Deadline = s.Now().Add(f.deadline)
 			}
 			var done func(Outcome)
+			sentAt := s.now
 			done = func(o Outcome) {
 				switch {
 				case o.Code == outcome.Replied:
 					at().replied++
+					at().longestWait = max(at().longestWait, s.now-sentAt)
 				case o.Code == outcome.Overloaded && o.RetryAfter > 0 && strings.Contains(string(o.Body), `"a"`):
 					at().refused++
 				case f.pause > 0 && o.Code.Retryable():
@@ -265,6 +270,10 @@ func (f flood) run(t *testing.T) []second {
 			rate.Serve(s.now)
 			a.Wait = rate.Wait(s.now, len(queue)-1)
 			answers = a.Append(answers)
+			for ; len(queue) > 17 && defaults.Host.LongestClientsWait.Exceeded(rate.Wait(s.now, len(queue)-1)); queue = queue[:len(queue)-1] {
+				newest := queue[len(queue)-1] // as in the host's returnExcess
+				answers = (&grid.Answer{Service: 'a', Session: newest.Session, Number: 1, Status: grid.Busy, Attempt: newest.Attempt, Route: home}).Append(answers)
+			}
 		}
 		if turns = min(turns, 1000); len(answers) > 1 {
 			s.After(f.roundTrip, func() { s.Receive(node(0, 0), answers) })
@@ -296,11 +305,8 @@ func TestOverloadIsRefusedSteadilyAndTheServiceIsAlwaysFed(t *testing.T) {
 	}
 }
 
-// P165: nothing is refused until the service's first waits have been reported, and by then it has minutes of work.
+// P165: by the time that the service's first waits have been reported, it has been sent minutes of work.
 func TestTheFirstMomentsOfAGreatFloodAreRefusedToo(t *testing.T) {
-	if knownbug.Open(t, "P165", `were neither answered nor refused as overloaded`) {
-		return
-	}
 	other := 0
 	for _, got := range (flood{capacity: 10, rate: 2000, roundTrip: 5 * time.Millisecond, waitLimit: 5 * time.Second, seconds: 10}).run(t) {
 		other += got.other
@@ -310,43 +316,47 @@ func TestTheFirstMomentsOfAGreatFloodAreRefusedToo(t *testing.T) {
 	}
 }
 
-func TestRefusalsBeginWithinThreeSecondsOfTwiceTheCapacity(t *testing.T) {
-	f := flood{capacity: 500, rate: 1000, roundTrip: 5 * time.Millisecond, waitLimit: time.Minute, calm: defaults.Router.StandingWait.Get(), seconds: 4}
-	if got := f.run(t); got[0].refused > 0 || got[2].refused == 0 || got[3].refused < 450 {
-		t.Errorf("%+v", got)
+func TestRefusalsBeginWithinASecondOfTwiceTheCapacity(t *testing.T) {
+	f := flood{capacity: 500, rate: 1000, roundTrip: 5 * time.Millisecond, waitLimit: time.Minute, calm: defaults.Router.StandingWait.Get(), seconds: 10}
+	seconds := f.run(t)
+	if first := seconds[0].refused; first == 0 || first > f.rate/2 {
+		t.Errorf("the first second had %d refusals", first)
+	}
+	for i, got := range seconds[2:] {
+		if got.refused < 450 || got.longestWait > 300*time.Millisecond {
+			t.Errorf("second %d: %+v", 2+i, got)
+		}
 	}
 }
 
-func TestNoQueueIsRefusedForItsLengthWhileTheGatewayDrains(t *testing.T) {
-	s := newBacklog(t)
-	s.passLed(2 * defaults.Router.StandingWait.Get() / 3)
-	s.backAt = 0
-	for range 1000 { // as if other services had ended so many calls
-		s.balance.end()
+func TestNoQueueIsRefusedForItsLengthWhileItDrainsOrStaysLevel(t *testing.T) {
+	for _, f := range []flood{{rate: 400, burst: 4000}, {rate: 500, burst: 1500}} {
+		f.capacity, f.roundTrip, f.waitLimit, f.seconds = 500, 5*time.Millisecond, time.Minute, 30
+		for i, got := range f.run(t) {
+			if got.refused+got.other > 0 {
+				t.Errorf("second %d of %+v: %+v", i, f, got)
+			}
+		}
 	}
-	for n := uint64(10); n < 30; n++ {
-		s.callWith(Call{Number: n, Patience: time.Hour})
-	}
-	s.wantOutcomes("")
-	s.balance = 0
-	s.callWith(Call{Number: 30, Patience: time.Hour})
-	s.wantOutcomes("30:overloaded")
 }
 
 // P164.
 func TestAMoveDoesNotLiftTheCeilingOfABacklog(t *testing.T) {
 	s := newBacklog(t)
-	s.passLed(2 * defaults.Router.StandingWait.Get() / 3)
-	s.backAt = 0
 	n := uint64(9)
 	for len(s.outcomes) == 0 {
-		n++
+		if n++; n%10 == 0 {
+			s.passLed(50 * time.Millisecond)
+		}
 		s.callWith(Call{Number: n, Patience: time.Hour})
 	}
 	s.wantOutcomes(fmt.Sprint(n, ":overloaded"))
 	s.answer(0, grid.Moved, moved, 3)
-	s.callWith(Call{Number: n, Patience: time.Hour})
-	s.wantOutcomes(fmt.Sprint(n, ":overloaded"))
+	for range 3 {
+		s.callWith(Call{Number: n, Patience: time.Hour})
+		s.wantOutcomes(fmt.Sprint(n, ":overloaded"))
+		s.passLed(50 * time.Millisecond)
+	}
 }
 
 func TestABacklogDrainsAfterAPauseWithNoRefusal(t *testing.T) {
@@ -399,7 +409,7 @@ func BenchmarkTick(b *testing.B) {
 				s.accept(&Call{Address: []byte(to.address), Number: number, Timeout: never / 4}, func(Outcome) {})
 			}
 			for i := range c.services {
-				to := &service{address: fmt.Sprint(i), id: grid.ServiceID(1000 + i), route: home, group: s.group(0)}
+				to := &service{address: fmt.Sprint(i), id: grid.ServiceID(1000 + i), route: home, group: s.group(0), groupQueue: s.admitter.tenant("").queue(0)}
 				to.window.Size, s.byAddress[to.address], s.byID[to.id] = 1, to, to
 				services = append(services, to)
 			}

@@ -18,6 +18,7 @@ import (
 // A path is how the router reaches a group's leader.
 type path struct {
 	grid.Path
+	hasWorked    bool          // some leader has ever answered
 	awaited      bool          // no leader has answered a probe on this path
 	awaitedSince time.Duration // since this time
 	gateway      int           // the last one tried as a relay
@@ -106,7 +107,10 @@ func (r *Router) tryRelay(g *group, follower, leader uint16) {
 func (r *Router) confirmPath(g *group, by grid.Path) (replaced bool) {
 	replaced = by != g.path.Path && r.broken(g)
 	if replaced || by == g.path.Path || !by.Relayed {
-		g.path.Path, g.path.awaited = by, false
+		if silence := r.unconfirmedFor(g); g.path.hasWorked && r.limits.ShortestOutage.Reached(silence) {
+			r.admitter.noteOutage(r.now, silence)
+		}
+		g.path.Path, g.path.awaited, g.path.hasWorked = by, false, true
 	}
 	return replaced
 }

@@ -11,7 +11,7 @@
 //     are always in the order of their numbers.
 //   - A refusal is reported only if every attempt has been turned away by name.
 //
-// It is also where an overloaded service's backlog waits, and is refused: see overload.go. A call that is only waiting
+// It is also where an overloaded service's backlog waits (window.go), and is refused (overload.go). A call that is only waiting
 // costs no time.
 //
 // All methods may be called from any goroutine. Callbacks run on the router's lane, and must not block.
@@ -84,9 +84,8 @@ type Router struct {
 	lookups    lookups
 	history    history
 
-	lease   lease
-	balance balance
-	backAt  time.Duration // when any group last came back from being down
+	lease    lease
+	admitter admitter
 
 	exchanges map[uint64]*exchange
 	waiting   []*exchange // the same in order, and until the next tick some that are done
@@ -108,6 +107,7 @@ func New(cfg Config, w world.World) *Router {
 		flows:     map[flowID]*flow{},
 		attempt:   grid.AttemptID(w.Random()),
 		lease:     lease{denounced: map[grid.GroupID]time.Duration{}},
+		admitter:  admitter{limits: &cfg.Limits.Router, tenants: map[string]*tenant{}},
 		exchanges: map[uint64]*exchange{},
 	}
 	r.timers.grain = r.limits.TickEvery.Get()
@@ -145,6 +145,8 @@ func (r *Router) Receive(from grid.NodeID, frame []byte) {
 		r.do(func() { r.group(from.Group) })
 	case from.Group <= grid.Registry:
 		r.take(from, grid.Path{}, frame)
+	case from.Group == grid.Gateways && grid.FrameKind(frame[0]) == grid.FrameOverload:
+		r.do(func() { r.admitter.warn(r.now, string(frame[1:])) })
 	case from.Group == grid.Gateways:
 		r.do(func() { r.takeFromGateway(from, frame) })
 	}
@@ -158,9 +160,7 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 			return
 		}
 		if g.leads(from.Index) && r.down(g) {
-			if g.backAt = r.now; r.ticking { // an idle router hears nothing between surveys
-				r.backAt = r.now
-			}
+			g.backAt = r.now
 		}
 		switch content := frame[1:]; grid.FrameKind(frame[0]) {
 		case grid.FrameLeader:
@@ -246,6 +246,7 @@ func (r *Router) tick() {
 	for c := r.timers.next(r.now); c != nil; c = r.timers.next(r.now) {
 		r.review(c)
 	}
+	r.sampleQueues()
 	r.tendServices()
 	r.tendExchanges()
 	for _, g := range r.ordered {
@@ -256,7 +257,7 @@ func (r *Router) tick() {
 // survey probes every group, so that each replica has a recent reading of this gateway's clock, and knows of its long waits.
 func (r *Router) survey() {
 	r.holes.age()
-	r.balance.fade()
+	r.sampleQueues()
 	r.findLongWaits()
 	for _, g := range r.ordered {
 		r.probe(g)

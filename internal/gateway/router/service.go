@@ -32,6 +32,10 @@ type service struct {
 	refused     secondCount
 	lastRefusal Outcome
 
+	groupQueue     *groupQueue // its tenant's, at its owner
+	refusedByGroup Outcome     // the last as overloaded
+	ledTo          *groupQueue // the queue for which that was; nil if it was for a quota
+
 	lookingUp bool
 	lookedUp  time.Duration
 	rumours   int // how often a lookup has brought a newer route that was not believed
@@ -69,6 +73,7 @@ func (r *Router) enqueue(s *service, c, next *call) {
 
 func (s *service) remove(c *call) {
 	s.setState(c, outside)
+	c.ticket.end()
 	s.bytes -= len(c.payload)
 	if s.calls.remove(byArrival, c); s.calls.first == nil {
 		s.load = load{}
@@ -100,6 +105,11 @@ func (s *service) setState(c *call, state callState) {
 	case taken:
 		s.sent++
 		c.wasTaken = true
+	}
+	if (state == held || state == flying) && !c.wasTaken {
+		c.ticket.waitIn(s.groupQueue)
+	} else {
+		c.ticket.waitIn(nil)
 	}
 }
 
@@ -139,10 +149,9 @@ func (r *Router) learnRoute(s *service, route grid.Route) {
 		s.waits.watch(r.now)
 	}
 	s.route, s.group, s.rumours = route, r.group(route.Owner), 0
-	s.group.member = true
+	s.group.member, s.groupQueue = true, r.admitter.tenant(s.access.GetTenant()).queue(route.Owner)
 	// A window that is still needed keeps the new owner busy, and doubles with each round trip. But that the old
 	// owner had no room says nothing of the new one.
-	// The ceiling stays until the backlog has gone, or each move would let in a second's calls more.
 	if s.queue.Begin(r.now); s.pause > 0 {
 		s.window.Size = 0
 	}
@@ -180,6 +189,7 @@ func (r *Router) tendServices() {
 			r.send(s.flying.first)
 		}
 		s.paused = s.paused && s.pause > 0 && r.now < s.resumeAt
+		r.trim(s)
 		r.release(s)
 		return false
 	})

@@ -86,17 +86,3 @@ func TestAQueueFollowsTheRateAtWhichItIsServed(t *testing.T) {
 		}
 	}
 }
-
-func TestACeilingStopsOnlyAStandingQueueFromGrowing(t *testing.T) {
-	var c Ceiling
-	if !c.Admits(800, false) || !c.Admits(500, true) || !c.Admits(900, true) || c.Admits(904, true) {
-		t.Fatalf("the ceiling is not a little above the peak: %+v", c)
-	}
-	for range 100 * parts {
-		c.Serve(true)
-		c.Serve(false)
-	}
-	if !c.Admits(803, false) || c.Admits(804, false) {
-		t.Fatalf("the ceiling has not sunk by 100: %+v", c)
-	}
-}

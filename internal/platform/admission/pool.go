@@ -2,7 +2,7 @@
 //
 // A [Pool] divides something that is limited among its holders, so that the largest is refused first. A [Queue]
 // estimates how long new work would wait, so that it can be held or refused where it comes from. A gateway's [Window]
-// keeps a backlog out of the group, and its [Ceiling] keeps that backlog from growing for ever. All are pure
+// keeps a backlog out of the group, and its [Controller] says when a backlog is an overload. All are pure
 // arithmetic on integers, because the state machine's decisions must be the same on all replicas.
 //
 // docs/overload.md says what is charged to whom, and journal/overload.md what else was tried.

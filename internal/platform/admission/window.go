@@ -31,37 +31,3 @@ func (w *Window) Grow(held int) {
 		w.Size++
 	}
 }
-
-// A Ceiling keeps a queue from growing once it is standing: once its oldest item has waited too long. A queue that is
-// draining stays under the ceiling, however long it is, so only lasting overload causes refusals.
-//
-// The ceiling sinks while the queue is standing, and then stays. If it were lifted, all that is offered would be let
-// in until that reached the head of the queue, and refusals would come in waves. Its owner resets it to its zero
-// value when the queue is empty.
-type Ceiling struct {
-	peak  int // the queue's greatest length
-	limit int // in parts of an item; 0 until the queue is standing
-}
-
-const (
-	// parts is the number of items served for which a ceiling sinks by one.
-	parts = 16
-	// A ceiling begins above the peak by one in marginShare and marginItems, because items come and go in bursts.
-	marginShare = 8
-	marginItems = 4
-)
-
-// Admits reports whether an item may join a queue of this length.
-func (c *Ceiling) Admits(length int, standing bool) bool {
-	if c.peak = max(c.peak, length); standing && c.limit == 0 {
-		c.limit = parts * (c.peak + c.peak/marginShare + marginItems)
-	}
-	return c.limit == 0 || parts*length < c.limit
-}
-
-// Serve is called when an item leaves the queue.
-func (c *Ceiling) Serve(standing bool) {
-	if standing && c.limit > 1 {
-		c.limit--
-	}
-}

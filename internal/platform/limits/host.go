@@ -63,7 +63,13 @@ type Host struct {
 	// Backlogs.
 
 	// LongWait is the expected wait in a mailbox from which its outcomes say so.
-	LongWait Duration `default:"100ms" draw:"1us.."`
+	LongWait Duration `default:"50ms" draw:"1us.."`
+	// LongestClientsWait is the expected wait beyond which clients' calls are turned back to their gateways.
+	LongestClientsWait Duration `default:"2s" draw:"100us.."`
+	// KeptClients is how many of a service's are never turned back. A gateway that is refused goes on sending Router.FirstWindow.
+	KeptClients Count `default:"16" draw:"1.."`
+	// MaxTurnedBack is how many one entry turns back.
+	MaxTurnedBack Count `default:"1024" draw:"1.."`
 	// NoticeTTL is how long a group goes by what a callee has said, at most.
 	NoticeTTL Duration `default:"1s" draw:"1ms.."`
 	// LongestWait is the expected wait from which a call is refused in its caller's handler, though it has no deadline.

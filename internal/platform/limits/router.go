@@ -48,10 +48,6 @@ type Router struct {
 
 	// QueueTarget is the wait in a service's queue above which its calls are held at the gateway.
 	QueueTarget Duration `default:"100ms" draw:"1ms..500ms"`
-	// GrowingWait is how long the oldest held call may wait before the service's backlog may no longer grow.
-	GrowingWait Duration `default:"1s" draw:"20ms.."`
-	// StandingWait is how long it may wait before the backlog must shrink.
-	StandingWait Duration `default:"5s" draw:"20ms.."`
 	// FirstWindow is a service's window after a long outage. A group's refusals shrink none below this: they may be
 	// for one session only, whose call must not hold up all others.
 	FirstWindow Count `default:"16" draw:"1.."`
@@ -59,6 +55,29 @@ type Router struct {
 	LongestPause Duration `default:"800ms" draw:"5ms.."`
 	// LastChance is the time before its timeout within which a held call is no longer sent.
 	LastChance Duration `default:"100ms" draw:"1ms.."`
+
+	// Groups that have too much to do: see admission.Controller.
+
+	// SampleEvery is the interval between samples of a long queue.
+	SampleEvery Duration `default:"100ms" draw:"1ms.."`
+	// DelayTarget is the wait above which a queue is long. No call to an overloaded group is held at the gateway for longer.
+	DelayTarget Duration `default:"50ms" draw:"1us.."`
+	// DelayTolerance is the wait up to which a queue may grow.
+	DelayTolerance Duration `default:"400ms" draw:"10us.."`
+	// OverloadRises is in how many intervals a long queue must rise to a new peak before it is an overload.
+	OverloadRises Count `default:"5" draw:"1.."`
+	// LeastRise is by how many calls a new peak must be above the last, beside an eighth of that.
+	LeastRise Count `default:"4" draw:"1.."`
+	// StandingWait is the wait above which a queue must shrink, and is reported.
+	StandingWait Duration `default:"5s" draw:"20ms.."`
+	// OverloadLinger is how long a group counts as overloaded after the last refusal.
+	OverloadLinger Duration `default:"1s" draw:"10ms..10s"`
+	// OverloadMemory is for how long after an overload the next is recognized sooner.
+	OverloadMemory Duration `default:"10s" draw:"10ms.."`
+	// ShortestOutage is how long a leader must leave a probe unanswered for the queues that follow to be excused.
+	ShortestOutage Duration `default:"250ms" draw:"10ms..1m"`
+	// LongestExcuse is for how long they are at most.
+	LongestExcuse Duration `default:"10s" draw:"1ms.."`
 
 	// Questions.
 

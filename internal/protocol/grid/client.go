@@ -20,6 +20,24 @@ type AttemptID uint32
 // such a call is too new to have run and been forgotten, whatever its stamp says: see host/sessions/eras.go. 0 is none.
 type Era uint64
 
+// A GroupSet holds groups by their numbers modulo 64. In a larger grid it may seem to have some that were never added.
+type GroupSet uint64
+
+// AllGroups has every group.
+const AllGroups = ^GroupSet(0)
+
+// Add adds a group.
+func (s *GroupSet) Add(g GroupID) { *s |= 1 << (g % 64) }
+
+// Has reports whether a group may have been added.
+func (s GroupSet) Has(g GroupID) bool { return s&(1<<(g%64)) != 0 }
+
+// An OnwardWait says where the calls that a handler has made will wait longest, if that is long.
+type OnwardWait struct {
+	Wait  time.Duration // to the microsecond, or 0
+	Group GroupID
+}
+
 // A ClientCall is one attempt at a call from outside. Unlike a call between services it is in no group's
 // custody until it runs: any attempt may be lost, and the gateway resends.
 type ClientCall struct {
@@ -35,6 +53,7 @@ type ClientCall struct {
 	Era       Era
 	Deadline  Time          // the wall time after which it is rejected instead of begun, or 0
 	Waited    time.Duration // since an earlier attempt was Taken, which counts toward MaxGapWait
+	Avoid     GroupSet      // the overloaded groups: it is refused rather than add to a backlog there, or wait for a lower number
 	Method    []byte        // empty, like the body, if the gateway takes the deadline to have passed; then it is Busy until it has
 	Body      []byte
 }
@@ -80,16 +99,27 @@ func CallerOf(rest []byte) Caller {
 	return caller
 }
 
-// hasEra is set in the encoding of the gateway, if an Era comes before the session.
-const hasEra = 1 << 16
+// These are set in the encoding of the gateway, for the fields that come before the session unless they are 0.
+const (
+	hasEra   = 1 << 16
+	hasAvoid = 1 << 17
+)
 
 // Append encodes c as a message of KindClientCall.
 func (c *ClientCall) Append(b []byte) []byte {
 	b = appendHeader(b, KindClientCall, c.To, c.Epoch)
-	if c.Era == 0 {
-		b = c.appendAttempt(wire.Uint(b, c.Gateway))
-	} else {
-		b = wire.Uint(c.appendAttempt(wire.Uint(b, uint64(c.Gateway)|hasEra)), c.Era)
+	gateway := uint64(c.Gateway)
+	if c.Era != 0 {
+		gateway |= hasEra
+	}
+	if c.Avoid != 0 {
+		gateway |= hasAvoid
+	}
+	if b = c.appendAttempt(wire.Uint(b, gateway)); c.Era != 0 {
+		b = wire.Uint(b, c.Era)
+	}
+	if c.Avoid != 0 {
+		b = wire.Uint(b, c.Avoid)
 	}
 	b = wire.Fixed(wire.Fixed(b, c.Session[0]), c.Session[1])
 	b = wire.Uint(wire.Uint(b, c.Number), c.Received)
@@ -108,6 +138,9 @@ func (c *ClientCall) Decode(b []byte) error {
 	c.Attempt, c.Caller = readAttempt(&r)
 	if c.Gateway, c.Era = uint16(gateway), 0; gateway&hasEra != 0 {
 		c.Era = Era(r.Uint())
+	}
+	if c.Avoid = 0; gateway&hasAvoid != 0 {
+		c.Avoid = GroupSet(r.Uint())
 	}
 	c.Session = SessionID{r.Fixed(), r.Fixed()}
 	c.Number, c.Received, c.FirstSent, c.Deadline = r.Uint(), r.Uint(), Time(r.Uint()), Time(r.Uint())
@@ -149,6 +182,8 @@ const (
 	Private
 	// OverQuota: this attempt was not accepted, because the service's tenant is over its quota of CPU. The Wait is until it no longer is.
 	OverQuota
+	// Overloaded: this attempt was not accepted, because it would add to a backlog in Onward.Group, which it was to avoid.
+	Overloaded
 )
 
 // Taken says that an attempt has left the service's queue, and that its outcome will come later: the reply has been put
@@ -170,6 +205,8 @@ type Answer struct {
 	Route   Route     // where the call ran, or for Moved where to go
 	// Wait is about how long a further call from a client would wait for the service, to the millisecond.
 	Wait time.Duration
+	// Onward comes with Taken and Overloaded.
+	Onward OnwardWait
 	// Era is the service's. It comes with an outcome, and with Expired or BadStamp if the call's own era is the reason for those.
 	Era  Era
 	Body []byte
@@ -181,6 +218,9 @@ func (a *Answer) Append(b []byte) []byte {
 	b = wire.Fixed(wire.Fixed(b, a.Session[0]), a.Session[1])
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.Number), a.Status), a.Attempt)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.Route.Owner), a.Route.Epoch), a.Wait.Milliseconds())
+	if a.Status == Taken || a.Status == Overloaded {
+		b = wire.Uint(wire.Uint(b, a.Onward.Wait.Microseconds()), a.Onward.Group)
+	}
 	return wire.Bytes(wire.Uint(b, a.Era), a.Body)
 }
 
@@ -190,5 +230,8 @@ func (a *Answer) Read(r *wire.Reader) {
 	a.Number, a.Status, a.Attempt = r.Uint(), Status(r.Uint()), AttemptID(r.Uint())
 	a.Route = Route{Owner: GroupID(r.Uint()), Epoch: Epoch(r.Uint())}
 	a.Wait = time.Duration(min(r.Uint(), uint64(MaxSpan.Milliseconds()))) * time.Millisecond
+	if a.Onward = (OnwardWait{}); a.Status == Taken || a.Status == Overloaded {
+		a.Onward = OnwardWait{time.Duration(min(r.Uint(), uint64(MaxSpan.Microseconds()))) * time.Microsecond, GroupID(min(r.Uint(), uint64(MaxGroups-1)))}
+	}
 	a.Era, a.Body = Era(r.Uint()), r.Bytes()
 }

@@ -43,6 +43,8 @@ const (
 	FrameResponse
 	// FrameRelay holds a Relay.
 	FrameRelay
+	// FrameOverload passes between gateways. It holds the name of a tenant that has begun to overload a group.
+	FrameOverload
 )
 
 // Frames between replicas.

@@ -20,6 +20,8 @@ import (
 //     in its own mailbox. So old work is finished before new work is begun.
 //  3. Each answer to a gateway says how long a client's call would wait, and the gateway holds back the rest.
 //
+// That loses no call, so it suits a backlog that will drain. One that keeps growing is refused instead: see admit.go.
+//
 // A callee that is frozen or down, or that puts its replies off, reports no wait. Its callers' clients are
 // therefore served as usual.
 
@@ -166,16 +168,17 @@ func (s *service) holdsClients() bool {
 	return !h.limits.LongestHold.Reached(h.env.Now.Sub(s.clients.movedAt))
 }
 
-// backloggedCalls counts the service's unanswered calls that wait long in a mailbox, or whose outcomes will.
+// backloggedCalls counts the service's unanswered calls that wait long in a mailbox, or whose outcomes will. It leaves out
+// the groups that the next client's call is to avoid: that call is refused if it adds to their backlogs, so it needn't be held.
 func (s *service) backloggedCalls() (n int) {
-	h := s.shard.host
-	if s.longWait() > 0 {
+	h, avoid := s.shard.host, s.nextClientAvoids()
+	if s.longWait() > 0 && !avoid.Has(h.env.Group) {
 		return s.outgoing.Unanswered().Calls
 	}
 	if len(h.noticed) > 0 {
 		s.debt += int64(s.outgoing.CalleeCount()) * calleeWork
 		for id, c := range s.outgoing.Callees {
-			if h.rows[id].backlogged() {
+			if r := &h.rows[id]; r.backlogged() && !avoid.Has(r.Owner) {
 				n += c.Calls
 			}
 		}

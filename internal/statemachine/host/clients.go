@@ -61,7 +61,7 @@ func (w *shard) onClientCall(s *service, message []byte) int64 {
 		w.refuse(message, o.Status)
 	case action == sessions.RefuseForEra:
 		w.refuseForEra(s, &c, o.Status)
-	case !w.mayHold(s, message):
+	case c.Avoid != 0 || !w.mayHold(s, message):
 		w.refuse(message, grid.Gap)
 	default:
 		w.env.Note("early client call")
@@ -83,11 +83,12 @@ func (w *shard) runClientCall(s *service, c *grid.ClientCall) int64 {
 	}
 	t := w.prepare(s, fromClients, sandbox.KindCall, c.Method, c.Body)
 	t.message.Identity, t.asker = c.Caller.Identity(), tickets.Asker{Gateway: c.Gateway, Session: id, Number: c.Number, Stamp: c.FirstSent}
+	t.avoid = c.Avoid
 	used := w.runCall(t, c.Deadline)
 	if w.verdict.Undone() {
 		s.sessions.UndoBegin(id, before)
 	} else if s.lastTicket > lastTicket && s.tickets.Find(tickets.ID(s.lastTicket)) != nil {
-		w.taken(s, c)
+		w.deferred(s, c)
 	}
 	return used
 }

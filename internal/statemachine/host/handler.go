@@ -23,6 +23,7 @@ type handler struct {
 	message sandbox.Message
 	source  int           // see trials.go
 	asker   tickets.Asker // of a call
+	avoid   grid.GroupSet // of a client's call: see admit.go
 	serves  tickets.ID    // the deferred reply that waits for this timer or outcome, or 0
 	freed   int           // this timer's charge: the handler may always set timers of that size
 

@@ -190,6 +190,7 @@ func (h *Host) Advance(observations *control.Observations) grid.Time {
 		h.excuseElection()
 	}
 	wake := h.takeTurns(budget)
+	h.returnExcess()
 	h.merge(h.desk())
 	h.copyWaiting()
 	wake = min(wake, h.reloadModules())

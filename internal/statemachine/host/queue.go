@@ -35,6 +35,12 @@ func (q *queue[T]) pop() T {
 	return v
 }
 
+func (q *queue[T]) popBack() (v T) {
+	q.size--
+	v, *q.slot(q.size) = *q.slot(q.size), v
+	return v
+}
+
 func (q *queue[T]) grow() {
 	if q.size < len(q.ring) {
 		return

@@ -121,8 +121,8 @@ func (h *Host) reportQuotas() grid.Time {
 	return wake
 }
 
-// End judges a handler that has ended, so one may write before it deletes.
-func (t *handler) End() error {
+// checkBytes judges a handler that has ended, so one may write before it deletes.
+func (t *handler) checkBytes() error {
 	s, q := t.service, &t.service.tenant.quota
 	grown := t.staged().Grown.Bytes
 	if grown <= 0 || q.told.GetBytes() == 0 {

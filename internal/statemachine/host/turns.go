@@ -299,7 +299,7 @@ func (w *shard) takeMessage(s *service, client bool) (used int64) {
 	}
 	if w.verdict == executor.NoRoom && client {
 		s.drawn[fromClients] = 0
-		w.refuse(message, grid.NoRoomToReply)
+		w.refuseUndone(s, message)
 	} else if w.verdict == executor.NoRoom {
 		w.env.Note("call set aside")
 		w.unspilled = w.unspilled[:unspilled]

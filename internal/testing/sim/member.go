@@ -274,6 +274,7 @@ func (m *member) event(name string) {
 	if opening := m.life == nil; opening || m.running() {
 		m.s.say("%v: %s", m.id, name)
 		m.s.count("event: " + name)
+		m.dropUndoneDraft(name)
 		m.admitted = m.admitted || name == "admitted"
 		m.steady = m.steady || name == "log caught up" || name == "log remembered"
 		if name == "wrong digest" && !m.s.hasDivergedSource(m.group) {

@@ -90,6 +90,7 @@ func (s *simulation) unleash(d time.Duration) {
 	s.hostile, s.lively = true, true
 	lively := func() bool { return s.lively }
 	s.chatter(s.setup.callGap, lively)
+	s.maySurge(d)
 	for range s.setup.writers {
 		s.stream(pick(s.Rand, s.services...), s.setup.callGap*2, lively, func() testservice.Task {
 			return testservice.Task{Keys: 500, Writes: 12, ValueBytes: 200, Deletes: 2}

@@ -38,6 +38,8 @@ type Task struct {
 
 	Path []string // call the first of these, which calls the next, and so on
 	Fan  int      // how many times to call the first
+	// CalleeWork is the Work of each of those calls.
+	CalleeWork time.Duration
 	// Within gives each of those calls, and those that they lead to, a deadline this long after it is made.
 	Within time.Duration
 	// Swayed lets a divergence show: a replica that has the stray value makes one call more, and gives a LargeReply.
@@ -53,11 +55,14 @@ func (t *Task) Encode() []byte {
 	for _, address := range t.Path {
 		b = wire.Bytes(b, address)
 	}
-	if t.Within != 0 || t.Swayed {
+	if t.Within != 0 || t.Swayed || t.CalleeWork != 0 {
 		b = wire.Uint(b, t.Within)
 	}
-	if t.Swayed {
-		b = wire.Bool(b, true)
+	if t.Swayed || t.CalleeWork != 0 {
+		b = wire.Bool(b, t.Swayed)
+	}
+	if t.CalleeWork != 0 {
+		b = wire.Uint(b, t.CalleeWork)
 	}
 	return b
 }
@@ -76,6 +81,9 @@ func decodeTask(b []byte) (Task, error) {
 		t.Within = time.Duration(r.Uint())
 	}
 	t.Swayed = r.More() && r.Bool()
+	if r.More() {
+		t.CalleeWork = time.Duration(r.Uint())
+	}
 	return t, r.Err()
 }
 

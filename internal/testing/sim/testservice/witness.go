@@ -294,7 +294,7 @@ func (r *run) callOn(t *Task, n note) (accepted bool) {
 	}
 	for i := 0; i < t.Fan && len(t.Path) > 0 && r.err == nil; i++ {
 		next := Task{
-			Number: r.head.calls + 1, Path: t.Path[1:], Fan: 1, Within: t.Within,
+			Number: r.head.calls + 1, Path: t.Path[1:], Fan: 1, Within: t.Within, Work: t.CalleeWork,
 			Keys: t.Keys, Writes: min(t.Writes, 1), ValueBytes: t.ValueBytes, Reserve: t.Reserve,
 			Ending: [...]Ending{Reject, AfterCalls, AfterCalls, AfterTimer, LargeReply, 15: Reply}[r.random.Uint64()%16],
 		}

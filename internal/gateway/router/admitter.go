@@ -1,0 +1,180 @@
+package router
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/platform/admission"
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/grid"
+)
+
+// An admitter finds out which groups are overloaded, for each tenant apart.
+//
+// The gateway is the one place that sees a whole backlog: the calls that it holds, those in their service's mailbox, and those
+// whose handlers have called a service with a backlog. Each counts toward the group in which it waits, which for the last kind need
+// not be its own. A call that waits for anything else, such as a deferred reply or a callee that is down, counts toward none.
+//
+// That a group is overloaded refuses no call by itself. A call is refused if it would then wait long at a service of that group.
+// The group's turns are fair, by tenant and then by service, so only services that ask for more than their share have such waits.
+type admitter struct {
+	limits    *limits.Router
+	tenants   map[string]*tenant
+	watched   []*groupQueue // all that are not calm
+	sampledAt time.Duration
+
+	excusedFrom, excusedUntil time.Duration
+
+	overloaded atomic.Pointer[[]grid.GroupID] // for other goroutines
+}
+
+// A tenant is the calls to one tenant's services. Those that have none count as one tenant.
+type tenant struct {
+	name   string
+	open   int
+	queues []*groupQueue
+	avoid  grid.GroupSet // the groups that are overloaded
+}
+
+// A groupQueue is those of a tenant's calls that wait for one group.
+type groupQueue struct {
+	tenant     *tenant
+	group      grid.GroupID
+	controller admission.Controller
+	sample     admission.Sample // Waiting is always up to date; the rest is of the interval so far
+	refusedAt  time.Duration    // the end of the last interval that had a refusal, or 0
+	watched    bool
+}
+
+func (q *groupQueue) overloaded() bool {
+	return q != nil && q.controller.State() == admission.Overloaded
+}
+
+func (a *admitter) tenant(name string) *tenant {
+	t := a.tenants[name]
+	if t == nil {
+		t = &tenant{name: name}
+		a.tenants[name] = t
+	}
+	return t
+}
+
+func (t *tenant) queue(group grid.GroupID) *groupQueue {
+	for _, q := range t.queues {
+		if q.group == group {
+			return q
+		}
+	}
+	t.queues = append(t.queues, &groupQueue{tenant: t, group: group})
+	return t.queues[len(t.queues)-1]
+}
+
+// A ticket is a call's place in the admitter's counts.
+type ticket struct {
+	tenant *tenant
+	queue  *groupQueue
+}
+
+// waitIn moves a call to a queue, or with nil to none.
+func (t *ticket) waitIn(q *groupQueue) {
+	if t.queue != nil {
+		t.queue.sample.Waiting--
+	}
+	if t.queue = q; q == nil {
+		return
+	}
+	if q.sample.Waiting++; t.tenant == nil {
+		t.tenant = q.tenant
+		t.tenant.open++
+	}
+}
+
+func (t *ticket) end() {
+	if t.waitIn(nil); t.tenant != nil {
+		t.tenant.open--
+	}
+}
+
+// noteDelay takes how long some call is expected to wait in a queue.
+func (a *admitter) noteDelay(q *groupQueue, delay time.Duration) {
+	if a.limits.DelayTarget.Exceeded(delay) {
+		q.sample.Delay = max(q.sample.Delay, delay)
+		a.watch(q)
+	}
+}
+
+func (a *admitter) noteRefusal(q *groupQueue) {
+	q.sample.Refused = true
+	a.watch(q)
+}
+
+func (a *admitter) watch(q *groupQueue) {
+	if !q.watched {
+		q.watched, a.watched = true, append(a.watched, q)
+	}
+}
+
+// excuseFactor is how many times as long as an outage its backlog may take to spread through the grid.
+const excuseFactor = 3
+
+// noteOutage is called when a group answers again. Its backlog may lengthen any group's queue. Outages that follow each
+// other closely count as one, so that a group which keeps failing can't turn admission off.
+func (a *admitter) noteOutage(now, length time.Duration) {
+	longest := a.limits.LongestExcuse.Get()
+	if usedUp := a.excusedUntil-a.excusedFrom >= longest; now >= a.excusedUntil+longest || now >= a.excusedUntil+a.limits.OverloadLinger.Get() && !usedUp {
+		a.excusedFrom = now
+	}
+	a.excusedUntil = max(a.excusedUntil, a.excusedFrom+a.limits.LongestExcuse.Clamp(now-a.excusedFrom+excuseFactor*length))
+}
+
+func (a *admitter) policy() *admission.Policy {
+	l := a.limits
+	return &admission.Policy{
+		Target: l.DelayTarget.Get(), Tolerance: l.DelayTolerance.Use(), Rises: l.OverloadRises.Use(), LeastRise: l.LeastRise.Use(),
+		Standing: l.StandingWait.Use(), Linger: l.OverloadLinger.Use(), Memory: l.OverloadMemory.Use(),
+	}
+}
+
+// warn takes word that a tenant has overloaded some group. Calls fan out, so the same load may be filling any of its queues.
+func (a *admitter) warn(now time.Duration, name string) {
+	if t := a.tenants[name]; t != nil {
+		for _, q := range t.queues {
+			q.controller.Warn(now, a.policy())
+		}
+	}
+}
+
+// sample ends an interval, if that is due. It returns the tenants that have begun to overload a group.
+func (a *admitter) sample(now time.Duration, silent func(grid.GroupID) bool) (began []string) {
+	if len(a.watched) == 0 || !a.limits.SampleEvery.Reached(now-a.sampledAt) {
+		return nil
+	}
+	a.sampledAt = now
+	for _, q := range a.watched {
+		q.tenant.avoid = 0
+	}
+	var overloaded []grid.GroupID
+	a.watched = slices.DeleteFunc(a.watched, func(q *groupQueue) bool {
+		s, was := q.sample, q.overloaded()
+		s.Open, s.Excused = q.tenant.open, now < a.excusedUntil || silent(q.group)
+		if q.sample = (admission.Sample{Waiting: s.Waiting}); s.Refused {
+			q.refusedAt = now
+		}
+		if q.controller.Observe(now, s, a.policy()); q.overloaded() {
+			if q.tenant.avoid.Add(q.group); !was {
+				began = append(began, q.tenant.name)
+				a.warn(now, q.tenant.name)
+			}
+		}
+		refuses := q.overloaded() || q.refusedAt != 0 && now-q.refusedAt < a.limits.OverloadLinger.Get()
+		if refuses {
+			overloaded = append(overloaded, q.group)
+		}
+		q.watched = refuses || q.controller.State() != admission.Calm
+		return !q.watched
+	})
+	slices.Sort(overloaded)
+	a.overloaded.Store(new(slices.Compact(overloaded)))
+	return began
+}

@@ -1,0 +1,104 @@
+package router
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+)
+
+// answerLatest answers the latest attempt at a call to "a", from group 0.
+func (s *script) answerLatest(number uint64, status grid.Status, onward grid.OnwardWait) {
+	a := grid.Answer{Service: 'a', Number: number, Status: status, Route: home, Onward: onward, Attempt: s.open[number][len(s.open[number])-1]}
+	s.receive(node(0, 0), a.Append([]byte{byte(grid.FrameAnswers)}))
+}
+
+// pileUp has "a" put off its replies to 200 calls a second, from the number 2 on. It returns the next number.
+func (s *script) pileUp(d time.Duration, onward grid.OnwardWait) (next uint64) {
+	next = 2
+	for end := s.now + d; s.now < end; s.passLed(50 * time.Millisecond) {
+		for range 10 {
+			s.call("a", next)
+			s.answerLatest(next, grid.Taken, onward)
+			next++
+		}
+	}
+	s.attempts()
+	return next
+}
+
+// avoided makes a call, and returns the groups that it is to avoid.
+func (s *script) avoided(address string, number uint64) grid.GroupSet {
+	s.call(address, number)
+	return s.decode(s.take(grid.FrameCalls)[0].frame)[0].Avoid
+}
+
+var inGroupOne = grid.OnwardWait{Wait: long, Group: 1}
+
+func TestTheGroupInWhichCallsWaitIsTheOneThatIsOverloaded(t *testing.T) {
+	s := newScript(t, func(c *Config) { c.Gateways = 2 })
+	n := s.pileUp(time.Second, inGroupOne)
+	if avoid := s.avoided("a", n); avoid != 1<<1 || fmt.Sprint(s.Overloaded()) != "[1]" || len(s.take(grid.FrameOverload)) != 1 {
+		t.Fatalf("it avoids %b, and finds %v overloaded", avoid, s.Overloaded())
+	}
+	s.call("a", n+1, n+2)
+	s.answerLatest(n, grid.Overloaded, inGroupOne)
+	s.answerLatest(n+1, grid.Gap, grid.OnwardWait{})
+	s.answerLatest(n+2, grid.Gap, grid.OnwardWait{})
+	s.wantOutcomes(fmt.Sprintf("%d:overloaded %d:overloaded %d:gap", n, n+1, n+2))
+
+	s.passLed(defaults.Router.OverloadLinger.Get() * 3 / 2)
+	if s.attempts(); s.avoided("a", n) != 0 || len(s.Overloaded()) > 0 {
+		t.Error("the overload has not ended")
+	}
+}
+
+func TestAnotherTenantsCallsAvoidNothing(t *testing.T) {
+	s, theirs := newScript(t), row("b", 0, 1)
+	theirs.Access = &control.Access{Tenant: "other", OpenToAll: true}
+	s.call("b", 1)
+	s.resolved(theirs)
+	if n := s.pileUp(time.Second, inGroupOne); s.avoided("a", n) == 0 || s.avoided("b", 2) != 0 {
+		t.Error("the overload is not one tenant's")
+	}
+}
+
+func TestDeferredRepliesAreNoOverload(t *testing.T) {
+	s := newScript(t)
+	if s.avoided("a", s.pileUp(3*time.Second, grid.OnwardWait{})) != 0 {
+		t.Error("a group is avoided")
+	}
+}
+
+func TestQueuesMayGrowForAWhileAfterAnyGroupsOutage(t *testing.T) {
+	s := newScript(t)
+	s.pass(3 * time.Second) // no group answers its probes
+	if s.passLed(time.Second); s.avoided("a", s.pileUp(time.Second, inGroupOne)) != 0 {
+		t.Error("a group is avoided")
+	}
+}
+
+func TestOutagesThatKeepComingAreNotExcusedForEver(t *testing.T) {
+	a, excused := admitter{limits: &defaults.Router}, 0
+	for now := time.Hour; now < time.Hour+100*time.Second; now += time.Second {
+		if a.noteOutage(now, time.Second); now < a.excusedUntil {
+			excused++
+		}
+	}
+	if excused != 50 {
+		t.Errorf("%d of 100 seconds were excused", excused)
+	}
+}
+
+func TestACallThatComesEarlyStillWaitsForTheLowerNumberDuringAnOverload(t *testing.T) {
+	s := newScript(t)
+	n := s.pileUp(time.Second, inGroupOne) + 1
+	s.avoided("a", n)
+	s.answerLatest(n, grid.Gap, grid.OnwardWait{})
+	s.wantOutcomes("")
+	if again := s.decode(s.take(grid.FrameCalls)[0].frame)[0]; again.Number != n || again.Avoid != 0 {
+		t.Errorf("it sent %+v", again)
+	}
+}

@@ -1,0 +1,114 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+)
+
+// What the router tells operators, and the autopilot, of the calls that wait.
+
+// findLongWaits notes, for each group, the services whose calls have waited longest for their turn.
+func (r *Router) findLongWaits() {
+	for _, g := range r.ordered {
+		g.longWaits = nil
+	}
+	for _, s := range r.active {
+		if wait := r.waitSoFar(s); s.group != nil && wait >= r.limits.StandingWait.Get() {
+			s.group.longWaits = append(s.group.longWaits, &control.LongWait{
+				Address: s.address, Calls: int64(s.backlog()), Nanos: int64(wait), Gateway: new(uint32(r.cfg.Gateway)),
+			})
+		}
+	}
+	for _, g := range r.ordered {
+		g.longWaits = control.Longest(g.longWaits)
+	}
+}
+
+// waitSoFar returns how long the first of a service's calls that has not had its turn has waited, here or in the group.
+// A call that has been taken doesn't count, since a service may put its reply off for as long as it likes.
+func (r *Router) waitSoFar(s *service) time.Duration {
+	if s.backlog() == 0 {
+		return 0
+	}
+	for c := s.calls.first; c != nil; c = c.links[byArrival].next {
+		switch {
+		case c.wasTaken || c.state == closing:
+		case s.window.Limited():
+			// It may have timed out and been resent. Only its stamp shows that, and the client's clock may be wrong,
+			// so the stamp is believed only for the time in which the service has been overloaded.
+			return max(r.now-c.arrived, min(r.wall.Now().Sub(c.firstSent), r.now-s.queue.Since))
+		default:
+			return r.now - c.arrived
+		}
+	}
+	return 0
+}
+
+// A Backlog describes a service whose calls one gateway holds back, or has refused.
+type Backlog struct {
+	Address       string
+	Service       grid.ServiceID
+	Owner         grid.GroupID
+	Held          int           // calls that wait at the gateway, for the window or for a leader
+	Window        int           // how many may be in the service's queue; 0 if there is no limit
+	Wait          time.Duration // about how long a new call would wait, if there is a window
+	Refused       uint64        // calls that were refused as overloaded or busy, since the gateway began
+	RefusedLately uint64        // those of the last whole second
+}
+
+// A secondCount counts events, and remembers how many fell in the latest two seconds.
+type secondCount struct {
+	total, current, previous uint64
+	second                   time.Duration // the start of the current one
+}
+
+func (c *secondCount) add(now time.Duration) {
+	if second := now.Truncate(time.Second); second != c.second {
+		c.current, c.previous, c.second = 0, c.lastSecond(now), second
+	}
+	c.total, c.current = c.total+1, c.current+1
+}
+
+func (c *secondCount) lastSecond(now time.Duration) uint64 {
+	switch now.Truncate(time.Second) - c.second {
+	case 0:
+		return c.previous
+	case time.Second:
+		return c.current
+	}
+	return 0
+}
+
+// Backlogs gives done the services that have calls held or have had calls refused, those that hold most first.
+func (r *Router) Backlogs(done func([]Backlog)) {
+	r.do(func() {
+		var backlogs []Backlog
+		for _, s := range r.byID {
+			if len(s.held) == 0 && s.refused.total == 0 {
+				continue
+			}
+			b := Backlog{Address: s.address, Service: s.id, Held: len(s.held), Window: s.window.Size, Refused: s.refused.total}
+			b.Owner, b.RefusedLately = s.route.Owner, s.refused.lastSecond(r.now)
+			if s.window.Limited() {
+				b.Wait = s.queue.Wait(r.now, s.backlog())
+			}
+			backlogs = append(backlogs, b)
+		}
+		slices.SortFunc(backlogs, func(a, b Backlog) int {
+			return cmp.Or(cmp.Compare(b.Held, a.Held), cmp.Compare(b.Refused, a.Refused), cmp.Compare(a.Service, b.Service))
+		})
+		done(backlogs)
+	})
+}
+
+// Overloaded returns the groups for whose backlogs calls are being refused, in order. It doesn't wait for the lane.
+func (r *Router) Overloaded() []grid.GroupID {
+	if groups := r.admitter.overloaded.Load(); groups != nil {
+		return slices.Clone(*groups)
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package router
+
+import (
+	"time"
+
+	"meridian/internal/platform/admission"
+)
+
+// A service that can't keep up has about QueueTarget of work in its group. The router holds the rest, where waiting costs least.
+
+// load is what the router knows of a service's backlog: the calls that are held, and those in the window.
+type load struct {
+	window admission.Window
+	queue  admission.Queue // it is measured only while the window is limited
+	// shedding says that it has had calls refused for its group's overload. That goes on after a move, until its backlog has gone.
+	// Else each move would let in as many calls more as it takes to find the new owner overloaded.
+	shedding bool
+
+	paused   bool // the service has had no room, so nothing is sent until resumeAt
+	resumeAt time.Duration
+	pause    time.Duration // the next one; 0 if the service has taken a call since the last
+
+	subject uint32 // of the latest call
+	mixed   bool   // calls of several subjects have come since it last had none under way
+}
+
+func (s *service) noteSubject(subject uint32) {
+	s.subject, s.mixed = subject, s.calls.first != nil && (s.mixed || subject != s.subject)
+}
+
+func (s *service) backlog() int { return len(s.held) + s.window.Out }
+
+func (r *Router) shrink(s *service, least int) {
+	if !s.window.Limited() {
+		s.queue.Begin(r.now)
+	}
+	s.window.Shrink(least)
+}
+
+// pace takes the wait that a service's owner has reported. First says that the report was the first acknowledgement
+// of a call.
+func (r *Router) pace(s *service, wait time.Duration, first bool) {
+	if first && s.window.Limited() {
+		s.queue.Serve(r.now)
+	}
+	r.admitter.noteDelay(s.groupQueue, wait)
+	if r.limits.QueueTarget.Exceeded(wait) && s.calls.first != nil {
+		r.shrink(s, 1)
+	} else if first && (len(s.held) > 0 || !s.groupQueue.overloaded()) { // else only refusals have left it nothing to hold
+		s.window.Grow(len(s.held))
+	}
+}
+
+// backAway reacts to a refusal by a service's group. The pause grows while the service takes nothing.
+func (r *Router) backAway(s *service) {
+	r.shrink(s, r.limits.FirstWindow.Use())
+	if !s.paused {
+		s.paused, s.resumeAt = true, r.now+s.pause
+		s.pause = r.limits.LongestPause.Clamp(max(2*s.pause, r.limits.TickEvery.Get()))
+	}
+}
+
+// resumeGently gives a service a window after a long outage. Its backlog may be many seconds of work, and a leader that
+// was only paused still has the first attempts.
+func (r *Router) resumeGently(s *service) {
+	if c := s.calls.first; c != nil && r.now-c.arrived >= r.limits.LongSilence.Get() && len(s.held) > r.limits.FirstWindow.Get() && !s.window.Limited() {
+		r.shrink(s, r.limits.FirstWindow.Use())
+	}
+}
+
+// release sends the held calls that the service's route, leader and window allow.
+func (r *Router) release(s *service) {
+	for s.maySend() && !r.awaitsTurn(s, s.firstHeld()) {
+		r.dispatch(s, s.firstHeld())
+	}
+}
+
+func (s *service) maySend() bool {
+	return len(s.held) > 0 && s.window.Open() && !s.paused && s.reachable()
+}
+
+// dispatch sends a held call, or ends it if it is too late for that.
+func (r *Router) dispatch(s *service, c *call) {
+	switch {
+	case !s.window.Limited() || c.mayRun():
+		r.send(c)
+	case r.limits.LastChance.Undercut(c.timeLeft(r.now)):
+		// An attempt just before the timeout would only turn a clean refusal into a doubt.
+		r.giveUp(c)
+	case r.pastDeadline(c) && !c.late && c == c.flow.last():
+		// No later number waits for this one, so the group needn't hear of it.
+		r.refuseHeld(c, 0)
+	default:
+		r.send(c)
+	}
+}
+
+func (r *Router) pastDeadline(c *call) bool { return c.deadline != 0 && r.wall.Now() > c.deadline }

@@ -1,0 +1,111 @@
+package host
+
+import (
+	"time"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/budgets"
+)
+
+// A gateway decides which groups are overloaded (router/admitter.go), but only a call's handler knows where the call leads.
+// So the gateway names those groups in each attempt. If the handler then calls a service that has a backlog in one of them, it is
+// undone, and the attempt is refused. The client's other calls to the same service go on.
+
+// longestOnwardWait returns the longest wait that the running handler's calls, or their outcomes, will have in one of some groups,
+// and the service in whose mailbox that is. It returns 0 if no such wait is long.
+func (t *handler) longestOnwardWait(in grid.GroupSet) (longest time.Duration, at grid.ServiceID) {
+	s, calls := t.service, t.staged().Calls
+	h := s.shard.host
+	if len(calls) > 0 && in.Has(h.env.Group) {
+		longest, at = s.longWait(), s.id
+	}
+	if len(h.noticed) == 0 {
+		return longest, at
+	}
+	for i := range calls {
+		if r := &h.rows[calls[i].Callee]; r.backlogged() && in.Has(r.Owner) {
+			if wait := r.notice.drainedAt.Sub(h.env.Now); wait > longest && h.limits.LongWait.Exceeded(wait) {
+				longest, at = wait, calls[i].Callee
+			}
+		}
+	}
+	return longest, at
+}
+
+// End implements executor.Rules.
+func (t *handler) End() error {
+	if err := t.checkBytes(); err != nil || t.avoid == 0 {
+		return err
+	}
+	return t.checkOnward()
+}
+
+// checkOnward follows a handler that has succeeded, and has it undone if it would add to the backlog of a group that its client
+// is to avoid. Each of its calls then counts as refused, which shows what their callees are being offered.
+func (t *handler) checkOnward() error {
+	w, calls := t.service.shard, t.staged().Calls
+	wait, at := t.longestOnwardWait(t.avoid)
+	if wait == 0 {
+		return nil
+	}
+	for i := range calls {
+		w.countRefusal(calls[i].Callee, control.Refused_BACKLOG)
+	}
+	w.env.Note("call toward an overloaded group")
+	t.needs = capacity{toward: at}
+	return budgets.ErrNoRoomToReply
+}
+
+// refuseUndone answers a client's call whose handler has found no room: for a reply of some bytes, or else in a mailbox.
+func (w *shard) refuseUndone(s *service, message []byte) {
+	var c grid.ClientCall
+	needs := w.handler.needs
+	if needs.bytes > 0 || c.Decode(message) != nil {
+		w.refuse(message, grid.NoRoomToReply)
+		return
+	}
+	a := w.answerToAttempt(s, &c, grid.Overloaded)
+	a.Onward.Group = w.host.rows[needs.toward].Owner
+	w.tell(c.Gateway, &a)
+}
+
+// deferred tells a gateway that the handler which has just run has put its reply off, and where its calls will wait long.
+func (w *shard) deferred(s *service, c *grid.ClientCall) {
+	a := w.answerToAttempt(s, c, grid.Taken)
+	if wait, at := w.handler.longestOnwardWait(grid.AllGroups); wait > 0 {
+		a.Onward = grid.OnwardWait{Wait: wait, Group: w.host.rows[at].Owner}
+	}
+	w.tell(c.Gateway, &a)
+}
+
+// nextClientAvoids returns the groups that the first call in the clients' mailbox is to avoid.
+func (s *service) nextClientAvoids() grid.GroupSet {
+	var c grid.ClientCall
+	if s.clients.len() == 0 || c.Decode(*s.clients.slot(0)) != nil {
+		return 0
+	}
+	return c.Avoid
+}
+
+// returnExcess turns back the newest of the clients' calls, if they would wait very long. A gateway sends all that it has until
+// it hears of a wait, and that may be minutes of work. Once it has a call back it can refuse it, and say that it has not run.
+func (h *Host) returnExcess() {
+	returned := 0
+	for _, w := range h.shards {
+		for s := range w.turns.all {
+			for ; s.hasExcess() && !h.limits.MaxTurnedBack.Reached(returned); returned++ {
+				h.env.Note("excess call turned back")
+				message := s.clients.popBack()
+				s.countMail(message, -1)
+				h.desk().refuse(message, grid.Busy)
+			}
+		}
+	}
+}
+
+// hasExcess believes a service's rate only if it has just served a client.
+func (s *service) hasExcess() bool {
+	l := s.shard.limits
+	return l.KeptClients.Exceeded(s.clients.len()) && s.clients.movedAt == s.shard.env.Now && l.LongestClientsWait.Exceeded(s.clientsWait())
+}

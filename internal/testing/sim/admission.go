@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/sim/testservice"
+)
+
+// maySurge may have clients, at some moment of the next d, make one service send another slow calls, for half a second.
+func (s *simulation) maySurge(d time.Duration) {
+	if !s.Chance(0.3) {
+		return
+	}
+	s.After(s.Between(time.Millisecond, d), func() {
+		door, hot, end := pick(s.Rand, s.services...), pick(s.Rand, s.services...), s.Now()+time.Second/2
+		if grid.Prefix(hot.address) != "" {
+			return // a tenant's quota of CPU may take minutes to pay for it
+		}
+		from := s.newSession(door)
+		s.often(10*time.Millisecond, func() bool {
+			if !s.lively || s.Now() >= end {
+				return false
+			}
+			if from.over || len(from.pending) >= window {
+				from = s.newSession(door)
+			}
+			s.perform(from, testservice.Task{
+				Keys: s.setup.keys, Writes: 1, Path: []string{hot.address}, Fan: 12, CalleeWork: 4 * time.Millisecond, Ending: testservice.AfterCalls,
+			})
+			return true
+		})
+	})
+}
+
+// dropUndoneDraft takes an event. A handler whose calls lead to an overloaded group is undone after it has succeeded, so
+// the line that it has just reported is never written.
+func (m *member) dropUndoneDraft(event string) {
+	if event == "call toward an overloaded group" {
+		m.drafts = m.drafts[:len(m.drafts)-1]
+	}
+}
