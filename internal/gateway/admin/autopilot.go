@@ -68,7 +68,7 @@ func (s *Server) fly(ctx context.Context) {
 // step looks at the groups, and acts. It returns false if the autopilot is off, or can't tell.
 func (a *autopilot) step(ctx context.Context) bool {
 	survey, err := a.survey(ctx, false, lookWhileOff)
-	if err != nil || !survey.Autopilot.On {
+	if err != nil || !survey.Autopilot.GetOn() {
 		return false
 	}
 	overloaded, warm := a.look(ctx, survey)
