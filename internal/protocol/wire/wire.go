@@ -38,27 +38,27 @@ func Bool(b []byte, v bool) []byte {
 // A Reader takes fields from a buffer. After the first error every field is zero, so a decoder reads
 // all that it expects and checks Err once. Byte fields alias the buffer.
 type Reader struct {
-	rest []byte
+	data []byte
+	at   int // an index is cheaper to advance than a slice
 	bad  bool
 }
 
 // Read returns a Reader of b.
-func Read(b []byte) Reader { return Reader{rest: b} }
+func Read(b []byte) Reader { return Reader{data: b} }
 
 // Uint reads a varint.
-func (r *Reader) Uint() uint64 {
-	if len(r.rest) > 0 && r.rest[0] < 0x80 {
-		v := r.rest[0]
-		r.rest = r.rest[1:]
-		return uint64(v)
+func (r *Reader) Uint() (v uint64) {
+	for i, b := range r.data[r.at:] {
+		if i == binary.MaxVarintLen64-1 && b > 1 {
+			break
+		}
+		if v |= uint64(b&0x7f) << (7 * i & 63); b < 0x80 {
+			r.at += i + 1
+			return v
+		}
 	}
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
-		r.Fail()
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return v
+	r.Fail()
+	return 0
 }
 
 // Int reads what Int wrote.
@@ -70,7 +70,7 @@ func (r *Reader) Int() int64 {
 // Count reads the length of a list whose items take at least a byte each.
 func (r *Reader) Count() int {
 	n := r.Uint()
-	if n > uint64(len(r.rest)) {
+	if n > uint64(len(r.data)-r.at) {
 		r.Fail()
 		return 0
 	}
@@ -79,21 +79,20 @@ func (r *Reader) Count() int {
 
 // Fixed reads eight bytes.
 func (r *Reader) Fixed() uint64 {
-	if len(r.rest) < 8 {
+	if len(r.data)-r.at < 8 {
 		r.Fail()
 		return 0
 	}
-	v := binary.LittleEndian.Uint64(r.rest)
-	r.rest = r.rest[8:]
+	v := binary.LittleEndian.Uint64(r.data[r.at:])
+	r.at += 8
 	return v
 }
 
 // Bytes reads a field that follows its length.
 func (r *Reader) Bytes() []byte {
 	n := r.Count()
-	v := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return v
+	r.at += n
+	return r.data[r.at-n : r.at : r.at]
 }
 
 // Bool reads one byte.
@@ -101,16 +100,16 @@ func (r *Reader) Bool() bool { return r.Uint() != 0 }
 
 // Rest takes all that is left.
 func (r *Reader) Rest() []byte {
-	v := r.rest
-	r.rest = nil
+	v := r.data[r.at:]
+	r.data, r.at = nil, 0
 	return v
 }
 
 // More reports whether anything is left.
-func (r *Reader) More() bool { return len(r.rest) > 0 }
+func (r *Reader) More() bool { return r.at < len(r.data) }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.bad = nil, true }
+func (r *Reader) Fail() { *r = Reader{bad: true} }
 
 // Err returns ErrMalformed if any read has failed.
 func (r *Reader) Err() error {

@@ -69,7 +69,7 @@ func (w *shard) run(t *handler) *executor.Effects {
 	if mirror != nil {
 		mirrored = len(mirror.open)
 	}
-	e := w.executor.Execute(m, executor.State{Program: w.programFor(t), Space: s.space, Rules: t, Fuel: s.allowedFuel()})
+	e := w.executor.Execute(m, executor.State{Program: w.programFor(t), Space: s.space, Rules: t, Fuel: s.allowedFuel(), FirstRead: &s.firstRead})
 	if mirror != nil && e.Err != nil {
 		mirror.open = mirror.open[:mirrored]
 	} else if mirror != nil && e.Writes > 0 {

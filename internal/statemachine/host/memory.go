@@ -43,8 +43,12 @@ func (h *Host) pool(size *limits.Bytes, used int) admission.Pool {
 }
 
 // waitingPool is waitingMemory, or less on full disks: every checkpoint holds all that waits.
-func (h *Host) waitingPool() admission.Pool {
-	pool := h.waitingMemory()
+func (h *Host) waitingPool() admission.Pool { return h.withinDisks(h.waitingMemory()) }
+
+// waitingReserve returns how much may always wait for a service.
+func (h *Host) waitingReserve() int { return h.withinDisks(h.pool(&h.limits.WaitingBytes, 0)).Reserve }
+
+func (h *Host) withinDisks(pool admission.Pool) admission.Pool {
 	if room := int(h.disk.usage().Room()); room < pool.Size {
 		return pool.Shrunk(room)
 	}

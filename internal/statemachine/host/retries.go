@@ -37,6 +37,9 @@ func (h *Host) hastenIfFreed(before diskspace.Usage) {
 
 // nextRetry returns when the first of the service's outcomes is to be tried again, by its calendar.
 func (s *service) nextRetry() grid.Time {
+	if s.account.Held(budgets.Retries) == 0 {
+		return grid.Never
+	}
 	_, at := s.retries.Next()
 	return at
 }

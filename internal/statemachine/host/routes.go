@@ -43,6 +43,7 @@ func (h *Host) Deliver(message []byte) {
 		return
 	}
 	s := r.service
+	small := 2*s.mailBytes+chargeFor(message) <= h.waitingReserve() // then it makes no difference what others have waiting
 	if fields := wire.Read(rest); kind != grid.KindClientCall {
 		from := grid.ServiceID(fields.Uint())
 		switch {
@@ -55,7 +56,7 @@ func (h *Host) Deliver(message []byte) {
 			return
 		case kind.HasBacklog():
 			h.noteBacklog(from, grid.ReadBacklog(&fields))
-		case kind == grid.KindCall && s.nearlyFull(h.waitingPool()):
+		case kind == grid.KindCall && !small && s.nearlyFull(h.waitingPool()):
 			h.desk().send(&grid.Message{Kind: grid.KindBacklog, To: from, From: to, Backlog: s.backlog(true)})
 		}
 	} else if !h.admitsClient(r, message, rest) {
@@ -64,7 +65,9 @@ func (h *Host) Deliver(message []byte) {
 	if kind == grid.KindBacklog {
 		return
 	}
-	if endsCall(kind) {
+	if small && len(h.overflows) == 0 {
+		h.post(s, message)
+	} else if endsCall(kind) {
 		h.postOutcome(s, message)
 	} else if message = s.fit(message); message != nil {
 		h.post(s, message)

@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/calls"
+	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/host/tickets"
@@ -17,53 +18,57 @@ import (
 )
 
 // A service is one copy of a service: the one that runs here, or one that is arriving.
+//
+// Its head, its usage and its tables are in its space, and move with it. What waits for it, and its place in the turns, stay with the
+// group. The fields are in the order in which a call needs them, so that it waits for few lines of memory: see prefetch.go.
 type service struct {
-	shard *shard
-	id    grid.ServiceID
-	space store.SpaceID
-	sum   store.Sum // of the whole space
+	// For a message to be posted.
+	shard        *shard
+	share        *share
+	leaving      *departure
+	id           grid.ServiceID
+	inTurns      bool
+	unsaved      bool
+	mailBytes    int            // the charge for its mailboxes and its early calls
+	outcomeBytes int            // the part of that for outcomes
+	mail         mailbox        // from services
+	postponed    postponedCalls // calls from services that wait for room for a reply
+	clients      mailbox
 
-	tenant *tenant
-	share  *share
-
-	// These are in the space, and move with it.
-	head
+	// For any turn.
+	tenant       *tenant
+	deletion     *deletion
+	debt         int64               // fuel used beyond its turns; negative during a turn
+	clientsAhead int64               // fuel that its clients' calls have had beyond its other messages, while those waited
+	wokenTurns   int                 // that it has had since it was idle, ahead of those with a backlog
+	heldSince    grid.Time           // it has held its clients, or 0; this replica's own
+	alarm        alarm               // as it is in the host's queues
+	early        map[earlyKey][]byte // calls from services that wait for the one that they name
+	meter        meter               // this replica's own
+	firstRead    executor.FirstRead  // likewise
+	conduct
+	hitches
+	space    store.SpaceID
+	sum      store.Sum // of the whole space
 	records  record.Space
 	account  budgets.Account
 	incoming calls.Incoming
+	head
+
+	// For a client's call, a call that it makes, or an outcome.
 	outgoing calls.Outgoing
 	tickets  tickets.Table
 	sessions sessions.Table
-	timers   timers.Table
-	retries  timers.Retries
+	sampled  sampledCall // this replica's own
 	usage    usage
 
-	// These stay with the group.
-	mail         mailbox // from services
-	clients      mailbox
-	early        map[earlyKey][]byte       // calls from services that wait for the one that they name
+	// Seldom.
+	timers       timers.Table
+	retries      timers.Retries
 	earlyClients map[sessions.CallID]*hold // calls from clients that wait for a lower number
-	postponed    postponedCalls            // calls from services that wait for room for a reply
-	debt         int64                     // fuel used beyond its turns; negative during a turn
-	clientsAhead int64                     // fuel that its clients' calls have had beyond its other messages, while those waited
-	inTurns      bool
-	wokenTurns   int // that it has had since it was idle, ahead of those with a backlog
-	leaving      *departure
-	deletion     *deletion
-	conduct
-	hitches
-
-	// These are derived, or this replica's own.
-	mailBytes    int   // the charge for its mailboxes and its early calls
-	earlyBytes   int   // the part of that for clients' early calls
-	outcomeBytes int   // and for outcomes
-	alarm        alarm // as it is in the host's queues
+	earlyBytes   int                       // their part of mailBytes
 	storedHead   store.Sum
-	unsaved      bool
-	meter        meter
-	sampled      sampledCall
-	unlogged     holdUp
-	heldSince    grid.Time // it has held its clients, or 0
+	unlogged     holdUp // this replica's own
 }
 
 // A head is a service's own counters.
@@ -84,13 +89,13 @@ type head struct {
 	largest    int       // of the values that it has ever stored: a replaced one may still lie in a table
 	importing  bool
 	deleted    bool
-	buried     bool // it is deleted, and its old space has been freed
-	stripped   bool // it is deleted, and all but its records and copies of outcomes has been freed: see deletion.go
-	standIn    bool // it is deleted, and its records were lost with a dead group
+	buried     bool  // it is deleted, and its old space has been freed
+	stripped   bool  // it is deleted, and all but its records and copies of outcomes has been freed: see deletion.go
+	standIn    bool  // it is deleted, and its records were lost with a dead group
+	drawn      seeds // see trials.go
 
-	sessions.Head
 	retainedBytes int64 // see calls/retained.go
-	drawn         seeds // see trials.go
+	sessions.Head
 }
 
 func appendSum(b []byte, s store.Sum) []byte {

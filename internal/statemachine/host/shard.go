@@ -67,8 +67,10 @@ type shard struct {
 	overtime      []*control.Overtime
 	loans         []loan
 	scratch       record.Scratch
-	posted, steps int64 // messages that are waiting, about; and that the last round took
-	stepFuel      int64 // lately
+	firstReads    [prefetchedTurns]store.Key // scratch
+	pulses        pulses                     // that were last asked for
+	posted, steps int64                      // messages that are waiting, about; and that the last round took
+	stepFuel      int64                      // lately
 	rejects       uint64
 	refused       map[refusal]int // since the last sample
 	observed      observations
@@ -92,6 +94,17 @@ type outboxItem struct {
 // add takes o.data with one more message appended.
 func (o *outbox) add(to uint16, from grid.ServiceID, data []byte) {
 	o.data, o.items = data, append(o.items, outboxItem{to, from, len(data)})
+}
+
+func (o *outbox) bytesFor(to uint16) (bytes int) {
+	start := 0
+	for _, item := range o.items {
+		if item.to == to {
+			bytes += item.end - start
+		}
+		start = item.end
+	}
+	return bytes
 }
 
 // drain yields the messages, and empties the outbox.
@@ -158,14 +171,7 @@ func (h *Host) merge(w *shard) {
 		}
 	}
 	w.deletions = nil
-	for item, message := range w.sent.drain {
-		if group := grid.GroupID(item.to); group == h.env.Group {
-			h.env.Trace(xxh3.Hash(message))
-			h.Deliver(slices.Clone(message))
-		} else {
-			h.env.SendFor(item.from, group, message)
-		}
-	}
+	h.sendOn(&w.sent)
 	for item, answer := range w.answers.drain {
 		h.env.Answer(item.to, answer)
 	}
@@ -174,6 +180,22 @@ func (h *Host) merge(w *shard) {
 	}
 	clear(w.rearm)
 	w.rearm, w.trace = w.rearm[:0], 0
+}
+
+// sendOn puts a shard's messages on their streams, and delivers those for this group. Like the messages of an entry, those share one buffer.
+func (h *Host) sendOn(sent *outbox) {
+	local := make([]byte, 0, sent.bytesFor(uint16(h.env.Group)))
+	for item, message := range sent.drain {
+		if group := grid.GroupID(item.to); group != h.env.Group {
+			h.env.SendFor(item.from, group, message)
+		} else {
+			local = append(local, message...)
+			h.Deliver(slices.Clip(local[len(local)-len(message):]))
+		}
+	}
+	if len(local) > 0 {
+		h.env.Trace(xxh3.Hash(local))
+	}
 }
 
 // Hands says how a replica runs a round. The zero value runs the shards one after another.

@@ -65,7 +65,7 @@ func (s *service) standStill(left time.Duration) {
 }
 
 func (s *service) nextPulse() grid.Time {
-	if s.tickets.Len() == 0 && s.clock >= s.askedUntil || s.deleted {
+	if s.account.Held(budgets.Tickets) == 0 && s.clock >= s.askedUntil || s.deleted {
 		return grid.Never
 	} else if s.afterElection() {
 		return s.countedTo
@@ -77,15 +77,25 @@ func (s *service) nextPulse() grid.Time {
 // pulses returns the times of the pulses around the service's last step. They are the same steady times for all services, so that
 // those share an entry. Each is at a random point of its period, so that no rhythm of pauses falls between them.
 func (s *service) pulses() (last, next grid.Time) {
-	period := grid.Time(s.shard.limits.ReplyGap.Get() / 2)
-	in := func(n grid.Time) grid.Time {
-		return (n*period + grid.Time(machine.Mix(machine.Mix(0, uint64(n)), 1)%uint64(period))).Add(s.shift)
+	p := &s.shard.pulses
+	if at := s.clock.Add(-s.shift); at < p.last || at >= p.next {
+		*p = pulsesAround(at, grid.Time(s.shard.limits.ReplyGap.Get()/2))
 	}
-	n := s.clock.Add(-s.shift) / period
-	if in(n) <= s.clock {
+	return p.last.Add(s.shift), p.next.Add(s.shift)
+}
+
+// pulses are two that follow each other, in steady time.
+type pulses struct{ last, next grid.Time }
+
+func pulsesAround(at, period grid.Time) pulses {
+	in := func(n grid.Time) grid.Time {
+		return n*period + grid.Time(machine.Mix(machine.Mix(0, uint64(n)), 1)%uint64(period))
+	}
+	n := at/period - 1
+	for in(n) <= at {
 		n++
 	}
-	return in(n - 1), in(n)
+	return pulses{in(n - 1), in(n)}
 }
 
 // excuseLateness is for a step at which a pulse is due. One that is late shows only that the service can run at this moment. That

@@ -4,6 +4,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/executor"
 )
 
@@ -18,6 +19,9 @@ import (
 
 // nextTimer returns when the service's first timer is due, by its calendar.
 func (s *service) nextTimer() grid.Time {
+	if s.account.Held(budgets.Timers) == 0 {
+		return grid.Never
+	}
 	_, at := s.timers.Next()
 	return max(at, s.timersWait)
 }

@@ -177,8 +177,11 @@ func (w *shard) serve(sh *share) {
 	before := w.spent
 	w.limit = before + sh.budget
 	turnWork, satOut := fuel(w.limits.TurnWork.Use()), int64(0)
-	for sh.len() > 0 && !w.done(satOut) {
+	for prefetched := 0; sh.len() > 0 && !w.done(satOut); prefetched-- {
 		from := sh.next(w.spent-before, sh.budget)
+		if prefetched == 0 {
+			prefetched = w.prefetch(from)
+		}
 		s := from.pop()
 		if s.slow() && w != w.host.round.slowShard {
 			w.passed = append(w.passed, s)
@@ -247,6 +250,21 @@ func (s *service) clientsNext() bool {
 
 // step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
 func (w *shard) step(s *service, client bool) int64 {
+	clock, calendar := s.times()
+	if min(s.sweepAt, s.nextLook(), s.nextPulse()) <= clock || min(s.nextTimer(), s.nextRetry()) <= calendar || s.deletion != nil {
+		return w.stepWithTasks(s, client)
+	}
+	if !client && s.mail.len() == 0 {
+		return 0
+	}
+	s.clock, s.calendar, s.unsaved = clock, calendar, true
+	s.handled++
+	w.steps++
+	return w.takeMessage(s, client)
+}
+
+// stepWithTasks is step for a service that may have more to do than its messages.
+func (w *shard) stepWithTasks(s *service, client bool) int64 {
 	clock, calendar := s.times()
 	line := w.findLine(s, clock)
 	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer() <= calendar, client || line || s.mail.len() > 0

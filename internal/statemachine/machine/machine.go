@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"meridian/internal/platform/limits"
+	"meridian/internal/platform/prefetch"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
@@ -325,6 +326,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 
 // input takes one input. What is malformed is skipped, on every replica alike.
 func (m *Machine) input(in input) {
+	prefetch.Bytes(in.data) // another core has received it, and each message's length says where the next begins
 	switch in.kind {
 	case inputSlice:
 		if m.env.Streams.Take(in.from, in.number) {

@@ -53,6 +53,9 @@ func (in *Incoming) Init(space *record.Space, account *budgets.Account, storedBy
 	in.space, in.account, in.storedBytes = space, account, storedBytes
 }
 
+// Prefetch asks the processor for a caller's record.
+func (in *Incoming) Prefetch(from grid.ServiceID) { in.callers.Prefetch(callerKey(from)) }
+
 // An Order says where a call stands among those of its caller.
 type Order uint8
 

@@ -35,10 +35,11 @@ type Rules interface {
 
 // State is what a handler runs against.
 type State struct {
-	Program sandbox.Program
-	Space   store.SpaceID
-	Rules   Rules
-	Fuel    int64 // below sandbox.MaxFuel, the run is a trial
+	Program   sandbox.Program
+	Space     store.SpaceID
+	Rules     Rules
+	Fuel      int64 // below sandbox.MaxFuel, the run is a trial
+	FirstRead *FirstRead
 }
 
 // A Verdict says how a handler ended.
@@ -119,6 +120,9 @@ func (x *Executor) Execute(m *sandbox.Message, s State) *Effects {
 		x.Init(t.store, t.limits)
 	}
 	t.space, t.rules, t.now, t.refusedRoom = s.Space, s.Rules, grid.Time(m.Now), false
+	if t.firstRead = nil; m.Kind == sandbox.KindCall {
+		t.firstRead = s.FirstRead
+	}
 	t.arena, t.undo, t.replaced = t.arena[:0], t.undo[:0], 0
 	e.Grown, e.Stored, e.Largest, e.Sent, e.Reply, e.Ticket, e.Bytes = store.Sum{}, 0, 0, calls.Tally{}, nil, 0, 0
 	e.Calls, e.Replies, e.Timers = e.Calls[:0], e.Replies[:0], e.Timers[:0]

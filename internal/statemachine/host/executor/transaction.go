@@ -22,6 +22,7 @@ type transaction struct {
 	now     grid.Time
 	effects Effects
 
+	firstRead   *FirstRead // until a call has read a key
 	undo        []undo
 	replaced    int  // bytes of the old values that it has replaced
 	refusedRoom bool // the handler has been given sandbox.ErrNoRoom
@@ -71,9 +72,16 @@ func (t *transaction) dataKey(key []byte) []byte {
 	return t.key
 }
 
-func (t *transaction) Get(key []byte) ([]byte, bool) { return t.store.Get(t.space, t.dataKey(key)) }
-func (t *transaction) Put(key, value []byte) error   { return t.change(t.dataKey(key), value, true) }
-func (t *transaction) Delete(key []byte) error       { return t.change(t.dataKey(key), nil, false) }
+func (t *transaction) Get(key []byte) ([]byte, bool) {
+	if key = t.dataKey(key); t.firstRead != nil {
+		t.firstRead.note(key)
+		t.firstRead = nil
+	}
+	return t.store.Get(t.space, key)
+}
+
+func (t *transaction) Put(key, value []byte) error { return t.change(t.dataKey(key), value, true) }
+func (t *transaction) Delete(key []byte) error     { return t.change(t.dataKey(key), nil, false) }
 
 func (t *transaction) change(key, value []byte, present bool) error {
 	e, old := &t.effects, t.store.Old(t.space, key)

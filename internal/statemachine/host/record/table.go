@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian/internal/platform/limits"
+	"meridian/internal/platform/prefetch"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/storage/store"
 )
@@ -41,6 +42,13 @@ func (t *Table[K, V]) Find(key K) *V {
 		return &s.value
 	}
 	return nil
+}
+
+// Prefetch asks the processor for the place where the search for a key begins.
+func (t *Table[K, V]) Prefetch(key K) {
+	if slots := t.rows.slots; len(slots) > 0 {
+		prefetch.Value(&slots[int(hashOf(key))&(len(slots)-1)])
+	}
 }
 
 // Get returns a copy of a record, or an empty one.
