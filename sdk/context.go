@@ -4,18 +4,16 @@ package sdk
 //
 // Methods that return no error end the handler, with no effect, if they break a limit.
 type Context struct {
-	host         host
-	self, caller string
-	now          int64
-	random       uint64
+	host    host
+	message message
 }
 
 // Self returns the service's own address.
-func (c *Context) Self() string { return c.self }
+func (c *Context) Self() string { return c.message.selfAddress() }
 
 // Caller returns the address of the service that made this call, or "" if a
 // client did. In an outcome's handler it returns the callee.
-func (c *Context) Caller() string { return c.caller }
+func (c *Context) Caller() string { return c.message.callerAddress() }
 
 // CallerTenant returns the tenant of the token or the service that made this call, or "" if
 // that has none. In an outcome's handler it returns the callee's. No caller can choose it.
@@ -43,13 +41,13 @@ func (c *Context) identity() (tenant, subject string) {
 }
 
 // Now returns the service's time in Unix nanoseconds. It stands still during a handler, and never goes back.
-func (c *Context) Now() int64 { return c.now }
+func (c *Context) Now() int64 { return c.message.now }
 
 // Random returns the next number of a sequence that differs for each message
 // and is the same on all replicas. It is not secret.
 func (c *Context) Random() uint64 {
-	c.random += 0x9e3779b97f4a7c15 // SplitMix64
-	z := c.random
+	c.message.seed += 0x9e3779b97f4a7c15 // SplitMix64
+	z := c.message.seed
 	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
 	z = (z ^ z>>27) * 0x94d049bb133111eb
 	return z ^ z>>31

@@ -14,11 +14,13 @@ var (
 
 	// space holds the message and, after it, the handler's values and buffers.
 	// Nothing in it is ever freed: the host puts memory back after each message.
-	space [8 << 10]uint64
-	used  uint32
+	space struct {
+		used  uint32 // beside the message, so that the host has one place less to put back
+		words [8 << 10]uint64
+	}
 )
 
-const spaceSize = uint32(unsafe.Sizeof(space))
+const spaceSize = uint32(unsafe.Sizeof(space.words))
 
 // Serve makes s the module's service. Call it from init: main never runs.
 func Serve(s Service) {
@@ -36,6 +38,17 @@ type header struct {
 	method, self, caller, context, body uint32
 }
 
+// A message is read where the host has put it.
+type message = *header
+
+func (h *header) selfAddress() string   { return text(h.field(h.method, h.self)) }
+func (h *header) callerAddress() string { return text(h.field(h.method+h.self, h.caller)) }
+
+// field returns n of the bytes that follow the header.
+func (h *header) field(from, n uint32) []byte {
+	return bytesAt(unsafe.Add(unsafe.Pointer(h), unsafe.Sizeof(*h)+uintptr(from)), n)
+}
+
 const (
 	kindCall = iota
 	kindOutcome
@@ -47,28 +60,23 @@ const (
 //go:wasmexport meridian1_inbox
 func inbox() uint64 {
 	warmUp()
-	return pack(unsafe.Pointer(&space), spaceSize)
+	current.message = (*header)(unsafe.Pointer(&space.words))
+	return pack(unsafe.Pointer(&space.words), spaceSize)
 }
 
 //lint:ignore U1000 the host calls it
 //go:wasmexport meridian1_handle
 func handle(size uint32) uint64 {
-	at := unsafe.Pointer(&space)
+	c := &current
 	if size <= spaceSize {
-		used = size
+		space.used = size
 	} else {
-		at = data(make([]byte, size))
-		hostReadMessage(at)
+		c.message = (*header)(data(make([]byte, size)))
+		hostReadMessage(unsafe.Pointer(c.message))
 	}
-	h := (*header)(at)
-	at = unsafe.Add(at, unsafe.Sizeof(*h))
-	take := func(n uint32) (b []byte) {
-		b, at = bytesAt(at, n), unsafe.Add(at, n)
-		return b
-	}
-	method, c := text(take(h.method)), &current
-	c.self, c.caller, c.now, c.random = text(take(h.self)), text(take(h.caller)), h.now, h.seed
-	context, body := take(h.context), take(h.body)
+	h := c.message
+	method, names := text(h.field(0, h.method)), h.method+h.self+h.caller
+	context, body := h.field(names, h.context), h.field(names+h.context, h.body)
 
 	switch h.kind {
 	case kindCall:
@@ -143,7 +151,7 @@ func (host) Get(key string) ([]byte, bool) {
 		return nil, false
 	}
 	if uint32(n) <= room {
-		used += uint32(n)
+		space.used += uint32(n)
 		return bytesAt(at, uint32(n)), true
 	}
 	value := make([]byte, n)
@@ -203,19 +211,19 @@ func buffer(n int) []byte {
 	if uint(n) > uint(room) {
 		return make([]byte, 0, n)
 	}
-	used += uint32(n)
+	space.used += uint32(n)
 	return bytesAt(at, uint32(n))[:0]
 }
 
 func freeSpace() (unsafe.Pointer, uint32) {
-	return unsafe.Add(unsafe.Pointer(&space), used), spaceSize - used
+	return unsafe.Add(unsafe.Pointer(&space.words), space.used), spaceSize - space.used
 }
 
-// bytesAt is unsafe.Slice without its overflow check, which is a long multiplication here.
-func bytesAt(p unsafe.Pointer, n uint32) []byte { return (*[1 << 30]byte)(p)[:n:n] }
+// bytesAt is unsafe.Slice without its overflow check, which is a long multiplication here. The array is so long that n needs no check.
+func bytesAt(p unsafe.Pointer, n uint32) []byte { return (*[1 << 32]byte)(p)[:n:n] }
 
 func data(b []byte) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(b)) }
-func text(b []byte) string         { return *(*string)(unsafe.Pointer(&b)) }
+func text(b []byte) string         { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 func pack(p unsafe.Pointer, size uint32) uint64 { return uint64(size)<<32 | uint64(uintptr(p)) }
 

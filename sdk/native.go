@@ -34,9 +34,18 @@ type Host interface {
 
 type host = Host
 
+type message struct {
+	self, caller string
+	now          int64
+	seed         uint64
+}
+
+func (m *message) selfAddress() string   { return m.self }
+func (m *message) callerAddress() string { return m.caller }
+
 func buffer(n int) []byte { return make([]byte, 0, n) }
 
 // NewContext returns the Context of one message, for a Host to run a handler in.
 func NewContext(h Host, self, caller string, now int64, seed uint64) *Context {
-	return &Context{host: h, self: self, caller: caller, now: now, random: seed}
+	return &Context{h, message{self, caller, now, seed}}
 }

@@ -37,6 +37,8 @@ const (
 	keptGrowth = 4 << 20
 	// countedPage is the unit in which written memory is counted: the usual size of the system's pages.
 	countedPage = 4 << 10
+	// scanStep is how many marks zeroLines tests at a time.
+	scanStep = 256
 )
 
 func newMemory() (*memory, error) {
@@ -122,6 +124,8 @@ func (m *memory) reset() (price int64) {
 	marks, guest := m.liveMarks(), m.guest[:span]
 	price = int64(len(marks) / blocksPerPrice)
 	for i := 0; ; {
+		i &^= scanStep - 1 // the marks before it have been cleared
+		i += zeroLines(marks[i:])
 		skip := bytes.IndexByte(marks[i:], 1)
 		if skip < 0 {
 			break

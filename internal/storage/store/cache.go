@@ -36,6 +36,11 @@ type cache struct {
 	sweeps       Ticket
 	fetched      uint32 // keeps the compiler from dropping the reads of fetch
 	retired      []int  // swept chunks that the checkpoint may still be reading
+
+	last      place // that was found; a handler tends to read a key and then write it
+	vacancies vacancies
+	forgotten [forgottenHashes]uint16 // see forgetUnborn
+	thawed    bool                    // since that last evicted
 }
 
 // A generation lists the records written between two cuts.
@@ -63,6 +68,7 @@ func newCache(shared *room) *cache {
 }
 
 func (c *cache) close() {
+	c.last = place{}
 	c.ring.close()
 	c.index.close()
 }
@@ -92,6 +98,9 @@ type place struct {
 }
 
 func (c *cache) find(sp SpaceID, key []byte) place {
+	if r := c.last.record; r != nil && r.space == sp && bytes.Equal(r.key(), key) {
+		return c.last
+	}
 	hash := c.index.hash(sp, key)
 	shard := c.index.of(hash)
 	for i := shard.home(hash); ; i = shard.after(i) {
@@ -101,7 +110,8 @@ func (c *cache) find(sp SpaceID, key []byte) place {
 		}
 		if cell.hash == hash {
 			if r := c.at(cell.address); r.space == sp && bytes.Equal(r.key(), key) {
-				return place{r, cell.address, hash}
+				c.last = place{r, cell.address, hash}
+				return c.last
 			}
 		}
 	}
@@ -171,8 +181,8 @@ func (c *cache) mustDelete(p place, sp SpaceID) bool {
 	return p.record == nil || !p.absent || tracks(c.tracked, sp)
 }
 
-// write changes a key. If it wasn't found, isNew says that the disk is known to lack it.
-func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, isNew bool) {
+// write changes a key. If it wasn't found, isNew says that the disk is known to lack it. The digest may be 0.
+func (c *cache) write(p place, sp SpaceID, key, value []byte, digest uint64, absent, isNew bool) {
 	g := c.dirty
 	var position uint32
 	cached, usedIn := p.record != nil, uint8(0)
@@ -205,13 +215,17 @@ func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, isNew bool
 		p.valueLen = uint32(len(value))
 		copy(p.value(), value)
 	} else {
-		p = c.replace(p, sp, key, value)
+		old := p
+		p = c.replace(old, sp, key, value)
+		c.vacate(old)
 	}
-	p.absent, p.kind, p.usedIn, p.epoch = absent, plain, usedIn, 0
+	p.absent, p.kind, p.usedIn, p.epoch, p.digest = absent, plain, usedIn, 0, digest
 	if isNew {
 		p.kind = unborn
 	}
-	if !absent || !isNew { // otherwise it is the same as the disk again
+	if absent && isNew { // it is the same as the disk again
+		c.forgetUnborn(p)
+	} else {
 		if position == 0 {
 			position = g.add(sp, p.key())
 		}
@@ -238,7 +252,7 @@ func (c *cache) replace(old place, sp SpaceID, key, value []byte) place {
 
 func (c *cache) replaceIn(q *chunkQueue, old place, sp SpaceID, key, value []byte) place {
 	size := recordSize(len(key), len(value))
-	a := c.allocate(q, size)
+	a := c.placeFor(q, size)
 	r := c.at(a)
 	*r = record{space: sp, size: uint32(size), keyLen: uint32(len(key)), valueLen: uint32(len(value))}
 	copy(r.key(), key)
@@ -259,6 +273,7 @@ func (c *cache) evict(p place) {
 }
 
 func (c *cache) kill(r *record) {
+	c.last = place{}
 	if r.dead = true; r.kind == summary {
 		c.summaryBytes -= int(r.size)
 	}
@@ -310,6 +325,7 @@ func (c *cache) mustKeep() int {
 // sweep empties a chunk: records that stay go to the ring's tail, and the rest are summarized or forgotten.
 func (c *cache) sweep(number int, keepHot bool) {
 	c.sweeps++
+	c.vacancies = vacancies{}
 	inCheckpoint := false
 	for offset, used := 0, c.chunks[number].used; offset < used; {
 		a := c.address(number, offset)
@@ -352,7 +368,7 @@ func (c *cache) thaw() {
 	for _, number := range c.retired {
 		c.free(number)
 	}
-	c.frozen, c.retired = nil, c.retired[:0]
+	c.frozen, c.retired, c.thawed = nil, c.retired[:0], true
 }
 
 // recordsOf yields the records of a chunk that have not been replaced.

@@ -90,21 +90,27 @@ func (in *part) fetch(p place, sp SpaceID, key []byte) ([]byte, bool) {
 // Set writes a value for a caller that keeps no sum. It never reads the disk.
 func (s *Store) Set(sp SpaceID, key, value []byte) {
 	in := s.partOf(sp)
-	in.cache.write(in.cache.find(sp, key), sp, key, value, false, false)
+	in.cache.write(in.cache.find(sp, key), sp, key, value, 0, false, false)
+}
+
+// SetSummed is Set for a caller that has the pair's sum, which Old then need not compute again.
+func (s *Store) SetSummed(sp SpaceID, key, value []byte, sum Sum) {
+	in := s.partOf(sp)
+	in.cache.write(in.cache.find(sp, key), sp, key, value, sum.Digest, false, false)
 }
 
 // Insert is Set for a key that is known to have no value. If it is deleted before the next checkpoint,
 // it never reaches the disk.
 func (s *Store) Insert(sp SpaceID, key, value []byte) {
 	in := s.partOf(sp)
-	in.cache.write(in.cache.find(sp, key), sp, key, value, false, true)
+	in.cache.write(in.cache.find(sp, key), sp, key, value, 0, false, true)
 }
 
 // Unset is Delete for a caller that keeps no sum. It never reads the disk.
 func (s *Store) Unset(sp SpaceID, key []byte) {
 	in := s.partOf(sp)
 	if p := in.cache.find(sp, key); in.cache.mustDelete(p, sp) {
-		in.cache.write(p, sp, key, nil, true, false)
+		in.cache.write(p, sp, key, nil, 0, true, false)
 	}
 }
 
@@ -121,7 +127,7 @@ func (s *Store) Remove(sp SpaceID, key []byte, size int) {
 		c.dirty.hidden += deletionBytes + size
 	}
 	if c.mustDelete(p, sp) {
-		c.write(p, sp, key, nil, true, false)
+		c.write(p, sp, key, nil, 0, true, false)
 	}
 }
 

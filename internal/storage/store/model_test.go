@@ -327,7 +327,7 @@ func (s *Store) Put(sp SpaceID, key, value []byte) (delta Sum) {
 	in := s.partOf(sp)
 	p, old := in.findWithSum(sp, key)
 	delta = SumOf(key, value).Minus(old)
-	in.cache.write(p, sp, key, value, false, old.Keys == 0)
+	in.cache.write(p, sp, key, value, SumOf(key, value).Digest, false, old.Keys == 0)
 	return delta
 }
 
@@ -336,7 +336,7 @@ func (s *Store) Delete(sp SpaceID, key []byte) (delta Sum) {
 	in := s.partOf(sp)
 	p, old := in.findWithSum(sp, key)
 	if in.cache.mustDelete(p, sp) {
-		in.cache.write(p, sp, key, nil, true, old.Keys == 0)
+		in.cache.write(p, sp, key, nil, 0, true, old.Keys == 0)
 	}
 	return Sum{}.Minus(old)
 }

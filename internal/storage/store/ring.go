@@ -21,6 +21,7 @@ const (
 // A record is the header of a cached pair; the key and the value follow it in memory.
 type record struct {
 	space    SpaceID
+	digest   uint64 // of the pair, or 0 if that has to be computed
 	size     uint32 // of the record's place, which may outlast a longer value
 	keyLen   uint32
 	valueLen uint32

@@ -9,7 +9,7 @@ import "encoding/binary"
 // A summary is always clean, and is in a queue of its own, so that sweeping the values never has to move it. See journal/cold-writes.md.
 
 const (
-	sumBytes = 8 + 4 // in place of a value: the pair's digest, and the value's length
+	sumBytes = 4 // in place of a value: its length
 
 	// summaryLaps is how many times as long a summary stays in the cache as a value that isn't used.
 	summaryLaps = 64
@@ -23,14 +23,13 @@ func worthSummary(key, value []byte) bool {
 // summarize makes a summary of a pair that the disk has, in place of the key's old record if it has one.
 func (c *cache) summarize(old place, sp SpaceID, key, value []byte) {
 	var b [sumBytes]byte
-	binary.LittleEndian.PutUint64(b[:], SumOf(key, value).Digest)
-	binary.LittleEndian.PutUint32(b[8:], uint32(len(value)))
-	c.addSummary(old, sp, key, b[:])
+	binary.LittleEndian.PutUint32(b[:], uint32(len(value)))
+	c.addSummary(old, sp, key, b[:], SumOf(key, value).Digest)
 }
 
-func (c *cache) addSummary(old place, sp SpaceID, key, sum []byte) {
-	p := c.replaceIn(&c.summaries, old, sp, key, sum)
-	p.kind = summary
+func (c *cache) addSummary(old place, sp SpaceID, key, length []byte, digest uint64) {
+	p := c.replaceIn(&c.summaries, old, sp, key, length)
+	p.kind, p.digest = summary, digest
 	c.summaryBytes += int(p.size)
 }
 
@@ -39,7 +38,7 @@ func (c *cache) compactSummaries() {
 	if q := &c.summaries; len(q.full) > 1 && q.bytes-2*c.chunkBytes > c.summaryBytes*3/2 {
 		number := c.takeOldest(q)
 		for p := range c.recordsOf(number) {
-			c.addSummary(p, p.space, p.key(), p.value())
+			c.addSummary(p, p.space, p.key(), p.value(), p.digest)
 		}
 		c.free(number)
 	}
@@ -51,7 +50,9 @@ func (r *record) sum() Sum {
 	case r.absent:
 		return Sum{}
 	case r.kind == summary:
-		return Sum{Digest: binary.LittleEndian.Uint64(b), Bytes: int64(r.keyLen + binary.LittleEndian.Uint32(b[8:])), Keys: 1}
+		return Sum{Digest: r.digest, Bytes: int64(r.keyLen + binary.LittleEndian.Uint32(b)), Keys: 1}
+	case r.digest != 0:
+		return Sum{Digest: r.digest, Bytes: int64(r.keyLen + r.valueLen), Keys: 1}
 	}
 	return SumOf(r.key(), r.value())
 }

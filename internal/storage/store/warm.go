@@ -156,7 +156,7 @@ func (c *cache) merge(other *cache) {
 	for number := range other.chunks {
 		for p := range other.recordsOf(number) {
 			if vacant := (place{hash: c.index.hash(p.space, p.key())}); p.kind == summary {
-				c.addSummary(vacant, p.space, p.key(), p.value())
+				c.addSummary(vacant, p.space, p.key(), p.value(), p.digest)
 			} else {
 				c.replace(vacant, p.space, p.key(), p.value()).absent = p.absent
 			}

@@ -89,8 +89,10 @@ func (t *transaction) change(key, value []byte, present bool) error {
 		return nil
 	}
 	oldSize, grown := max(0, int(old.Sum.Bytes)-len(key)), e.Grown.Minus(old.Sum)
+	var sum store.Sum
 	if t.replaced += oldSize; present {
-		grown = grown.Plus(store.SumOf(key, value))
+		sum = store.SumOf(key, value)
+		grown = grown.Plus(sum)
 	}
 	if e.Bytes += len(value); t.limits.MaxEffectBytes.Exceeded(e.Bytes) {
 		return ErrTooMuch
@@ -103,7 +105,7 @@ func (t *transaction) change(key, value []byte, present bool) error {
 		e.Bytes += oldSize // it must make no difference what this replica's cache holds
 	}
 	if t.undo = append(t.undo, undo{t.keep(key), old}); present {
-		t.store.Set(t.space, key, value)
+		t.store.SetSummed(t.space, key, value, sum)
 	} else {
 		t.store.Remove(t.space, key, oldSize)
 	}
