@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -250,4 +251,65 @@ func BenchmarkSimulated(b *testing.B) {
 			checkpoint(b, s, 1)
 		}
 	})
+}
+
+// BenchmarkWalk reads a range as a handler does, with one scan for each key. Eight checkpoints have each rewritten some of it.
+func BenchmarkWalk(b *testing.B) {
+	const keys = 100_000
+	s := benchStore(b, 64<<20, keys)
+	for round := range 8 {
+		for n := round; n < keys; n += 50 {
+			s.Set(1, benchKey(nil, 2*n), make([]byte, benchValueBytes))
+		}
+		checkpoint(b, s, 1)
+	}
+	for n := 9; n < keys; n += 50 {
+		s.Set(1, benchKey(nil, 2*n), make([]byte, benchValueBytes))
+	}
+	var from, next []byte
+	for b.Loop() {
+		from, next = next, from[:0]
+		s.Scan(1, from, nil, func(key, _ []byte) bool {
+			next = append(append(next, key...), 0)
+			return false
+		})
+	}
+}
+
+// BenchmarkSizes reads or rewrites values at random, in a state that fits the cache or is four times as large.
+func BenchmarkSizes(b *testing.B) {
+	const cacheBytes = 64 << 20
+	for _, stateBytes := range []int{cacheBytes / 4, cacheBytes * 4} {
+		for _, size := range []int{1 << 10, 16 << 10, 128 << 10, 1 << 20} {
+			b.Run(fmt.Sprintf("state=%dMiB,value=%dKiB", stateBytes>>20, size>>10), func(b *testing.B) {
+				s, keys, value := benchStore(b, cacheBytes, 0), stateBytes/size, make([]byte, size)
+				c := checkpointer{store: s, every: cacheBytes / 8}
+				var key []byte
+				write := func(n int) {
+					key = benchKey(key, n)
+					s.Old(2, key)
+					s.SetSummed(2, key, value, SumOf(key, value))
+					s.Trim()
+					c.step(b)
+				}
+				for n := range keys {
+					write(n)
+				}
+				c.wait(b)
+				b.Run("read", func(b *testing.B) {
+					for b.SetBytes(int64(size)); b.Loop(); s.Trim() {
+						key = benchKey(key, rand.IntN(keys))
+						got, _ := s.Get(2, key)
+						copy(value, got)
+					}
+				})
+				b.Run("write", func(b *testing.B) {
+					for b.SetBytes(int64(size)); b.Loop(); {
+						write(rand.IntN(keys))
+					}
+					c.wait(b)
+				})
+			})
+		}
+	}
 }
