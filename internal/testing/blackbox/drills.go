@@ -40,6 +40,7 @@ var drills = []fault{
 	{"autopilot", autopilot},
 	{"tokens", tokens},
 	{"full-faults", fullFaults},
+	{"staged", stagedMoves},
 }
 
 // lastDrills change the grid's members, and so come after all that counts on its first shape.
@@ -50,7 +51,7 @@ func isDrill(name string) bool {
 }
 
 // crowdServices is as many as one round of drills deploys, or more.
-const crowdServices = 680
+const crowdServices = 685
 
 // holds reports a broken promise unless ok, and returns ok.
 func (t *target) holds(ok bool, p Promise, format string, args ...any) bool {

@@ -37,7 +37,7 @@ func TestAGroupHealsFromDamagedCopiesAndAFullMinority(t *testing.T) {
 
 // The other drills wait out limits of 30 s and more, need more cores, or time something to a second.
 func TestTheDrillsHold(t *testing.T) {
-	o := Options{Rounds: 1, Faults: []string{"old-disks", "deposed-export", "large-replies", "exit-codes", "import", "tokens"}}
+	o := Options{Rounds: 1, Faults: []string{"old-disks", "deposed-export", "large-replies", "exit-codes", "import", "tokens", "staged"}}
 	report := shortRun(t, o)
 	for _, name := range o.Faults {
 		if !slices.ContainsFunc(report.Record.Faults, func(f Fault) bool { return f.Name == name }) {

@@ -22,6 +22,9 @@ func (j *judge) decisions() {
 		if m.Phase != apiv1.Phase_PHASE_DONE && !aborted(m.Phase) {
 			j.broken(Recovery, "a move never ended: %v", m)
 		}
+		if m.Staged && slices.ContainsFunc(m.Timeline, func(s *apiv1.Step) bool { return s.Phase > apiv1.Phase_PHASE_COPYING && !aborted(s.Phase) }) {
+			j.broken(Decisions, "a move that was only staged went beyond its copy: %v", m)
+		}
 	}
 	for _, o := range j.Orders {
 		if o.Number != 0 && o.Again != o.Number {

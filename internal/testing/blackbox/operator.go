@@ -45,6 +45,7 @@ func (r *run) operate(stop context.Context) {
 		}
 	})
 	all.Go(func() { r.upgrade(stop) })
+	all.Go(func() { r.stageSome(stop) })
 	all.Go(func() { r.watchStatus(stop) })
 	for i := range 3 {
 		all.Go(func() {
@@ -59,10 +60,14 @@ func (r *run) operate(stop context.Context) {
 	all.Wait()
 }
 
+func (r *run) movable() []string {
+	return slices.Concat(r.byKind[kindWitness], r.byKind[kindMortal], r.byKind[kindCounter], r.byKind[kindBank])
+}
+
 // order gives one order twice. It cancels a third of the orders, at any moment of their moves.
 func (r *run) order(rng *rand.Rand, key string) {
 	q := &apiv1.OrderRequest{Key: key}
-	movable := slices.Concat(r.byKind[kindWitness], r.byKind[kindMortal], r.byKind[kindCounter], r.byKind[kindBank])
+	movable := r.movable()
 	for range 1 + rng.IntN(3) {
 		if rng.IntN(3) == 0 {
 			q.Swaps = append(q.Swaps, &apiv1.Swap{A: pick(rng, movable), B: pick(rng, movable)})
