@@ -13,7 +13,7 @@ import (
 // simulated are the packages whose bounds and timeouts belong in this one.
 var simulated = strings.Fields("gateway/router replica replica/consensus replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream " +
 	"statemachine/registry/moves statemachine/registry/moves/schedule statemachine/registry/placement statemachine/registry/record " +
-	"statemachine/host/budgets statemachine/host/calls statemachine/host/executor statemachine/host/record statemachine/host/sessions statemachine/host/tickets statemachine/host/timers")
+	"statemachine/host/budgets statemachine/host/calls statemachine/host/executor statemachine/host/mailbox statemachine/host/record statemachine/host/sessions statemachine/host/tickets statemachine/host/timers")
 
 // fixed lists their numeric constants, and their functions with a duration or a size written out, by the reason
 // why no seed needs to change them.
@@ -25,7 +25,7 @@ var fixed = map[string]string{
 	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds moves.View replica.link replica.onLost replica.due replica.gatherObservations
 		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
-	"the size of a buffer":               `host.keptBufferBytes host.keptHitches host.sharedMessageBytes host.savedPartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
+	"the size of a buffer":               `host.keptBufferBytes host.keptHitches mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
 	"it shapes only what is reported": `host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.send
 		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
@@ -34,7 +34,7 @@ var fixed = map[string]string{
 		host.gapsBefore host.gapsAfter host.maxTrials host.hopsPerGap calls.LeastToAsk host.momentsPerGap sessions.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders router.excuseFactor router.maxRenumbered
 		schedule.hotLoad schedule.muchBetter schedule.nextWaveAt moves.nearlyCopied registry.addressShare registry.moduleShare placement.BudgetShare transfer.caching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
 		replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures replica.keptWeight replica.slowestLogShare`,
-	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes
+	"the price of an item, in a pool whose size seeds draw": `mailbox.MessageBytes mailbox.HoldBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes
 		budgets.TimerBytes budgets.CallBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.rateStep transfer.firstRate transfer.catchUpBytesPerSecond replica.guessedSpeed`,
 	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.usualIntervals transfer.usualIntervalsWhileCopying transfer.staleIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,

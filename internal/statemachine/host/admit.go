@@ -6,6 +6,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/mailbox"
 )
 
 // A gateway decides which groups are overloaded (router/admitter.go), but only a call's handler knows where the call leads.
@@ -53,7 +54,7 @@ func (t *handler) checkOnward() error {
 		w.countRefusal(calls[i].Callee, control.Refused_BACKLOG)
 	}
 	w.env.Note("call toward an overloaded group")
-	t.needs = capacity{toward: at}
+	t.needs = mailbox.Capacity{Toward: at}
 	return budgets.ErrNoRoomToReply
 }
 
@@ -61,12 +62,12 @@ func (t *handler) checkOnward() error {
 func (w *shard) refuseUndone(s *service, message []byte) {
 	var c grid.ClientCall
 	needs := w.handler.needs
-	if needs.bytes > 0 || c.Decode(message) != nil {
+	if needs.Bytes > 0 || c.Decode(message) != nil {
 		w.refuse(message, grid.NoRoomToReply)
 		return
 	}
 	a := w.answerToAttempt(s, &c, grid.Overloaded)
-	a.Onward.Group = w.host.rows[needs.toward].Owner
+	a.Onward.Group = w.host.rows[needs.Toward].Owner
 	w.tell(c.Gateway, &a)
 }
 
@@ -82,7 +83,7 @@ func (w *shard) deferred(s *service, c *grid.ClientCall) {
 // nextClientAvoids returns the groups that the first call in the clients' mailbox is to avoid.
 func (s *service) nextClientAvoids() grid.GroupSet {
 	var c grid.ClientCall
-	if s.clients.len() == 0 || c.Decode(*s.clients.slot(0)) != nil {
+	if s.mail.Clients.Len() == 0 || c.Decode(s.mail.Clients.At(0)) != nil {
 		return 0
 	}
 	return c.Avoid
@@ -96,9 +97,7 @@ func (h *Host) returnExcess() {
 		for s := range w.turns.all {
 			for ; s.hasExcess() && !h.limits.MaxTurnedBack.Reached(returned); returned++ {
 				h.env.Note("excess call turned back")
-				message := s.clients.popBack()
-				s.countMail(message, -1)
-				h.desk().refuse(message, grid.Busy)
+				h.desk().refuse(s.mail.TakeLast(&s.mail.Clients), grid.Busy)
 			}
 		}
 	}
@@ -107,5 +106,5 @@ func (h *Host) returnExcess() {
 // hasExcess believes a service's rate only if it has just served a client.
 func (s *service) hasExcess() bool {
 	l := s.shard.limits
-	return l.KeptClients.Exceeded(s.clients.len()) && s.clients.movedAt == s.shard.env.Now && l.LongestClientsWait.Exceeded(s.clientsWait())
+	return l.KeptClients.Exceeded(s.mail.Clients.Len()) && s.mail.Clients.MovedAt == s.shard.env.Now && l.LongestClientsWait.Exceeded(s.clientsWait())
 }

@@ -56,7 +56,7 @@ func TestTheClientsCallsThatWouldWaitVeryLongAreTurnedBack(t *testing.T) {
 		calls = wire.Bytes(calls, (&grid.ClientCall{To: a, Epoch: 1, Number: n + 1, FirstSent: g.now, Method: []byte("slow")}).Append(nil))
 	}
 	g.apply(machine.Inputs{}.Calls(calls))
-	for g.host.rows[a].service.clients.len() > 0 {
+	for g.host.rows[a].service.mail.Clients.Len() > 0 {
 		g.wait(defaults.Host.DefaultWork.Get())
 	}
 	count := map[grid.Status]int{}

@@ -39,44 +39,15 @@ type notice struct {
 	bookedUntil grid.Time     // when those calls will have run
 }
 
-// A mailbox is a queue of messages, with an estimate of the wait in it.
-type mailbox struct {
-	queue[[]byte]
-	estimate admission.Queue
-	movedAt  grid.Time // when a message last left it, or joined it while it was empty
-	posted   int       // messages, in this entry
-}
-
-func (m *mailbox) add(message []byte, now grid.Time) {
-	if m.len() == 0 {
-		m.estimate.Begin(time.Duration(now))
-		m.movedAt = now
-	}
-	m.push(message)
-}
-
-func (m *mailbox) take(now grid.Time) []byte {
-	m.estimate.Serve(time.Duration(now))
-	m.movedAt = now
-	return m.pop()
-}
-
-func (m *mailbox) wait(now grid.Time) time.Duration {
-	if m.len() == 0 {
-		return 0
-	}
-	return m.estimate.Wait(time.Duration(now), m.len())
-}
-
 // nearlyFull reports whether a service has half of what may wait for it. The other half is for the calls that are on
 // their way when its callers hear of that.
 func (s *service) nearlyFull(waiting admission.Pool) bool {
-	return !waiting.Admits(2*s.activeBytes(), 0)
+	return !waiting.Admits(2*s.mail.ActiveBytes(), 0)
 }
 
 // longWait returns the expected wait for a message from a service, or 0 if that isn't long.
 func (s *service) longWait() time.Duration {
-	if wait := s.mail.wait(s.shard.env.Now); !s.frozen() && s.shard.limits.LongWait.Exceeded(wait) {
+	if wait := s.mail.Services.Wait(s.shard.env.Now); !s.frozen() && s.shard.limits.LongWait.Exceeded(wait) {
 		return wait
 	}
 	return 0
@@ -85,7 +56,7 @@ func (s *service) longWait() time.Duration {
 func (s *service) backlog(full bool) grid.Backlog {
 	b := grid.Backlog{Wait: s.longWait(), Full: full}
 	if b.Wait > 0 {
-		b.Each = b.Wait / time.Duration(s.mail.len())
+		b.Each = b.Wait / time.Duration(s.mail.Services.Len())
 	}
 	return b
 }
@@ -165,7 +136,7 @@ func (s *service) holdsClients() bool {
 	}
 	h.limits.UnansweredCalls.Use()
 	h.limits.ReserveCalls.Use()
-	return !h.limits.LongestHold.Reached(h.env.Now.Sub(s.clients.movedAt))
+	return !h.limits.LongestHold.Reached(h.env.Now.Sub(s.mail.Clients.MovedAt))
 }
 
 // backloggedCalls counts the service's unanswered calls that wait long in a mailbox, or whose outcomes will. It leaves out
@@ -194,7 +165,7 @@ func (h *Host) recheckHeld() {
 	}
 	h.recheckAt = grid.Never
 	for s := range h.services {
-		if s.clients.len() > 0 {
+		if s.mail.Clients.Len() > 0 {
 			s.enlist()
 		}
 	}
@@ -210,28 +181,6 @@ func (s *service) waitsForStream() bool {
 		}
 	}
 	return false
-}
-
-func (s *service) appendBacklog(b []byte) []byte {
-	for _, m := range [...]*mailbox{&s.mail, &s.clients} {
-		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.estimate.Since), m.estimate.From), m.estimate.Served), m.movedAt), m.len())
-		for message := range m.all {
-			b = s.shard.host.appendMessage(b, message)
-		}
-	}
-	return wire.Int(b, s.clientsAhead)
-}
-
-func (s *service) readBacklog(r *wire.Reader) {
-	for _, m := range [...]*mailbox{&s.mail, &s.clients} {
-		m.estimate = admission.Queue{Since: time.Duration(r.Uint()), From: time.Duration(r.Uint()), Served: int(r.Uint())}
-		m.movedAt = grid.Time(r.Uint())
-		for _, message := range readMessages(r) {
-			m.push(message)
-			s.countMail(message, +1)
-		}
-	}
-	s.clientsAhead = r.Int()
 }
 
 func (h *Host) appendNotices(b []byte) []byte {

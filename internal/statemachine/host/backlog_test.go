@@ -98,7 +98,7 @@ func TestABacklogIsReportedOnlyOnceItHasStood(t *testing.T) {
 	for range 100 {
 		g.wait(3 * time.Millisecond)
 	}
-	left := time.Duration(g.host.rows[a].service.mail.len()) * time.Millisecond
+	left := time.Duration(g.host.rows[a].service.mail.Services.Len()) * time.Millisecond
 	if wait := g.sent[len(g.sent)-1].Backlog.Wait; wait < left/2 || wait > 2*left {
 		t.Errorf("with %v of work waiting, it reports %v", left, wait)
 	}
@@ -159,10 +159,10 @@ func TestExpiredCallsDoNotEachWaitForAClientsCall(t *testing.T) {
 	}
 	g.apply(machine.Inputs{}.Calls(clients))
 	s := g.host.rows[a].service
-	for g.stream(1, expired...); s.mail.len() > 0; {
+	for g.stream(1, expired...); s.mail.Services.Len() > 0; {
 		g.wait(time.Millisecond)
 	}
-	if ran := 200 - s.clients.len(); ran > 20 {
+	if ran := 200 - s.mail.Clients.Len(); ran > 20 {
 		t.Errorf("%d clients' calls ran before the expired calls had been rejected", ran)
 	}
 }
@@ -177,10 +177,10 @@ func TestBacklogsDrainTogether(t *testing.T) {
 		calls = append(calls, call(b, 2000+n, 0, "slow"))
 	}
 	long, short := g.host.rows[a].service, g.host.rows[b].service
-	for g.stream(1, calls...); short.mail.len() > 0; {
+	for g.stream(1, calls...); short.mail.Services.Len() > 0; {
 		g.wait(time.Millisecond)
 	}
-	if ran := 1000 - long.mail.len(); ran < 100 || ran > 300 {
+	if ran := 1000 - long.mail.Services.Len(); ran < 100 || ran > 300 {
 		t.Errorf("while the short backlog ran 100 calls, the long one ran %d", ran)
 	}
 }
@@ -194,7 +194,7 @@ func TestAServiceThatFillsAStreamWaitsForIt(t *testing.T) {
 	g.stream(1, calls...)
 	g.restart()
 	g.stream(1, call(b, 7, 0, "set"))
-	waiting := g.host.rows[a].service.mail.len
+	waiting := g.host.rows[a].service.mail.Services.Len
 	g.expect(fmt.Sprint(len(g.sent), waiting(), g.sent[2].From), fmt.Sprint(3, 3, b))
 	g.apply(machine.Inputs{}.Ack(1, 1))
 	g.expect(fmt.Sprint(len(g.sent), waiting()), "4 2")

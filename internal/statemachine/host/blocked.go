@@ -52,10 +52,10 @@ func (h *Host) sampleBlocked(period time.Duration, groupRan bool) {
 		case s.meter.fuel > 0:
 		case s.frozen():
 			add(s.id, control.BlockedService_FROZEN, int(s.waiting()))
-		case s.queued() > 0 && !groupRan && !s.overCPU():
-			add(s.id, control.BlockedService_NOT_SCHEDULED, s.queued())
-		case len(s.early) > 0:
-			add(s.id, control.BlockedService_OUT_OF_ORDER, len(s.early))
+		case s.mail.Queued() > 0 && !groupRan && !s.overCPU():
+			add(s.id, control.BlockedService_NOT_SCHEDULED, s.mail.Queued())
+		case s.mail.EarlyCalls() > 0:
+			add(s.id, control.BlockedService_OUT_OF_ORDER, s.mail.EarlyCalls())
 		}
 	}
 }

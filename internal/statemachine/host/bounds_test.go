@@ -46,7 +46,7 @@ func TestWhatAllGroupsHoldThroughAnOutageIsNotShed(t *testing.T) {
 		for range (groups - 1) * held {
 			m.Number, m.After = m.Number+1, m.Number
 			g.host.Deliver(m.Append(nil))
-			if last := *g.host.rows[b].service.mail.slot(int(m.After)); len(last) < size {
+			if last := g.host.rows[b].service.mail.Services.At(int(m.After)); len(last) < size {
 				t.Fatalf("each group held %d calls of %d bytes, and call %d was shed", held, size, m.Number)
 			}
 		}
@@ -70,7 +70,7 @@ func TestACallThatWaitsDoesNotKeepItsEntryInMemory(t *testing.T) {
 		g.stream(1, call(b, n+1, n, "set"), large.Append(nil))
 	}
 	if grown := heap() - before; grown > entries<<20/4 {
-		t.Errorf("%d small calls hold %d MiB", g.host.rows[b].service.queued(), grown>>20)
+		t.Errorf("%d small calls hold %d MiB", g.host.rows[b].service.mail.Queued(), grown>>20)
 	}
 }
 

@@ -77,7 +77,7 @@ func (h *Host) describeModules() *control.ModuleLoad {
 	for s := range h.services {
 		if r := h.residences.byHash[s.module]; r != nil && !s.deleted {
 			users[moduleID(r.hash)]++
-			if used[moduleID(r.hash)] = r; r.state != loaded && s.queued() > 0 {
+			if used[moduleID(r.hash)] = r; r.state != loaded && s.mail.Queued() > 0 {
 				waiting++
 			}
 		}

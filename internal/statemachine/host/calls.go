@@ -1,9 +1,6 @@
 package host
 
 import (
-	"cmp"
-	"slices"
-
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
@@ -54,14 +51,14 @@ func (w *shard) onCall(s *service, m *grid.Message, message []byte) int64 {
 	case order == calls.Early:
 		w.env.Note("early call")
 		w.ledger.Charge(budgets.RecordWork, len(message)*budgets.ReadByteWork)
-		s.keepEarly(earlyKey{m.From, m.After}, slices.Clone(message))
+		s.mail.KeepEarly(m.From, m.After, message)
 		w.doubtCalls(s, m.From)
 		return 0
 	case isStub(m) && w.unspill(m) == nil:
 		return 0
 	}
 	before := s.incoming.Begin(m, s.askCallerAt())
-	s.releaseEarly(earlyKey{m.From, m.Number})
+	s.mail.ReleaseEarly(m.From, m.Number)
 	t := w.prepare(s, fromMail, sandbox.KindCall, m.Method, m.Body)
 	if t.asker.Service, t.asker.Number = m.From, m.Number; m.Deadline == shed {
 		w.conclude(s, &t.asker, grid.Rejected, w.host.reasonShed(s))
@@ -122,36 +119,4 @@ func (w *shard) hear(s *service, source int, call *calls.Pending, status grid.St
 		s.giveBack(call.Serves, s.replyClock().Sub(call.SentAt))
 	}
 	return e
-}
-
-// An earlyKey is the call that an early one waits for.
-type earlyKey struct {
-	from  grid.ServiceID
-	after uint64
-}
-
-func (a earlyKey) compare(b earlyKey) int {
-	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.after, b.after))
-}
-
-func (s *service) keepEarly(key earlyKey, message []byte) {
-	if s.early == nil {
-		s.early = map[earlyKey][]byte{}
-	}
-	s.early[key] = message
-	s.countMail(message, +1)
-}
-
-// releaseEarly puts the call that waits for this one, if any does, first in the mailbox, or in its caller's line.
-func (s *service) releaseEarly(key earlyKey) {
-	if next, ok := s.early[key]; ok {
-		delete(s.early, key)
-		if l := s.postponed.byCaller[key.from]; l != nil {
-			l.pushFront(next)
-			l.marked++ // it has been waiting behind the line
-			s.postponed.bytes += chargeFor(next)
-		} else {
-			s.mail.pushFront(next)
-		}
-	}
 }

@@ -384,7 +384,7 @@ func TestOnlyHeavyWritersWaitWhileTheStoreIsBehind(t *testing.T) {
 	g.restart()
 	g.clientOf(a, 1, 4, nil)
 	g.expectServed()
-	g.expect(g.host.rows[a].service.clients.len(), "1")
+	g.expect(g.host.rows[a].service.mail.Clients.Len(), "1")
 	g.observations = nil
 	g.wait(time.Millisecond)
 	g.expect(g.told(), "4 replied")

@@ -12,12 +12,6 @@ import (
 	"meridian/internal/statemachine/host/tickets"
 )
 
-// A hold is the attempts at one call that came before a lower number.
-type hold struct {
-	until    grid.Time
-	attempts [][]byte
-}
-
 // refuse answers one attempt at a client's call, and leaves no record.
 func (w *shard) refuse(message []byte, status grid.Status) {
 	var c grid.ClientCall
@@ -67,19 +61,20 @@ func (w *shard) onClientCall(s *service, message []byte) int64 {
 		w.env.Note("early client call")
 		w.ledger.Charge(budgets.RecordWork, len(message)*budgets.ReadByteWork)
 		left := w.env.Limits.Client.MaxGapWait.Get() - max(0, c.Waited) // it may have waited at an earlier owner
-		w.holdEarly(s, id, slices.Clone(message), s.clock.Add(max(0, left)))
+		until, ok := s.mail.Hold(id, message, s.clock.Add(max(0, left)), &w.limits.MaxHeldAttempts)
+		if !ok {
+			w.refuse(message, grid.Busy)
+		}
 		w.taken(s, &c)
-		s.SweepBy(s.earlyClients[id].until)
+		s.SweepBy(until)
 	}
 	return 0
 }
 
 func (w *shard) runClientCall(s *service, c *grid.ClientCall) int64 {
 	id, before, lastTicket := sessions.ID(c.Session), s.sessions.Begin(c), s.lastTicket
-	if next := (sessions.CallID{Session: id, Number: c.Number + 1}); s.earlyClients[next] != nil {
-		for _, attempt := range s.endHold(next) {
-			s.clients.pushFront(attempt)
-		}
+	for _, attempt := range s.mail.TakeHeld(sessions.CallID{Session: id, Number: c.Number + 1}) {
+		s.mail.PutFirst(attempt)
 	}
 	t := w.prepare(s, fromClients, sandbox.KindCall, c.Method, c.Body)
 	t.message.Identity, t.asker = c.Caller.Identity(), tickets.Asker{Gateway: c.Gateway, Session: id, Number: c.Number, Stamp: c.FirstSent}
@@ -130,37 +125,7 @@ func (s *service) clientsWait() time.Duration {
 	if s.frozen() {
 		return 0
 	}
-	return s.clients.wait(s.shard.env.Now)
-}
-
-// endHold returns the attempts that were held for a call. They still count in the service's mailbox.
-func (s *service) endHold(id sessions.CallID) [][]byte {
-	attempts := s.earlyClients[id].attempts
-	delete(s.earlyClients, id)
-	s.countHolds(-1)
-	for _, attempt := range attempts {
-		s.earlyBytes -= chargeFor(attempt)
-	}
-	return attempts
-}
-
-func (w *shard) holdEarly(s *service, id sessions.CallID, message []byte, until grid.Time) {
-	if s.earlyClients == nil {
-		s.earlyClients = map[sessions.CallID]*hold{}
-	}
-	held := s.earlyClients[id]
-	if held == nil {
-		held = &hold{until: until}
-		s.earlyClients[id] = held
-		s.countHolds(+1)
-	}
-	if w.limits.MaxHeldAttempts.Reached(len(held.attempts)) {
-		w.refuse(message, grid.Busy)
-		return
-	}
-	held.attempts = append(held.attempts, message)
-	s.earlyBytes += chargeFor(message)
-	s.countMail(message, +1)
+	return s.mail.Clients.Wait(s.shard.env.Now)
 }
 
 // awaitReply takes a resend whose reply is still to come. If a second gateway has asked for that, it will go to every

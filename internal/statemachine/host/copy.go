@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/movestate"
@@ -211,20 +212,20 @@ func (h *Host) LateCopies() (digest uint64) {
 func (c *localCopy) save(h *Host, b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Bool(b, c.state == copyFetching), c.until), c.newest)
 	if c.state == copyFetching {
-		return h.appendMessages(b, c.batches)
+		return h.savedParts.AppendMessages(b, c.batches)
 	}
 	if c.whole = c.whole && c.state == copyUnverified && !h.moves.RoundsAboveBytes.Exceeded(c.heldBytes); !c.whole {
 		c.batches = slices.Delete(c.batches, 0, c.saved)
 	}
 	c.saved = len(c.batches)
-	return h.appendMessages(b, nil)
+	return h.savedParts.AppendMessages(b, nil)
 }
 
 // loadCopy reads what save has written. Only the copy's own record can say that it is complete, or verified: it may
 // have been erased since, or come from another replica than the saved state did.
 func (h *Host) loadCopy(a *arrival, r *wire.Reader) {
 	fetching := r.Bool()
-	a.copy = localCopy{until: r.Uint(), newest: r.Uint(), batches: readMessages(r)}
+	a.copy = localCopy{until: r.Uint(), newest: r.Uint(), batches: mailbox.ReadMessages(r)}
 	for _, pairs := range a.copy.batches {
 		a.copy.heldBytes += int64(len(pairs))
 	}

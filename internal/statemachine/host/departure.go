@@ -2,13 +2,11 @@ package host
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
 )
@@ -367,7 +365,7 @@ func (h *Host) sendChanges(d *departure, budget int64, ready, mayFreeze bool) (s
 		h.step(d, movestate.Frozen)
 		d.since = h.env.Now
 		d.service.delist()
-		d.service.endLines()
+		d.service.mail.EndLines()
 		h.report(d)
 		h.env.Streams.Hurry(d.destination)
 	case len(batch.Pairs) == 0 && sent == 0 && (h.env.Now < d.reportAt || d.unacked > 0):
@@ -453,9 +451,7 @@ func (h *Host) abortDeparture(move grid.MoveID) {
 	if d.state.IsFrozen() {
 		h.env.Note("source thawed")
 		d.restoreOriginals()
-		for _, m := range [...]*mailbox{&d.service.mail, &d.service.clients} {
-			m.estimate.Begin(time.Duration(h.env.Now)) // the freeze says nothing of how fast it is served
-		}
+		d.service.mail.ForgetPace(h.env.Now)
 	}
 	d.stopMirror()
 	delete(h.departures, move)
@@ -485,28 +481,13 @@ func (h *Host) depart(s *service) {
 	h.setService(s.id, nil)
 	h.disown(s)
 	h.dropOriginals(d)
-	forward := func(message []byte) {
-		s.countMail(message, -1)
+	s.mail.Drain(func(message []byte) {
 		if _, behind := h.overflows[s.id]; behind && settlesCalls(message) {
 			h.addToOverflow(s.id, message) // spilled calls go that way, and would be rejected if it passed them
 			return
 		}
 		h.forward(r, message)
-	}
-	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
-		forward(s.early[key])
-	}
-	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), sessions.CallID.Compare) {
-		for _, attempt := range s.endHold(id) {
-			forward(attempt)
-		}
-	}
-	for message := range s.clients.all {
-		forward(message)
-	}
-	for message := range s.mail.all {
-		forward(message)
-	}
+	})
 	h.announceDeparture(s)
 	left := &control.Left{Move: uint64(d.move), FreezeNanos: int64(h.env.Now.Sub(d.since)), MirrorNanos: int64(d.since.Sub(d.mirroredAt))}
 	d.stopMirror()

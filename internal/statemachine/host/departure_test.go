@@ -77,7 +77,7 @@ func TestAVerifiedMoveReportsItsProgressAndFreezesAServiceThatNeverRests(t *test
 	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}, WorkMicros: 48_000}
 	s, streams := g.host.rows[a].service, &g.host.env.Streams
 	for !s.frozen() {
-		if s.mail.len() == 0 {
+		if s.mail.Services.Len() == 0 {
 			t.Fatal("it is not frozen while it has calls")
 		}
 		reports, sending := streams.Mark(grid.Registry), s.leaving.mirror.hasFull()

@@ -3,6 +3,7 @@ package host
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"meridian/internal/protocol/control"
@@ -50,7 +51,7 @@ func (w *shard) onLost(s *service, m *grid.Message) int64 {
 	epoch := w.host.rows[s.id].Epoch
 	if m.Kind == grid.KindLost && m.Number == 0 && m.CallersEpoch == epoch { // after a move they have come again, and been doubted again
 		w.env.Note("calls of a lost service dropped")
-		s.dropEarly(func(key earlyKey) bool { return key.from == m.From })
+		w.discard(s.mail.TakeEarly(m.From, math.MaxUint64)...)
 	}
 	if p != nil && p.Handler > 0 && !s.deleted && (m.Kind != grid.KindLost || m.CallersEpoch != epoch) {
 		w.env.Note("lost outcome doubted")

@@ -11,6 +11,7 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/machine"
@@ -27,8 +28,8 @@ type handler struct {
 	serves  tickets.ID    // the deferred reply that waits for this timer or outcome, or 0
 	freed   int           // this timer's charge: the handler may always set timers of that size
 
-	timerBytes int      // that its timers add to the service's records
-	needs      capacity // for the reply at which it was stopped
+	timerBytes int              // that its timers add to the service's records
+	needs      mailbox.Capacity // for the reply at which it was stopped
 }
 
 // prepare returns the shard's handler for a new message, to be filled in further and then run.
@@ -124,7 +125,7 @@ func (w *shard) commit(t *handler, e *executor.Effects) {
 
 func (w *shard) commitCalls(s *service, e *executor.Effects, serves tickets.ID) {
 	// A large buffer grows by only a quarter in append, so one that is filled in pieces is copied five times over.
-	w.sent.data = slices.Grow(w.sent.data, e.Sent.Bytes+e.Sent.Calls*messageBytes)
+	w.sent.data = slices.Grow(w.sent.data, e.Sent.Bytes+e.Sent.Calls*mailbox.MessageBytes)
 	for i := range e.Calls {
 		c := &e.Calls[i]
 		if serves != 0 && c.Handler > 0 {

@@ -6,6 +6,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/mailbox"
 )
 
 // A frozen service's messages are held at its source. The commit is three hops from the seal: the destination, the registry,
@@ -29,9 +30,9 @@ import (
 // allows, and sends their copies. What is left in the mailboxes is forwarded after the commit.
 func (h *Host) copyHeld(d *departure) {
 	s, sent := d.service, len(d.copied.messages)
-	for _, box := range [...]*mailbox{&s.mail, &s.clients} {
-		for box.len() > 0 && !h.moves.HeldCopyBytes.Exceeded(d.copied.bytes+chargeFor(*box.slot(0))) && !isEncodedStub(*box.slot(0)) {
-			d.copied.add(box.pop()) // it is still charged to the service
+	for _, box := range s.mail.Queues() {
+		for box.Len() > 0 && !h.moves.HeldCopyBytes.Exceeded(d.copied.bytes+mailbox.Charge(box.At(0))) && !isEncodedStub(box.At(0)) {
+			d.copied.add(box.Borrow())
 		}
 	}
 	if fresh := d.copied.messages[sent:]; len(fresh) > 0 {
@@ -43,7 +44,7 @@ func (h *Host) copyHeld(d *departure) {
 // dropOriginals is the source's part after a commit.
 func (h *Host) dropOriginals(d *departure) {
 	for _, message := range d.copied.messages {
-		d.service.countMail(message, -1)
+		d.service.mail.Count(message, -1)
 	}
 	h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Last: true}}})
 }
@@ -51,7 +52,7 @@ func (h *Host) dropOriginals(d *departure) {
 // restoreOriginals is the source's part after an abort.
 func (d *departure) restoreOriginals() {
 	for _, message := range slices.Backward(d.copied.messages) {
-		d.service.mailboxFor(message).pushFront(message)
+		d.service.mail.Return(message)
 	}
 }
 
@@ -89,7 +90,7 @@ func (h *Host) onHeld(from grid.GroupID, m *control.Held) {
 func (h *Host) keepCopy(c *heldCopies, message []byte) {
 	if len(message) > 0 {
 		c.waiting.add(message)
-		h.parkedBytes += chargeFor(message)
+		h.parkedBytes += mailbox.Charge(message)
 	}
 }
 
@@ -150,12 +151,12 @@ func carriedBy(message []byte) [][]byte {
 }
 
 func (h *Host) appendHeldCopies(c *heldCopies, b []byte) []byte {
-	return h.appendMessages(wire.Bool(wire.Uint(b, c.source), c.ended), c.waiting.messages)
+	return h.savedParts.AppendMessages(wire.Bool(wire.Uint(b, c.source), c.ended), c.waiting.messages)
 }
 
 func (h *Host) readHeldCopies(move grid.MoveID, r *wire.Reader) {
 	c := &heldCopies{source: grid.GroupID(r.Uint()), ended: r.Bool()}
-	for _, message := range readMessages(r) {
+	for _, message := range mailbox.ReadMessages(r) {
 		h.keepCopy(c, message)
 	}
 	h.heldCopies[move] = c

@@ -6,6 +6,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/machine"
 )
 
@@ -70,7 +71,7 @@ func TestADestinationKeepsCopiesThroughARestartAndAnswersNoneAfterAnAbort(t *tes
 		encodeChanges(&control.Changes{Move: 1, Seal: &control.Seal{}}), held)
 	g.stream(2, held) // not the source
 	g.restart()
-	g.expect(g.host.waitingPool().Used == chargeFor(attempt), "true")
+	g.expect(g.host.waitingPool().Used == mailbox.Charge(attempt), "true")
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Abort{Abort: &control.Abort{Move: 1}}}).Encode())
 	g.stream(1, held)
 	g.expect([]any{g.host.waitingPool().Used, len(g.answers), g.host.ExpectsCopies()}, "[0 0 false]")

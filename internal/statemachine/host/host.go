@@ -21,6 +21,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
@@ -68,7 +69,7 @@ type Host struct {
 	parked  map[grid.ServiceID]parked // by the row that they wait for
 
 	shards        [store.Parts]*shard
-	posted        []*mailbox // those that have had a message in this entry
+	posted        mailbox.Posts
 	steadyAlarms  alarmQueue
 	wallAlarms    alarmQueue
 	parkedBytes   int
@@ -109,9 +110,9 @@ type Host struct {
 	tidied       int
 	meters       meters
 	blocked      blockedServices
-	savedParts   [][]byte // during Save
-	key, value   []byte   // scratch for rows
-	message      []byte   // scratch for forwarding
+	savedParts   mailbox.Parts // during Save
+	key, value   []byte        // scratch for rows
+	message      []byte        // scratch for forwarding
 }
 
 // Control implements machine.Logic.
@@ -192,7 +193,7 @@ func (h *Host) Advance(observations *control.Observations) grid.Time {
 	wake := h.takeTurns(budget)
 	h.returnExcess()
 	h.merge(h.desk())
-	h.copyWaiting()
+	h.posted.EndEntry()
 	wake = min(wake, h.reloadModules())
 	return min(wake, h.drainOverflows(), h.advanceDoubts(), h.advanceDepartures(observations), h.freeOldCopies(), h.reportQuotas(), h.nextAlarm(), h.recheckAt)
 }

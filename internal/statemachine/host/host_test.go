@@ -365,7 +365,7 @@ func TestABusyServiceDoesNotStarveItsNeighbour(t *testing.T) {
 	g.flood(a)
 	g.stream(1, call(b, 1001, 0, "set"))
 	g.expect(g.ran, "[b:1001]")
-	if waiting := g.host.rows[a].service.mail.len(); waiting < 990 {
+	if waiting := g.host.rows[a].service.mail.Services.Len(); waiting < 990 {
 		t.Errorf("only %d of the slow calls are left: the entries overran their budget", waiting)
 	}
 }

@@ -68,7 +68,7 @@ func (h *Host) Sample(period time.Duration, busy float64) {
 	h.sampleRefused(period)
 	for s := range h.services {
 		m := &s.meter
-		waiting := s.queued()
+		waiting := s.mail.Queued()
 		share := busy * float64(m.fuel) / float64(fuel)
 		blend(&m.busy, share)
 		blend(&m.demand, share*(1+float64(max(0, waiting-m.waiting))/float64(max(1, m.calls))))
@@ -166,7 +166,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 			Fuel: s.meter.pastFuel + s.meter.fuel, Calls: s.meter.pastCalls + s.meter.calls,
 			Service: uint32(s.id), Address: h.rows[s.id].address, Busy: s.meter.demand, Module: moduleID(s.module),
 			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.data.Bytes, Waiting: s.waiting(),
-			WaitingBytes: int64(s.mailBytes), RecordBytes: int64(s.account.Total()), WaitNanos: int64(s.expectedWait()),
+			WaitingBytes: int64(s.mail.Bytes()), RecordBytes: int64(s.account.Total()), WaitNanos: int64(s.expectedWait()),
 		})
 	}
 	return load
@@ -178,14 +178,11 @@ func describePool(p admission.Pool) *control.Pool {
 
 // expectedWait is that in the slower of the service's two mailboxes.
 func (s *service) expectedWait() time.Duration {
-	return max(s.mail.wait(s.shard.env.Now), s.clients.wait(s.shard.env.Now))
+	return max(s.mail.Services.Wait(s.shard.env.Now), s.mail.Clients.Wait(s.shard.env.Now))
 }
 
 func (s *service) waiting() int64 {
-	n := s.queued() + len(s.early) + len(s.earlyClients)
-	for l := range s.postponed.lines.all {
-		n += l.len()
-	}
+	n := s.mail.Waiting()
 	if s.leaving != nil {
 		n += len(s.leaving.copied.messages)
 	}

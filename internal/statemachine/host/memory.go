@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/storage/diskspace"
 )
 
@@ -25,14 +26,8 @@ import (
 //
 // The pools are separate so that a service whose mailbox has been flooded can still do its work.
 
-// What each item is charged beyond its own bytes.
-const (
-	messageBytes = 48
-	// holdBytes is for a client's early call. It is more than its memory, because each checkpoint has to sort those.
-	holdBytes = 1024
-	// keptReplyBytes is the size of a reply that budgets.CallBytes covers, and that therefore never overflows.
-	keptReplyBytes = 128
-)
+// keptReplyBytes is the size of a reply that budgets.CallBytes covers, and that therefore never overflows.
+const keptReplyBytes = 128
 
 func (h *Host) pool(size *limits.Bytes, used int) admission.Pool {
 	reserve := h.limits.ReserveBytes.Get()
@@ -59,7 +54,7 @@ func (h *Host) withinDisks(pool admission.Pool) admission.Pool {
 func (h *Host) waitingMemory() admission.Pool {
 	used := h.parkedBytes
 	for _, w := range h.shards {
-		used += w.mailBytes
+		used += w.mail.Bytes
 	}
 	return h.pool(&h.limits.WaitingBytes, used)
 }
@@ -72,18 +67,6 @@ func (h *Host) recordPool() admission.Pool {
 	return h.pool(&h.limits.RecordBytes, used)
 }
 
-func chargeFor(message []byte) int { return len(message) + messageBytes }
-
-// countMail counts a message in (+1) or out (-1) of those that wait for the service.
-func (s *service) countMail(message []byte, sign int) {
-	s.mailBytes += sign * chargeFor(message)
-	s.shard.mailBytes += sign * chargeFor(message)
-	s.share.messages += sign
-	if len(message) > 0 && grid.Kind(message[0]) == grid.KindOutcome {
-		s.outcomeBytes += sign * chargeFor(message)
-	}
-}
-
 // fullMailboxes returns the services that have work, and whose outcomes are over their share. Calls don't count, for they may
 // be waiting for this very room. Usually all mailboxes
 // together have less than one share, and none needs looking at.
@@ -93,7 +76,7 @@ func (h *Host) fullMailboxes(waiting admission.Pool) (full []*service) {
 	}
 	for _, w := range h.shards {
 		for _, s := range slices.AppendSeq(slices.Concat(w.resting, w.passed), w.turns.all) {
-			if !waiting.Admits(s.outcomeBytes, 0) {
+			if !waiting.Admits(s.mail.OutcomeBytes(), 0) {
 				full = append(full, s)
 			}
 		}
@@ -101,18 +84,11 @@ func (h *Host) fullMailboxes(waiting admission.Pool) (full []*service) {
 	return full
 }
 
-// countHolds counts in or out so many of the clients' calls that wait for a lower number, apart from their attempts.
-func (s *service) countHolds(n int) {
-	s.earlyBytes += n * holdBytes
-	s.mailBytes += n * holdBytes
-	s.shard.mailBytes += n * holdBytes
-}
-
 // fit returns as much of a message as may wait beside so many bytes of others. It returns nil for a client's call that
 // it has refused.
 func (h *Host) fit(message []byte, held int, pool admission.Pool) []byte {
 	kind := grid.Kind(message[0])
-	if pool.Admits(held, chargeFor(message)) || kind != grid.KindClientCall && pool.Lends() {
+	if pool.Admits(held, mailbox.Charge(message)) || kind != grid.KindClientCall && pool.Lends() {
 		return message
 	}
 	h.limits.WaitingBytes.Use()
@@ -122,7 +98,7 @@ func (h *Host) fit(message []byte, held int, pool admission.Pool) []byte {
 	case kind == grid.KindClientCall:
 		h.desk().refuse(message, grid.Busy)
 		return nil
-	case m.Decode(message) != nil || kind != grid.KindCall && kind != grid.KindOutcome || len(m.Method)+len(m.Body) <= messageBytes:
+	case m.Decode(message) != nil || kind != grid.KindCall && kind != grid.KindOutcome || len(m.Method)+len(m.Body) <= mailbox.MessageBytes:
 		return message
 	case kind == grid.KindOutcome: // it waits for a row
 		if h.knows(m.From) {
@@ -148,7 +124,7 @@ func (h *Host) reasonShed(s *service) []byte {
 // mayHold reports whether a client's call may wait for one with a lower number. Such calls get half of the service's
 // share. If they could fill it, the calls that they wait for would be refused for as long as they themselves were resent.
 func (w *shard) mayHold(s *service, message []byte) bool {
-	return w.host.round.waiting.Admits(2*(s.earlyBytes+holdBytes+chargeFor(message)), 0)
+	return w.host.round.waiting.Admits(2*(s.mail.HeldBytes()+mailbox.HoldBytes+mailbox.Charge(message)), 0)
 }
 
 // countStranded is called in each entry (see budgets.Account.Stranded).

@@ -68,9 +68,9 @@ func TestALargeReplyToAFullMailboxWaitsOnTheDisk(t *testing.T) {
 	g := newBench(t)
 	s := g.host.rows[a].service
 	deliver := func(status grid.Status, size int) (inMemory bool) {
-		sent, before := grid.Message{Kind: grid.KindOutcome, To: s.id, Epoch: 1, From: far, Number: 7, Status: status, Body: make([]byte, size)}, s.mailBytes
+		sent, before := grid.Message{Kind: grid.KindOutcome, To: s.id, Epoch: 1, From: far, Number: 7, Status: status, Body: make([]byte, size)}, s.mail.Bytes()
 		g.host.Deliver(sent.Append(nil))
-		return s.mailBytes > before
+		return s.mail.Bytes() > before
 	}
 	for g.host.waitingPool().Lends() {
 		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), "true")
@@ -81,7 +81,7 @@ func TestALargeReplyToAFullMailboxWaitsOnTheDisk(t *testing.T) {
 	g.expect(deliver(grid.Replied, 1), "false") // it keeps its place
 
 	// Nothing is lent any more, but a neighbour's replies may still take twice its share.
-	for s = g.host.rows[b].service; s.mailBytes/2 < g.host.waitingPool().Share(); {
+	for s = g.host.rows[b].service; s.mail.Bytes()/2 < g.host.waitingPool().Share(); {
 		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), "true")
 	}
 	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), "false")
@@ -146,7 +146,7 @@ func TestWhatFiveGroupsMayHoldForOneServiceIsNotShed(t *testing.T) {
 	g := newBench(t)
 	g.handler = func(h sandbox.Host, _ *sandbox.Message) error { return h.Reply(nil) }
 	g.stream(1, largeCalls(uint64(calls))...)
-	for g.host.rows[a].service.mail.len() > 0 {
+	for g.host.rows[a].service.mail.Services.Len() > 0 {
 		g.wait(time.Millisecond)
 	}
 	replies := slices.DeleteFunc(g.sent, func(m grid.Message) bool { return m.Kind != grid.KindOutcome || m.Status != grid.Replied })
@@ -164,7 +164,7 @@ func TestCallsThatHaveNoRoomRunInOrder(t *testing.T) {
 	}
 	g.restart()
 	g.expectServed()
-	for g.host.rows[a].service.mail.len() > 0 {
+	for g.host.rows[a].service.mail.Services.Len() > 0 {
 		g.wait(time.Millisecond)
 		g.acknowledgeAll(1)
 	}

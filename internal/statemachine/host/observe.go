@@ -124,12 +124,12 @@ func (h *Host) Observe(to Observer) (address string, ran time.Duration) {
 func (h *Host) observeMailboxes(to Observer) {
 	for _, w := range h.shards {
 		for s := range w.turns.all {
-			box := timeline.Mailbox{Service: s.id, Why: timeline.Backlog, Handled: s.handled, Waiting: s.queued()}
+			box := timeline.Mailbox{Service: s.id, Why: timeline.Backlog, Handled: s.handled, Waiting: s.mail.Queued()}
 			if s.slowed() {
 				box.Why = timeline.Slowed
 			}
 			if s.heldSince != 0 {
-				box.Waiting = s.mail.len()
+				box.Waiting = s.mail.Services.Len()
 			}
 			if box.Waiting > 0 {
 				to.Waiting(box)

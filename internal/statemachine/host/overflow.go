@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/mailbox"
 )
 
 // An outcome can't be had again, so it is never changed. One that has no room in its service's mailbox waits on the disk,
@@ -29,14 +30,14 @@ func endsCall(kind grid.Kind) bool { return kind == grid.KindOutcome || kind == 
 // roomForOutcome reports whether a service's mailbox may take one. Those may use twice its share.
 func (h *Host) roomForOutcome(s *service, charge int) bool {
 	pool := h.waitingMemory()
-	return pool.Admits(s.activeBytes()/2, charge) || pool.Lends()
+	return pool.Admits(s.mail.ActiveBytes()/2, charge) || pool.Lends()
 }
 
 // postOutcome puts an outcome in its service's mailbox, or in its overflow.
 func (h *Host) postOutcome(s *service, message []byte) {
 	var m grid.Message
 	_, behind := h.overflows[s.id]
-	if !behind && h.roomForOutcome(s, chargeFor(message)) || m.Decode(message) != nil || !behind && len(m.Body) <= keptReplyBytes {
+	if !behind && h.roomForOutcome(s, mailbox.Charge(message)) || m.Decode(message) != nil || !behind && len(m.Body) <= keptReplyBytes {
 		h.post(s, message)
 		return
 	}
@@ -96,7 +97,7 @@ func (h *Host) drainOverflows() grid.Time {
 func (h *Host) takesOverflow(id grid.ServiceID) bool {
 	r := &h.rows[id]
 	if s := r.service; s != nil {
-		return !s.frozen() && (s.mail.len() == 0 || h.roomForOutcome(s, grid.MaxBodyBytes))
+		return !s.frozen() && (s.mail.Services.Len() == 0 || h.roomForOutcome(s, grid.MaxBodyBytes))
 	}
 	return h.env.Streams.Waiting(id, r.Owner) == 0
 }

@@ -197,7 +197,7 @@ func TestAnInquiryStaysBehindSpilledCallsWhenTheirCalleeLeaves(t *testing.T) {
 		}
 		g.stream(1, inquiry(numbers...))
 		spilled, _ := g.host.countSpilled()
-		g.expect(fmt.Sprint(spilled > 0, g.host.rows[a].service.postponed.byCaller[far].len()), fmt.Sprint(true, calls+1))
+		g.expect(fmt.Sprint(spilled > 0, g.host.rows[a].service.mail.LineOf(far).Len()), fmt.Sprint(true, calls+1))
 		abort := g.freezeA()
 		if ending == "abort" {
 			abort()
@@ -252,7 +252,7 @@ func TestADeferredReplyWaitsForACallThatIsSetAsideElsewhere(t *testing.T) {
 		g.stayUp(500 * time.Millisecond)
 		g.stream(1, noRoom)
 	}
-	g.expect(g.host.rows[b].service.postponed.lines.len(), "1")
+	g.expect(g.host.rows[b].service.mail.LineCount(), "1")
 	if told := g.told(); told != "" {
 		t.Fatalf("the client was told %q while the call that leads to it was set aside", told)
 	}
@@ -318,7 +318,7 @@ func TestADeferredReplyWaitsForACallInALongLineThatMoves(t *testing.T) {
 			pass(10*time.Second, 0)
 			g.restart()
 		}
-		g.expect(fmt.Sprint(g.host.rows[b].service.postponed.lines.len(), g.told()), "1")
+		g.expect(fmt.Sprint(g.host.rows[b].service.mail.LineCount(), g.told()), "1")
 		pass(5*time.Minute, 0)
 		g.expect(g.told(), "1 replied")
 	}
@@ -327,7 +327,7 @@ func TestADeferredReplyWaitsForACallInALongLineThatMoves(t *testing.T) {
 func TestAForgottenReplyEndsBesideALineInWhichNoCallWaitsLong(t *testing.T) {
 	g, pass := withSlowCaller(t)
 	pass(grid.MaxReplyWait*13/12, 3)
-	g.expect(fmt.Sprint(g.host.rows[b].service.postponed.lines.len(), " ", g.told()), "1 1 no reply")
+	g.expect(fmt.Sprint(g.host.rows[b].service.mail.LineCount(), " ", g.told()), "1 1 no reply")
 }
 
 func TestAForgottenReplyEndsOnceALongLineHasGone(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"meridian/internal/platform/prefetch"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/fifo"
 	"meridian/internal/storage/store"
 )
 
@@ -16,19 +17,18 @@ import (
 const prefetchedTurns, prefetchedMessages = 16, 4
 
 // prefetch prepares the next turns of a queue, and returns how many.
-func (w *shard) prefetch(q *queue[*service]) int {
+func (w *shard) prefetch(q *fifo.Queue[*service]) int {
 	var all [prefetchedTurns]*service
-	next := all[:min(q.len(), len(all))]
+	next := all[:min(q.Len(), len(all))]
 	for i := range next {
-		next[i] = *q.slot(i)
+		next[i] = *q.At(i)
 		prefetch.Start(next[i], unsafe.Offsetof(next[i].retainedBytes))
 	}
 	keys := w.firstReads[:0]
 	for _, s := range next {
-		if prefetch.Value(&w.host.rows[s.id]); s.mail.len() > 0 {
-			prefetch.Value(s.mail.slot(0))
-		}
-		if s.outcomeBytes > 0 || s.clients.len() > 0 {
+		prefetch.Value(&w.host.rows[s.id])
+		s.mail.Services.Prefetch()
+		if s.mail.OutcomeBytes() > 0 || s.mail.Clients.Len() > 0 {
 			prefetch.Start(&s.outgoing, unsafe.Offsetof(s.timers)-unsafe.Offsetof(s.outgoing))
 		}
 		if key := s.firstRead.Expected(); key != nil {
@@ -36,8 +36,8 @@ func (w *shard) prefetch(q *queue[*service]) int {
 		}
 	}
 	for _, s := range next {
-		for i := range min(s.mail.len(), prefetchedMessages) {
-			if message := *s.mail.slot(i); grid.Kind(message[0]) == grid.KindCall {
+		for i := range min(s.mail.Services.Len(), prefetchedMessages) {
+			if message := s.mail.Services.At(i); grid.Kind(message[0]) == grid.KindCall {
 				_, _, _, rest := grid.Header(message)
 				fields := wire.Read(rest)
 				if from := fields.Uint(); from < uint64(len(w.host.rows)) {

@@ -24,9 +24,7 @@ func (w *shard) onQuestion(s *service, m *grid.Message) {
 	case grid.KindLacks:
 		done, ask := s.incoming.TakeLacks(m)
 		if w.askWhichLack(s, m.From, ask); !done { // the rest goes ahead of further calls, so those can't outrun it
-			rest := m.Append(nil)
-			s.mail.pushFront(rest)
-			s.countMail(rest, +1)
+			s.mail.PutFirst(m.Append(nil))
 		}
 	case grid.KindMayForget:
 		if s.outgoing.Callee(m.From) == nil {

@@ -69,8 +69,8 @@ func (h *Host) onRetire(m *control.Retire) {
 		}
 	}
 	for s := range h.services {
-		for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
-			s.shard.doubtCalls(s, key.from)
+		for _, caller := range s.mail.EarlyCallers() {
+			s.shard.doubtCalls(s, caller)
 		}
 		s.shard.inquire(s, true, func(grid.ServiceID) bool { return true })
 		for _, caller := range slices.Sorted(s.incoming.Callers) {
@@ -126,7 +126,7 @@ func (w *shard) onInquiry(s *service, m *grid.Message) {
 			deferred[t.Number] = true
 		}
 	}
-	w.ledger.Charge((s.tickets.Len()+len(s.early))*budgets.ReviewWork, 0)
+	w.ledger.Charge((s.tickets.Len()+s.mail.EarlyCalls())*budgets.ReviewWork, 0)
 	lastRun, unsettled := s.incoming.LastRun(m.From), calls.ReadNumbers(m.Body)
 	s.incoming.EachRetained(m.From, func(number uint64, status grid.Status, body []byte) {
 		if unsettled[number] {
@@ -153,18 +153,8 @@ func (w *shard) onInquiry(s *service, m *grid.Message) {
 		}
 	}
 	if m.Number > lastRun {
-		s.dropEarly(func(key earlyKey) bool { return key.from == m.From && key.after < m.Number })
-		s.releaseEarly(earlyKey{m.From, m.Number})
-	}
-}
-
-func (s *service) dropEarly(drop func(earlyKey) bool) {
-	for key, message := range s.early {
-		if drop(key) {
-			s.countMail(message, -1)
-			s.shard.discard(message)
-			delete(s.early, key)
-		}
+		w.discard(s.mail.TakeEarly(m.From, m.Number)...)
+		s.mail.ReleaseEarly(m.From, m.Number)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/mailbox"
 )
 
 // A row is what this group knows of one service, wherever it runs.
@@ -43,7 +44,7 @@ func (h *Host) Deliver(message []byte) {
 		return
 	}
 	s := r.service
-	small := 2*s.mailBytes+chargeFor(message) <= h.waitingReserve() // then it makes no difference what others have waiting
+	small := 2*s.mail.Bytes()+mailbox.Charge(message) <= h.waitingReserve() // then it makes no difference what others have waiting
 	if fields := wire.Read(rest); kind != grid.KindClientCall {
 		from := grid.ServiceID(fields.Uint())
 		switch {
@@ -90,7 +91,7 @@ type parked struct {
 }
 
 func (p *parked) add(message []byte) {
-	p.messages, p.bytes = append(p.messages, message), p.bytes+chargeFor(message)
+	p.messages, p.bytes = append(p.messages, message), p.bytes+mailbox.Charge(message)
 }
 
 // park keeps a message from a sender that has heard from the registry sooner than we have.
@@ -109,7 +110,7 @@ func (h *Host) keepParked(awaited grid.ServiceID, message []byte) {
 	p := h.parked[awaited]
 	p.add(message)
 	h.parked[awaited] = p
-	h.parkedBytes += chargeFor(message)
+	h.parkedBytes += mailbox.Charge(message)
 }
 
 // forward sends a message on with our higher epoch. Epochs only rise, so nothing loops. A client's call

@@ -9,6 +9,7 @@ import (
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/calls"
 	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/host/timers"
 	"meridian/internal/storage/diskspace"
@@ -149,7 +150,7 @@ func (w *shard) disksTake(body []byte) bool {
 // roomForReply notes what is lacking if there is none: see postponed.go. A reply that is refused now has had no effect, but one
 // that has been given must be kept.
 func (t *handler) roomForReply(to *tickets.Asker, body []byte) bool {
-	needs := capacity{to.Service, t.staged().Bytes + len(body)}
+	needs := mailbox.Capacity{Toward: to.Service, Bytes: t.staged().Bytes + len(body)}
 	if !t.service.shard.limits.SmallReplyBytes.Exceeded(len(body)) || t.service.hasRoomFor(needs) {
 		return true
 	}

@@ -11,7 +11,7 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
-	"meridian/internal/statemachine/host/sessions"
+	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
@@ -40,7 +40,7 @@ func (h *Host) Tidy() (done bool) {
 
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() (parts [][]byte) {
-	b := append(make([]byte, 0, savedPartBytes), savedFormat)
+	b := append(make([]byte, 0, mailbox.PartBytes), savedFormat)
 	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.overdrawn))
 	h.saveTenants()
 	for s := range h.services {
@@ -51,7 +51,7 @@ func (h *Host) Save() (parts [][]byte) {
 	for i := range ringQueues {
 		for _, w := range h.shards {
 			for _, sh := range w.turns {
-				for s := range sh.queues()[i].all {
+				for s := range sh.queues()[i].All {
 					b = wire.Uint(b, s.id)
 				}
 			}
@@ -60,7 +60,7 @@ func (h *Host) Save() (parts [][]byte) {
 	}
 	b = wire.Uint(b, len(h.parked))
 	for _, id := range slices.Sorted(maps.Keys(h.parked)) {
-		b = h.appendMessages(wire.Uint(b, id), h.parked[id].messages)
+		b = h.savedParts.AppendMessages(wire.Uint(b, id), h.parked[id].messages)
 	}
 	b = wire.Uint(wire.Uint(h.appendNotices(b), h.overrun), h.lastSlowShard)
 	b = wire.Uint(wire.Uint(wire.Uint(b, h.stranded), h.strandedAt), h.slowUntil)
@@ -75,35 +75,6 @@ func (h *Host) Save() (parts [][]byte) {
 	}
 	parts, h.savedParts = append(h.savedParts, b), nil
 	return parts
-}
-
-const (
-	// sharedMessageBytes is the size from which a waiting message is a part of its own in what Save returns.
-	sharedMessageBytes = 128
-	// savedPartBytes is the size of the parts that the others are copied into.
-	savedPartBytes = 64 << 10
-)
-
-// appendMessage adds a waiting message to what Save returns. All but the shortest are shared and not copied, so that
-// full mailboxes don't lengthen the pause for a checkpoint.
-func (h *Host) appendMessage(b, message []byte) []byte {
-	if cap(b)-len(b) < 2*sharedMessageBytes {
-		h.savedParts, b = append(h.savedParts, b), make([]byte, 0, savedPartBytes)
-	}
-	if len(message) < sharedMessageBytes {
-		return wire.Bytes(b, message)
-	}
-	b = wire.Uint(b, len(message))
-	h.savedParts = append(h.savedParts, b, message)
-	return b[len(b):]
-}
-
-func (h *Host) appendMessages(b []byte, messages [][]byte) []byte {
-	b = wire.Uint(b, len(messages))
-	for _, message := range messages {
-		b = h.appendMessage(b, message)
-	}
-	return b
 }
 
 // IdenticalSpaces returns, in order, the services' spaces that have the same pairs on every replica that saves
@@ -169,7 +140,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	}
 	for range r.Count() {
 		id := grid.ServiceID(r.Uint())
-		for _, message := range readMessages(&r) {
+		for _, message := range mailbox.ReadMessages(&r) {
 			h.keepParked(id, message)
 		}
 	}
@@ -208,44 +179,23 @@ func (h *Host) readService(r *wire.Reader) *service {
 	return nil
 }
 
-func readMessages(r *wire.Reader) (messages [][]byte) {
-	for range r.Count() {
-		if message := r.Bytes(); len(message) > 0 {
-			messages = append(messages, slices.Clone(message))
-		}
-	}
-	return messages
-}
-
 func (s *service) appendState(b []byte) []byte {
-	b = s.appendBacklog(wire.Int(appendSum(wire.Uint(b, s.space), s.sum), s.debt))
+	parts := &s.shard.host.savedParts
+	b = wire.Int(s.mail.AppendQueues(wire.Int(appendSum(wire.Uint(b, s.space), s.sum), s.debt), parts), s.clientsAhead)
 	b = s.deletion.append(s.conduct.append(wire.Uint(wire.Uint(b, s.account.StrandedBytes), s.wokenTurns)))
-	b = wire.Uint(s.appendPostponed(s.hitches.append(b)), len(s.early))
-	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
-		b = s.shard.host.appendMessage(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
-	}
-	b = wire.Uint(b, len(s.earlyClients))
-	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), sessions.CallID.Compare) {
-		held := s.earlyClients[id]
-		b = s.shard.host.appendMessages(wire.Uint(wire.Uint(id.Session.Append(b), id.Number), held.until), held.attempts)
-	}
-	return b
+	return s.mail.AppendRest(s.hitches.append(b), parts)
 }
 
 func (s *service) readState(r *wire.Reader) {
 	s.sum, s.debt = readSum(r), r.Int()
-	s.readBacklog(r)
-	s.account.StrandedBytes, s.wokenTurns, s.conduct, s.deletion = int(r.Uint()), int(r.Uint()), readConduct(r), readDeletion(r)
-	s.hitches = readHitches(r)
-	s.readPostponed(r)
+	s.mail.ReadQueues(r)
+	s.clientsAhead, s.account.StrandedBytes, s.wokenTurns = r.Int(), int(r.Uint()), int(r.Uint())
+	s.conduct, s.deletion, s.hitches = readConduct(r), readDeletion(r), readHitches(r)
 	s.shard.slowUntil = max(s.shard.slowUntil, s.slowUntil)
-	for range r.Count() {
-		s.keepEarly(earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))
-	}
-	for range r.Count() {
-		id, until := sessions.CallID{Session: sessions.ReadID(r), Number: r.Uint()}, grid.Time(r.Uint())
-		for _, attempt := range readMessages(r) {
-			s.shard.holdEarly(s, id, attempt, until)
+	s.mail.ReadRest(r, &s.shard.limits.MaxHeldAttempts)
+	for l := range s.mail.Lines {
+		if l.Needs.Toward != 0 {
+			s.shard.host.mustKnow(l.Needs.Toward, r)
 		}
 	}
 }
@@ -302,7 +252,7 @@ func (d *departure) append(b []byte) []byte {
 	b = d.offer.append(wire.Bool(b, d.paused))
 	b = wire.Uint(wire.Uint(wire.Bool(wire.Int(b, d.credit), d.slowed), d.sentBytes), d.reportAt)
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.unacked), d.mark), d.mirroredAt)
-	b = d.service.shard.host.appendMessages(b, d.copied.messages)
+	b = d.service.shard.host.savedParts.AppendMessages(b, d.copied.messages)
 	m := d.mirror
 	if b = wire.Bool(b, m != nil); m == nil {
 		return b
@@ -321,9 +271,9 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 		r.Fail()
 		return
 	}
-	for _, message := range readMessages(r) {
+	for _, message := range mailbox.ReadMessages(r) {
 		d.copied.add(message)
-		d.service.countMail(message, +1)
+		d.service.mail.Count(message, +1)
 	}
 	if r.Bool() {
 		d.mirror = &mirror{

@@ -9,6 +9,7 @@ import (
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/calls"
 	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/host/tickets"
@@ -23,29 +24,24 @@ import (
 // group. The fields are in the order in which a call needs them, so that it waits for few lines of memory: see prefetch.go.
 type service struct {
 	// For a message to be posted.
-	shard        *shard
-	share        *share
-	leaving      *departure
-	id           grid.ServiceID
-	inTurns      bool
-	unsaved      bool
-	mailBytes    int            // the charge for its mailboxes and its early calls
-	outcomeBytes int            // the part of that for outcomes
-	mail         mailbox        // from services
-	postponed    postponedCalls // calls from services that wait for room for a reply
-	clients      mailbox
+	shard   *shard
+	share   *share
+	leaving *departure
+	id      grid.ServiceID
+	inTurns bool
+	unsaved bool
+	mail    mailbox.Mailbox
 
 	// For any turn.
 	tenant       *tenant
 	deletion     *deletion
-	debt         int64               // fuel used beyond its turns; negative during a turn
-	clientsAhead int64               // fuel that its clients' calls have had beyond its other messages, while those waited
-	wokenTurns   int                 // that it has had since it was idle, ahead of those with a backlog
-	heldSince    grid.Time           // it has held its clients, or 0; this replica's own
-	alarm        alarm               // as it is in the host's queues
-	early        map[earlyKey][]byte // calls from services that wait for the one that they name
-	meter        meter               // this replica's own
-	firstRead    executor.FirstRead  // likewise
+	debt         int64              // fuel used beyond its turns; negative during a turn
+	clientsAhead int64              // fuel that its clients' calls have had beyond its other messages, while those waited
+	wokenTurns   int                // that it has had since it was idle, ahead of those with a backlog
+	heldSince    grid.Time          // it has held its clients, or 0; this replica's own
+	alarm        alarm              // as it is in the host's queues
+	meter        meter              // this replica's own
+	firstRead    executor.FirstRead // likewise
 	conduct
 	hitches
 	space    store.SpaceID
@@ -63,12 +59,10 @@ type service struct {
 	usage    usage
 
 	// Seldom.
-	timers       timers.Table
-	retries      timers.Retries
-	earlyClients map[sessions.CallID]*hold // calls from clients that wait for a lower number
-	earlyBytes   int                       // their part of mailBytes
-	storedHead   store.Sum
-	unlogged     holdUp // this replica's own
+	timers     timers.Table
+	retries    timers.Retries
+	storedHead store.Sum
+	unlogged   holdUp // this replica's own
 }
 
 // A head is a service's own counters.

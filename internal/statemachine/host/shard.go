@@ -13,6 +13,7 @@ import (
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
@@ -32,10 +33,9 @@ type shard struct {
 	ledger budgets.Ledger
 
 	turns         rings
-	plan          []*share         // those that run in this round, in order
-	resting       []*service       // until the next entry: they sit out their turns
-	lines         int              // that they have: see postponed.go
-	mailBytes     int              // what the messages are charged: see memory.go
+	plan          []*share   // those that run in this round, in order
+	resting       []*service // until the next entry: they sit out their turns
+	mail          mailbox.Totals
 	budget, spent int64            // of fuel, in this round
 	limit         int64            // the figure for spent at which the share at hand has had its part
 	slowUntil     grid.Time        // none of its services is slow after this

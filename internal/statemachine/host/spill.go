@@ -70,9 +70,11 @@ func (w *shard) unspill(m *grid.Message) []byte {
 	return message
 }
 
-// discard is for a message that will never be handled.
-func (w *shard) discard(message []byte) {
-	if m := new(grid.Message); m.Decode(message) == nil && isStub(m) {
-		w.unspill(m)
+// discard is for messages that will never be handled.
+func (w *shard) discard(messages ...[]byte) {
+	for _, message := range messages {
+		if m := new(grid.Message); m.Decode(message) == nil && isStub(m) {
+			w.unspill(m)
+		}
 	}
 }

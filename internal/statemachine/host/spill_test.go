@@ -28,13 +28,7 @@ func (h *Host) countSpilled() (spilled, stubs int) {
 		}
 	}
 	for s := range h.services {
-		s.mail.all(count)
-		for l := range s.postponed.lines.all {
-			l.all(count)
-		}
-		for _, message := range s.early {
-			count(message)
-		}
+		s.mail.FromServices(count)
 	}
 	return spilled, stubs
 }

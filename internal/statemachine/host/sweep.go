@@ -1,8 +1,6 @@
 package host
 
 import (
-	"maps"
-
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/record"
@@ -19,7 +17,7 @@ func (s *service) SweepBy(at grid.Time) {
 
 // sweep ends whatever has waited too long in one service, and returns the fuel to charge for finding that.
 func (w *shard) sweep(s *service) int64 {
-	read := s.tickets.Len() + s.incoming.Len() + s.sessions.Len() + len(s.earlyClients)
+	read := s.tickets.Len() + s.incoming.Len() + s.sessions.Len() + s.mail.HeldCalls()
 	idle := s.sessions.Sweep(s.tickets.HasLongCall)
 	awaited := min(w.expireTickets(s), w.expireHolds(s))
 	next := min(idle, awaited, w.askToForget(s), w.retryDeletion(s))
@@ -35,13 +33,12 @@ func (w *shard) sweep(s *service) int64 {
 
 // expireHolds returns when it next has something to do.
 func (w *shard) expireHolds(s *service) grid.Time {
-	ids, next := record.Due(s.clock, &w.limits.SweepItems, maps.All(s.earlyClients), func(_ sessions.CallID, held *hold) grid.Time { return held.until }, sessions.CallID.Compare)
+	ids, next := record.Due(s.clock, &w.limits.SweepItems, s.mail.Holds, func(_ sessions.CallID, until grid.Time) grid.Time { return until }, sessions.CallID.Compare)
 	for _, id := range ids {
 		w.ledger.Charge(budgets.RecordWork, 0)
 		w.env.Limits.Client.MaxGapWait.Use()
 		status := s.sessions.GapStatus(id.Session)
-		for _, attempt := range s.endHold(id) {
-			s.countMail(attempt, -1)
+		for _, attempt := range s.mail.TakeHeld(id) {
 			w.refuse(attempt, status)
 		}
 	}

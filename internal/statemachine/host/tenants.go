@@ -85,6 +85,7 @@ func (a *access) admitsService(of *tenant) bool { return a.tenant == of || a.Adm
 func (s *service) join(r *row) {
 	s.tenant = r.access.tenant
 	s.share = &s.tenant.shares[s.space.Part()]
+	s.mail.CountIn(&s.shard.mail, &s.share.messages)
 }
 
 // admitsClient refuses a client's call that may not enter a service's mailbox. The fields are those after the message's header.

@@ -102,7 +102,7 @@ func TestAThousandServicesBuyOneShare(t *testing.T) {
 				}
 				g.restart()
 			}
-			if small, large := had["small"], had["large"]; g.host.rows[10].service.queued() == 0 || 5*small <= 4*large || 5*large <= 4*small {
+			if small, large := had["small"], had["large"]; g.host.rows[10].service.mail.Queued() == 0 || 5*small <= 4*large || 5*large <= 4*small {
 				t.Errorf("one service has had %v, and a thousand %v", small, large)
 			}
 			t.Log(had)

@@ -203,7 +203,7 @@ func (h *Host) onAskAfter(message []byte) {
 
 // misses reports whether a caller's latest call is held up on its way, or by one before it. A group that the service has left may have it.
 func (s *service) misses(from grid.ServiceID, latest uint64) bool {
-	return s.incoming.LastRun(from) < latest && (s.mail.len() == 0 || len(s.early) > 0 || s.postponed.byCaller[from] != nil)
+	return s.incoming.LastRun(from) < latest && (s.mail.Services.Len() == 0 || s.mail.EarlyCalls() > 0 || s.mail.LineOf(from) != nil)
 }
 
 // onStandsStill is dropped if the caller has moved, for it asks again.

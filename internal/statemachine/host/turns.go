@@ -9,56 +9,30 @@ import (
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/fifo"
 	"meridian/internal/storage/store"
 )
 
 // longestRepayment is the most entries that slow services wait for an overrun to be made up for, however small the budget is.
 const longestRepayment = 1000
 
-// post puts a message in one of a service's mailboxes. A frozen service's mailboxes are where its calls are held.
+// post puts a message in a service's mailbox. That is also where a frozen service's calls are held.
 func (h *Host) post(s *service, message []byte) {
-	box := s.mailboxFor(message)
 	if s.frozen() {
 		h.env.Note("held")
 	}
-	if box.posted++; box.posted == 1 {
-		h.posted = append(h.posted, box)
-	}
-	box.add(message, h.env.Now)
-	s.countMail(message, +1)
+	s.mail.Post(message, h.env.Now, &h.posted)
 	s.enlist()
 }
-
-// copyWaiting copies the messages that have not run in their own entry. Each would keep all of that in memory.
-func (h *Host) copyWaiting() {
-	for _, box := range h.posted {
-		for i := max(0, box.len()-box.posted); i < box.len(); i++ {
-			*box.slot(i) = slices.Clone(*box.slot(i))
-		}
-		box.posted = 0
-	}
-	clear(h.posted)
-	h.posted = h.posted[:0]
-}
-
-func (s *service) mailboxFor(message []byte) *mailbox {
-	if isClientCall(message) {
-		return &s.clients
-	}
-	return &s.mail
-}
-
-// queued counts the messages in both of a service's mailboxes.
-func (s *service) queued() int { return s.mail.len() + s.clients.len() }
 
 // enlist puts a service in its ring. A frozen one never is.
 func (s *service) enlist() { s.enlistIn(&s.ring().woken) }
 
-func (s *service) enlistIn(q *queue[*service]) {
+func (s *service) enlistIn(q *fifo.Queue[*service]) {
 	s.shard.posted++
 	if !s.inTurns && !s.frozen() {
 		s.inTurns = true
-		q.push(s)
+		q.Push(s)
 	}
 }
 
@@ -132,7 +106,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 			wake = min(wake, h.env.Now.Add(h.limits.RestTime.Use()))
 		}
 		for _, s := range w.resting {
-			s.ring().busy.push(s)
+			s.ring().busy.Push(s)
 		}
 		w.resting = nil
 	}
@@ -142,7 +116,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 // recallPassed gives the slow services that have been passed over their places at the front of the ring again.
 func (w *shard) recallPassed() {
 	for _, s := range slices.Backward(w.passed) {
-		s.ring().busy.pushFront(s)
+		s.ring().busy.PushFront(s)
 	}
 	w.passed = nil
 }
@@ -182,27 +156,27 @@ func (w *shard) serve(sh *share) {
 		if prefetched == 0 {
 			prefetched = w.prefetch(from)
 		}
-		s := from.pop()
+		s := from.Pop()
 		if s.slow() && w != w.host.round.slowShard {
 			w.passed = append(w.passed, s)
 			continue
 		}
 		if s.debt >= 0 { // otherwise it goes on with a turn that the last round cut short
-			turn := turnWork * int64(w.host.weight(sh.tenant, 1, s.queued()))
+			turn := turnWork * int64(w.host.weight(sh.tenant, 1, s.mail.Queued()))
 			satOut += min(s.debt, turn)
 			s.debt -= turn
 		}
 		idle := w.turn(s, satOut-turnWork)
 		switch {
 		case idle:
-			w.holding = w.holding || s.clients.len() > 0
+			w.holding = w.holding || s.mail.Clients.Len() > 0
 			if s.inTurns, s.wokenTurns = false, 0; s.alarm != s.nextAlarm() {
 				w.rearm = append(w.rearm, s)
 			}
 		case s.sitsOut():
 			w.resting = append(w.resting, s)
 		case s.debt < 0:
-			from.pushFront(s)
+			from.PushFront(s)
 			continue
 		default:
 			sh.putBack(s, from)
@@ -245,7 +219,7 @@ func (w *shard) turn(s *service, more int64) (idle bool) {
 // clientsNext reports whether the next message is to be a client's call. While both mailboxes have messages, they get
 // equal time. If they took turns, each call that only has to be rejected for its deadline would wait for one that runs.
 func (s *service) clientsNext() bool {
-	return s.clients.len() > 0 && (s.mail.len() == 0 || s.clientsAhead <= 0)
+	return s.mail.Clients.Len() > 0 && (s.mail.Services.Len() == 0 || s.clientsAhead <= 0)
 }
 
 // step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
@@ -254,7 +228,7 @@ func (w *shard) step(s *service, client bool) int64 {
 	if min(s.sweepAt, s.nextLook(), s.nextPulse()) <= clock || min(s.nextTimer(), s.nextRetry()) <= calendar || s.deletion != nil {
 		return w.stepWithTasks(s, client)
 	}
-	if !client && s.mail.len() == 0 {
+	if !client && s.mail.Services.Len() == 0 {
 		return 0
 	}
 	s.clock, s.calendar, s.unsaved = clock, calendar, true
@@ -267,7 +241,7 @@ func (w *shard) step(s *service, client bool) int64 {
 func (w *shard) stepWithTasks(s *service, client bool) int64 {
 	clock, calendar := s.times()
 	line := w.findLine(s, clock)
-	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer() <= calendar, client || line || s.mail.len() > 0
+	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer() <= calendar, client || line || s.mail.Services.Len() > 0
 	retry := s.nextRetry() <= calendar
 	pulse := s.nextPulse() <= clock
 	if !pulse && !sweep && !timer && !retry && !mail && s.deletion == nil {
@@ -293,7 +267,7 @@ func (w *shard) stepWithTasks(s *service, client bool) int64 {
 	default:
 		return budgets.StepWork + w.fireTimer(s)
 	}
-	if line && (!client && s.mail.len() == 0 || s.handled%4 < 2) {
+	if line && (!client && s.mail.Services.Len() == 0 || s.handled%4 < 2) {
 		return w.takeFromLine(s)
 	}
 	return w.takeMessage(s, client)
@@ -301,16 +275,17 @@ func (w *shard) stepWithTasks(s *service, client bool) int64 {
 
 // takeMessage handles the next message of one of a service's mailboxes, and returns its cost in fuel.
 func (w *shard) takeMessage(s *service, client bool) (used int64) {
-	box, unspilled := &s.mail, len(w.unspilled)
+	box, unspilled := &s.mail.Services, len(w.unspilled)
 	if client {
-		box = &s.clients
+		box = &s.mail.Clients
 	}
-	estimate, movedAt := box.estimate, box.movedAt
-	message := s.take(box)
+	pace := box.Pace
+	message := s.mail.Take(box, w.env.Now)
 	if client {
 		used = budgets.StepWork + w.onClientCall(s, message)
 	} else if l := s.lineFor(message); l != nil {
-		s.joinLine(l, message)
+		s.mail.Join(l, message)
+		w.ledger.Charge(0, len(message)*budgets.ReadByteWork)
 		used = budgets.StepWork
 	} else {
 		used = budgets.StepWork + w.onMessage(s, message)
@@ -325,22 +300,15 @@ func (w *shard) takeMessage(s *service, client bool) (used int64) {
 	}
 	switch {
 	case w.verdict == executor.CutShort:
-		w.unspilled, box.estimate, box.movedAt = w.unspilled[:unspilled], estimate, movedAt
-		box.pushFront(message)
-		s.countMail(message, +1)
+		w.unspilled, box.Pace = w.unspilled[:unspilled], pace
+		s.mail.PutFirst(message)
 	case client:
 		s.clientsAhead += used
 	case s.clientsAhead > 0:
 		s.clientsAhead -= used // clients that are held save up no time
 	}
-	if s.mail.len() == 0 {
+	if s.mail.Services.Len() == 0 {
 		s.clientsAhead = 0
 	}
 	return used
-}
-
-func (s *service) take(from *mailbox) []byte {
-	message := from.take(s.shard.env.Now)
-	s.countMail(message, -1)
-	return message
 }

@@ -400,8 +400,8 @@ func (r *twin) describe() string {
 	b := fmt.Appendln(nil, h.disk, h.waitingMemory(), h.recordPool(), h.unansweredPool(), h.stranded, h.overrun, h.slowUntil, h.condemned, h.overflows, h.doubts.append(nil), h.roll)
 	for s := range h.services {
 		b = fmt.Appendf(b, "%x", s.head.appendValue(nil))
-		b = fmt.Appendln(b, "", s.id, s.debt, s.inTurns, s.wokenTurns, s.mailBytes, s.outgoing.Unanswered(), s.account.Held(budgets.Timers), s.tickets.ForClients(), s.timers.Failed(), s.account.Held(budgets.Retries), s.retries.BodyBytes(),
-			s.account.Total(), s.nextTimer(), s.nextRetry(), s.conduct, s.outcomeBytes, s.postponed.bytes, s.nextLook(), s.shard.lines, s.shard.ledger.LackedRoom, s.account.LacksRoom())
+		b = fmt.Appendln(b, "", s.id, s.debt, s.inTurns, s.wokenTurns, s.mail.Bytes(), s.outgoing.Unanswered(), s.account.Held(budgets.Timers), s.tickets.ForClients(), s.timers.Failed(), s.account.Held(budgets.Retries), s.retries.BodyBytes(),
+			s.account.Total(), s.nextTimer(), s.nextRetry(), s.conduct, s.mail.OutcomeBytes(), s.mail.Bytes()-s.mail.ActiveBytes(), s.nextLook(), s.shard.mail.Lines, s.shard.ledger.LackedRoom, s.account.LacksRoom())
 	}
 	return string(b)
 }
@@ -456,7 +456,7 @@ func (p *play) conclude() {
 			for s := range h.services {
 				owed := 0
 				h.env.Store.Scan(s.space, []byte{record.TagData, 'o'}, []byte{record.TagData, 'o' + 1}, func(_, _ []byte) bool { owed++; return true })
-				if counts := [...]int{owed, s.outgoing.Len(), s.retries.Len(), s.timers.Len(), s.tickets.Len(), s.mail.len(), s.postponed.bytes, int(s.retainedBytes)}; counts != [len(counts)]int{} || s.deleted != s.buried {
+				if counts := [...]int{owed, s.outgoing.Len(), s.retries.Len(), s.timers.Len(), s.tickets.Len(), s.mail.Services.Len(), s.mail.Bytes() - s.mail.ActiveBytes(), int(s.retainedBytes)}; counts != [len(counts)]int{} || s.deleted != s.buried {
 					left = append(left, fmt.Sprint("service ", s.id, counts, h.stuck()))
 				}
 			}

@@ -79,14 +79,14 @@ var mutants = []mutant{
 		"if true {",
 	}}},
 	{"drop-held-calls", []edit{{
-		"internal/statemachine/host/departure.go",
-		"	for message := range s.mail.all {\n		forward(message)\n	}\n",
-		"",
+		"internal/statemachine/host/mailbox/mailbox.go",
+		"{&m.Clients, &m.Services}",
+		"{&m.Clients}",
 	}}},
 	{"forward-what-was-copied", []edit{{
 		"internal/statemachine/host/held.go",
-		"		d.service.countMail(message, -1)\n",
-		"		d.service.countMail(message, -1)\n		h.forward(&h.rows[d.service.id], message)\n",
+		"		d.service.mail.Count(message, -1)\n",
+		"		d.service.mail.Count(message, -1)\n		h.forward(&h.rows[d.service.id], message)\n",
 	}}},
 	{"drop-late-copies", []edit{{
 		"internal/statemachine/host/held.go",
@@ -116,8 +116,8 @@ var mutants = []mutant{
 	}}},
 	{"leave-originals-out-of-a-checkpoint", []edit{{
 		"internal/statemachine/host/save.go",
-		"appendMessages(b, d.copied.messages)",
-		"appendMessages(b, nil)",
+		"AppendMessages(b, d.copied.messages)",
+		"AppendMessages(b, nil)",
 	}}},
 	{"never-end-the-copies", []edit{{
 		"internal/statemachine/host/held.go",
