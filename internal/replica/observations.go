@@ -41,7 +41,7 @@ func (r *Replica) stand() {
 		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring,
 		Compiled: r.state.modules.compiled, Uncompiled: r.state.modules.uncompiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
-		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: r.durable(),
+		ImageRequest: r.state.imageRequest, Durable: r.durable(),
 		Starved: r.disk.starvedLong, EraseRequest: r.disk.request, Delay: r.delays.report(), Backoff: r.delays.gaveWay.backoffFor(r.known.Term),
 		Zone: r.cfg.Zone, Preferred: r.prefersToLead(),
 	}
@@ -121,10 +121,12 @@ type observations struct {
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration
 	requestedAt           [grid.MaxReplicas]time.Duration // when its present request to erase was first heard
 
+	reviewDue  time.Duration
+	leftBehind replicaSet            // see grace.go
 	news       *control.Observations // for the next entry
 	agreed     map[task]agreement
-	outwaited  map[grid.MoveID][]int    // the replicas that were not near the end of a copy when their grace for that ran out
-	frozenAt   map[uint64]time.Duration // when it first saw each move frozen
+	outwaited  map[grid.MoveID]replicaSet // the replicas that were not near the end of a copy when their grace for that ran out
+	frozenAt   map[uint64]time.Duration   // when it first saw each move frozen
 	reported   map[grid.MoveID]int64
 	reportedAt time.Duration
 	reportedOn int  // how many replicas' standings that was
@@ -135,44 +137,12 @@ type observations struct {
 	canvass         canvass
 	unhinderedAt    time.Duration // when no takeover was last kept from being stable for the sake of holders
 	majorityApplied uint64
-	quickestFlush   time.Duration // of the live replicas'
-}
-
-// noteDone keeps since when this replica has had each of the modules and copies for which a majority waits CopyGrace.
-func (r *Replica) noteDone(s *control.Standing) {
-	before := r.state.doneAt
-	r.state.doneAt = map[task]time.Duration{}
-	note := func(c task) { r.state.doneAt[c] = cmp.Or(before[c], r.stoodAt) }
-	for _, hash := range s.Compiled {
-		note(task{module: string(hash)})
-	}
-	for _, c := range r.state.tasks.Copies {
-		if stage := nextStage(c); reached(c.Move, stage)(s) {
-			note(task{move: c.Move, stage: stage})
-		}
-	}
-}
-
-// A task is a module to compile, a stage of a move's copy, a service to freeze, or an index to reach.
-type task struct {
-	module     string
-	uncompiled bool // that module is to be unloaded instead
-	move       grid.MoveID
-	stage      control.Ready_Stage
-	frozen     bool
-	index      uint64
-}
-
-type agreement struct {
-	since  time.Duration // that a majority has done it
-	logged bool
-	late   []int // the replicas that were no longer waited for when it was logged
 }
 
 func newObservations(r *Replica) observations {
 	n := r.cfg.Replicas
 	return observations{
-		r: r, standings: make([]*control.Standing, n), steady: newLeaderClock(r), traces: map[uint64][]uint64{}, outwaited: map[grid.MoveID][]int{},
+		r: r, standings: make([]*control.Standing, n), steady: newLeaderClock(r), traces: map[uint64][]uint64{}, outwaited: map[grid.MoveID]replicaSet{},
 		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(), credits: newCredits(r), unhinderedAt: r.world.Elapsed(),
 	}
 }
@@ -228,17 +198,12 @@ func (f *observations) review() {
 		f.majorityApplied = applied
 	}
 	f.reviewStable()
-	f.quickestFlush = f.r.node.FlushTime()
-	for i, s := range f.standings {
-		if s != nil && f.r.node.Live(i) {
-			f.quickestFlush = min(f.quickestFlush, time.Duration(s.FlushNanos))
-		}
-	}
 	f.reviewCredit()
 	tasks, before := &f.r.state.tasks, f.agreed
 	f.agreed = nil
+	f.findLeftBehind(before)
 	f.reviewModules(before)
-	maps.DeleteFunc(f.outwaited, func(move grid.MoveID, _ []int) bool {
+	maps.DeleteFunc(f.outwaited, func(move grid.MoveID, _ replicaSet) bool {
 		return !slices.ContainsFunc(tasks.Copies, func(c host.Copy) bool { return c.Move == move })
 	})
 	for _, c := range tasks.Copies {
@@ -254,7 +219,7 @@ func (f *observations) review() {
 			f.note().Staged = append(f.note().Staged, uint64(c.Move))
 		case ok && stage == control.Ready_NEAR:
 			f.note().Near = append(f.note().Near, uint64(c.Move))
-			if late := f.agreed[task{move: c.Move, stage: stage}].late; len(late) > 0 {
+			if late := f.agreed[task{move: c.Move, stage: stage}].late; late != 0 {
 				f.outwaited[c.Move] = late
 			}
 		case ok:
@@ -271,7 +236,7 @@ func (f *observations) review() {
 		if c.NoModule || !f.holdersKeepUp(c.Move) {
 			continue
 		}
-		if ok, _ := f.agree(before, task{move: c.Move, stage: control.Ready_VERIFIED}, &f.r.limits.ApplyGrace, reached(c.Move, control.Ready_VERIFIED)); ok {
+		if f.agreeToFreeze(before, c.Move) {
 			f.note().Verified = append(f.note().Verified, uint64(c.Move))
 		}
 	}
@@ -358,46 +323,6 @@ func (f *observations) chased(has func(*control.Standing) bool) bool {
 		}
 	}
 	return false
-}
-
-// agree reports, once, that a majority has done a task and that the other live replicas have too, or have
-// had their time, if they are given any.
-func (f *observations) agree(before map[task]agreement, c task, grace *limits.Duration, has func(*control.Standing) bool) (news, everyone bool) {
-	done, late := 0, make([]int, 0, grid.MaxReplicas)
-	for i, s := range f.standings {
-		switch {
-		case s != nil && s.Sound && has(s) && f.r.node.Live(i):
-			done++
-		case f.r.node.Live(i) && (s == nil || s.Sound) && !f.slow(i) && !f.hadItsGrace(c, i):
-			late = append(late, i)
-		}
-	}
-	a, known := before[c]
-	if !a.logged && done < grid.Majority(len(f.standings)) {
-		return false, false
-	}
-	now := f.r.world.Elapsed()
-	if !known {
-		a.since = now
-		if at, ok := f.r.state.doneAt[c]; ok && at < f.r.leader.since { // or no grace would end while leaders keep changing
-			a.since = at
-		}
-	}
-	if news = !a.logged && (len(late) == 0 || grace == nil || grace.Reached(now-a.since)); news {
-		a.late = slices.Clone(late)
-	}
-	if a.logged = a.logged || news; f.agreed == nil {
-		f.agreed = map[task]agreement{}
-	}
-	f.agreed[c] = a
-	return news, done == len(f.standings)
-}
-
-// hadItsGrace reports whether a replica has been waited for once in a move's copy, and still has no byte of it.
-func (f *observations) hadItsGrace(c task, index int) bool {
-	s := f.standings[index]
-	return c.stage == control.Ready_COPIED && slices.Contains(f.outwaited[c.move], index) &&
-		!slices.Contains(s.GetNear(), uint64(c.move)) && copyingBytes(s, c.move) == 0
 }
 
 // reportCopies tells the machine, and so the registry, how far a majority has got. While any copy gets

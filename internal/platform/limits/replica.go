@@ -162,7 +162,9 @@ type Replica struct {
 	BusyStandingInterval Duration `default:"100ms" draw:"20ms..500ms"`
 	// ProgressInterval is the time between the log's records of how far copies have got.
 	ProgressInterval Duration `default:"400ms" draw:"10ms.."`
-	// CopyGrace is how long a majority that has a copy or a module waits for the other live replicas.
+	// ShortGrace is how long a majority that has a copy or a module waits for live replicas that the group can spare.
+	ShortGrace Duration `default:"25ms" draw:"1us..1s"`
+	// CopyGrace is how long it waits for those that the group can't.
 	CopyGrace Duration `default:"10s" draw:"1us.."`
 	// ApplyGrace is how long a majority that has applied an index does.
 	ApplyGrace Duration `default:"500ms" draw:"1us.."`
