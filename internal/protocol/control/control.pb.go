@@ -3170,11 +3170,10 @@ type Standing struct {
 	// From the leader instead: a majority has another trace than the receiver had at this index.
 	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
-	Chasing    bool   `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
-	FlushNanos int64  `protobuf:"varint,11,opt,name=flush_nanos,json=flushNanos,proto3" json:"flush_nanos,omitempty"` // that its log's flushes have lately taken
-	Delay      *Delay `protobuf:"bytes,110,opt,name=delay,proto3" json:"delay,omitempty"`
-	Backoff    uint32 `protobuf:"varint,111,opt,name=backoff,proto3" json:"backoff,omitempty"` // if it gave way to this leader for being slow: see package handover
-	Ping       *Ping  `protobuf:"bytes,112,opt,name=ping,proto3" json:"ping,omitempty"`        // between any two replicas instead
+	Chasing bool   `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
+	Delay   *Delay `protobuf:"bytes,110,opt,name=delay,proto3" json:"delay,omitempty"`
+	Backoff uint32 `protobuf:"varint,111,opt,name=backoff,proto3" json:"backoff,omitempty"` // if it gave way to this leader for being slow: see package handover
+	Ping    *Ping  `protobuf:"bytes,112,opt,name=ping,proto3" json:"ping,omitempty"`        // between any two replicas instead
 	// From the leader instead: see whether this group answers. To the leader: it has been heard from.
 	Reach       *uint32 `protobuf:"varint,12,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
 	Answered    bool    `protobuf:"varint,13,opt,name=answered,proto3" json:"answered,omitempty"`                            // and that was an answer, so the link works both ways
@@ -3400,13 +3399,6 @@ func (x *Standing) GetChasing() bool {
 		return x.Chasing
 	}
 	return false
-}
-
-func (x *Standing) GetFlushNanos() int64 {
-	if x != nil {
-		return x.FlushNanos
-	}
-	return 0
 }
 
 func (x *Standing) GetDelay() *Delay {
@@ -6415,7 +6407,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xb2\n" +
+	"compaction\"\x97\n" +
 	"\n" +
 	"\bStanding\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x1d\n" +
@@ -6449,9 +6441,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"wallOffset\x12\x1a\n" +
 	"\bdiverged\x18\t \x01(\bR\bdiverged\x12\x18\n" +
 	"\achasing\x18\n" +
-	" \x01(\bR\achasing\x12\x1f\n" +
-	"\vflush_nanos\x18\v \x01(\x03R\n" +
-	"flushNanos\x12-\n" +
+	" \x01(\bR\achasing\x12-\n" +
 	"\x05delay\x18n \x01(\v2\x17.meridian.control.DelayR\x05delay\x12\x18\n" +
 	"\abackoff\x18o \x01(\rR\abackoff\x12*\n" +
 	"\x04ping\x18p \x01(\v2\x16.meridian.control.PingR\x04ping\x12\x19\n" +
@@ -6465,7 +6455,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\tmay_erase\x18' \x01(\x06R\bmayErase\x123\n" +
 	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueeze\x123\n" +
 	"\acanvass\x18T \x01(\v2\x19.meridian.control.CanvassR\acanvassB\b\n" +
-	"\x06_reachJ\x04\b\a\x10\bJ\x04\b\x13\x10\x14\"\x90\x01\n" +
+	"\x06_reachJ\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\x13\x10\x14\"\x90\x01\n" +
 	"\aCanvass\x122\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1e.meridian.control.Canvass.StepR\x04step\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\"7\n" +

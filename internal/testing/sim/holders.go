@@ -72,6 +72,9 @@ func (m *member) observe() {
 		term, _ := now.Log.Term(index)
 		c.terms = append(c.terms, term)
 	}
+	if len(m.group.traces) == 0 && now.Host != nil && m.executed == 0 { // a grid that is restored may begin with offers
+		c.offered = now.Host.Offered()
+	}
 	m.noteCopies()
 	// A damaged disk isn't read, or the check would find the damage for the replica.
 	if changes := now.Store.Changes(); !m.spoiled && (!h.diskRead || changes != h.changes) {

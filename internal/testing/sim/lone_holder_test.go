@@ -25,6 +25,12 @@ func (s *simulation) leaveLoneHolder(inOneEntry bool) (resident *service) {
 	}
 	s.awaitCalls()
 	hear := func() {}
+	s.Forge = func(from, to grid.NodeID, frame []byte) []byte { // or the first copy would spread while the second move waits for that
+		if from.Group == to.Group && grid.FrameKind(frame[0]) == grid.FrameFetch {
+			return nil
+		}
+		return frame
+	}
 	if inOneEntry {
 		s.watch.promptly = phasePrepared
 		s.when(phasePrepared, func(*sighting) { hear = s.cutLinks(grid.Registry, g.id) })
@@ -34,6 +40,7 @@ func (s *simulation) leaveLoneHolder(inOneEntry bool) (resident *service) {
 	}
 	hear()
 	s.awaitEvents("waited for a copy", len(followers))
+	s.Forge = nil
 	taken := g.committed.takeovers
 	s.expect(len(taken) == 2 && (!inOneEntry || taken[0].index == taken[1].index), "the takeovers are not as they were meant to be: %v", taken)
 	return services[2]

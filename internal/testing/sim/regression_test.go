@@ -363,11 +363,16 @@ func TestADisputeThatOnlyTheSoundSideFoundBindsBoth(t *testing.T) {
 	shape.tuning = shortLog
 	scenario(t, shape, func(s *simulation) {
 		sound, odd, laggard, mend := s.dispute(false)
-		rejoin := s.sever(func(from, to grid.NodeID) bool { return from == laggard.id && to == odd.id })
+		s.Forge = func(from, to grid.NodeID, frame []byte) []byte {
+			if from == laggard.id && to == odd.id && grid.FrameKind(frame[0]) != grid.FrameConsensus { // either may lead
+				return nil
+			}
+			return frame
+		}
 		mend()
 		s.expectEvent("catch-up begun") // only the sound one can be asked for its state
 		resume := s.pause(sound)
-		rejoin()
+		s.Forge = nil
 		s.pass(time.Minute)
 		resume()
 		s.expectSoundStateKept()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -109,7 +110,9 @@ func TestTheLeadDoesNotGoRoundIfWhoeverLeadsIsThrottled(t *testing.T) {
 // A leader that lacks a copy hands over to one that has it. The two rules passed the lead back and forth, and each new
 // leader reported progress, so a move that could not be verified was never aborted.
 func TestALeaderThatIsDeniedCPUTimeDoesNotHandOverToOneThatLacksACopy(t *testing.T) {
-	scenario(t, calm(2, 5), func(s *simulation) {
+	shape := calm(2, 5)
+	shape.limits = func(l *limits.Set) { l.Replica.ShortGrace = l.Replica.CopyGrace } // so the move outlasts the cut below
+	scenario(t, shape, func(s *simulation) {
 		mover, g := s.deployOn(0)[0], s.groups[1]
 		s.fill(mover, 200<<10)
 		s.awaitCalls()
