@@ -33,3 +33,9 @@ A kill is aimed by reading the node's log every millisecond, so it strikes withi
 - The first plain callers stayed with one gateway, and one call in 39,915 got an EOF. That was d62a20c's gateway closing an idle connection
   on SIGTERM, on the way to the bridge. That build can't be changed, and its documents ask for a balancer that watches `/readyz`. The callers
   now leave a gateway that says it is stopping. One that switches builds never says so, and keeps them.
+- The test of a program with a flipped bit used one that `go run` had linked. That leaves no checksum in the build id, so the flip can't be found, and the test now flips one from `go build`.
+
+## The run on which the bridge was pinned
+
+`-every-step -longest 3s` took a grid of 7s from d62a20c through the bridge 21 times under load, on a machine that was running other tests. In 18 of those the leaders were killed, at each of nine steps, and either came back or didn't.
+No call of 1.3 million failed or ran twice. The longest wait of a run was between 564 and 768 ms.

@@ -63,3 +63,7 @@ No limit, duration, workload or seed has changed.
 The simulation's service is a native `sandbox.Program`. It calls the host directly, takes binary tasks and keeps a diary, so that a seed needs no module.
 The outside check's is a module that is written against the public SDK and takes text, as a user's would. Much of it exists only in a real sandbox: running out of fuel, memory or stack, and prying at the machine.
 They share one idea, a chained ledger, whose format belongs to each one's checker. One service would tie those checkers together, and a mistake in it would blind both.
+
+## The whole run
+
+The first took 771 s on 32 cores with a cold build cache, beside other work, against 1,787 s at d62a20c. `go test ./...` took 383 s of that, and the slow tests 384.
