@@ -22,8 +22,7 @@ func deployCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "deploy MODULE --address A",
 		Short: "Create a service from a .wasm file or a Go package's folder",
-		Long: `Deploy creates a service, and returns when it can be called: while any group is down,
-it fails, though the service is saved, since that group has yet to hear of it.
+		Long: `Deploy creates a service, and returns when it can be called.
 
 A Go package is built first, with the go command. An address is for ever: it stays the
 same wherever the service moves, and is not used again after the service is deleted.`,

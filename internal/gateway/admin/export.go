@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"errors"
 	random "math/rand/v2"
 	"time"
 
@@ -178,13 +177,6 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 	if in.Digest != nil {
 		s.note(ctx, "import", in.Address) // first, since the service may open though nobody is left to hear of it
 		opening := s.call(ctx, in.Address, grid.MethodOpen, binary.LittleEndian.AppendUint64(nil, in.GetDigest()))
-		if opening != nil && connect.CodeOf(opening) != connect.CodeAlreadyExists { // which a resend may hear, and that waits like the first
-			return nil, opening
-		}
-		everywhere := &request.Command{Kind: &request.Command_AwaitTable{AwaitTable: true}}
-		if err := s.submit(WithKey(ctx, ""), everywhere, nil, deployTimeout); err != nil {
-			return nil, unavailable("%q is open: %v", in.Address, errors.Unwrap(err))
-		}
 		return respond(new(apiv1.ImportResponse), opening)
 	}
 	return connect.NewResponse(new(apiv1.ImportResponse)), nil

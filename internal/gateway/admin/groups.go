@@ -40,7 +40,7 @@ func (s *Server) AddGroup(ctx context.Context, r *connect.Request[apiv1.AddGroup
 // joinTimeout allows for a group that has just been started.
 const joinTimeout = 10 * time.Second
 
-// checkRunning refuses a reserved group that doesn't serve: once it has joined, every deploy waits for it. The
+// checkRunning refuses a reserved group that doesn't serve: once it has joined, services are placed on it. The
 // registry has no address of any other new group, so that is for whoever adds it to check.
 func (s *Server) checkRunning(ctx context.Context, id uint32) error {
 	listed := new(apiv1.DirectoryResponse)

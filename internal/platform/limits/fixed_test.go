@@ -19,7 +19,7 @@ var simulated = strings.Fields("gateway/router replica replica/consensus replica
 // why no seed needs to change them.
 var fixed = map[string]string{
 	"backups': a space's name, a check of a request, or a hint": `machine.cutSpace replica.maxBackupPageBytes replica.splitBytes`,
-	"a name, a version or part of a format": `consensus.learnerIDs sessions.Deferred host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
+	"a name, a version or part of a format": `consensus.learnerIDs sessions.Deferred host.lookupSpace host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		sessions.eraLength sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
 		host.shed host.spilledCall host.spilledOutcome host.spillSpace replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds moves.View replica.link replica.onLost replica.due replica.gatherObservations

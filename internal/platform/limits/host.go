@@ -124,6 +124,8 @@ type Host struct {
 	QuotaReport Duration `default:"100ms" draw:"1ms.."`
 	// QuotaGrace is how far timers, outcomes and services' calls may go beyond a quota of bytes, if that is more than an eighth of it.
 	QuotaGrace DiskBytes `default:"1MiB" draw:"1B.."`
+	// LookupWait is how long a service waits for the registry to say whether an address exists. It allows for an election.
+	LookupWait Duration `default:"1s" draw:"10ms.."`
 	// RestTime is how soon a service that has work, and is being held back, gets another turn.
 	RestTime Duration `default:"1ms" draw:"100us..20ms"`
 

@@ -393,6 +393,7 @@ type Message struct {
 	//	*Message_Pace
 	//	*Message_Retire
 	//	*Message_Flush
+	//	*Message_LookUp
 	//	*Message_Flushed
 	//	*Message_Mirror
 	//	*Message_Held
@@ -605,6 +606,15 @@ func (x *Message) GetFlush() *Flush {
 	return nil
 }
 
+func (x *Message) GetLookUp() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_LookUp); ok {
+			return x.LookUp
+		}
+	}
+	return 0
+}
+
 func (x *Message) GetFlushed() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*Message_Flushed); ok {
@@ -753,6 +763,10 @@ type Message_Flush struct {
 	Flush *Flush `protobuf:"bytes,60,opt,name=flush,proto3,oneof"`
 }
 
+type Message_LookUp struct {
+	LookUp uint64 `protobuf:"varint,360,opt,name=look_up,json=lookUp,proto3,oneof"` // to the registry, which returns it behind all its rows: see host/lookups.go
+}
+
 type Message_Flushed struct {
 	Flushed bool `protobuf:"varint,61,opt,name=flushed,proto3,oneof"` // to the group that asked for a Flush
 }
@@ -820,6 +834,8 @@ func (*Message_Pace) isMessage_Kind() {}
 func (*Message_Retire) isMessage_Kind() {}
 
 func (*Message_Flush) isMessage_Kind() {}
+
+func (*Message_LookUp) isMessage_Kind() {}
 
 func (*Message_Flushed) isMessage_Kind() {}
 
@@ -6178,7 +6194,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\"\xd0\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\"\xec\n" +
 	"\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
@@ -6200,6 +6216,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04pace\x18\x10 \x01(\v2\x16.meridian.control.PaceH\x00R\x04pace\x122\n" +
 	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x12/\n" +
 	"\x05flush\x18< \x01(\v2\x17.meridian.control.FlushH\x00R\x05flush\x12\x1a\n" +
+	"\alook_up\x18\xe8\x02 \x01(\x04H\x00R\x06lookUp\x12\x1a\n" +
 	"\aflushed\x18= \x01(\bH\x00R\aflushed\x122\n" +
 	"\x06mirror\x18\x11 \x01(\v2\x18.meridian.control.MirrorH\x00R\x06mirror\x12,\n" +
 	"\x04held\x18\x12 \x01(\v2\x16.meridian.control.HeldH\x00R\x04held\x12?\n" +
@@ -6927,6 +6944,7 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Message_Pace)(nil),
 		(*Message_Retire)(nil),
 		(*Message_Flush)(nil),
+		(*Message_LookUp)(nil),
 		(*Message_Flushed)(nil),
 		(*Message_Mirror)(nil),
 		(*Message_Held)(nil),

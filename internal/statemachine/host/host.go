@@ -98,6 +98,7 @@ type Host struct {
 	overflows  map[grid.ServiceID]overflow
 	spillArea  spillArea
 	doubts     doubts
+	lookups    lookups
 	roll       roll
 	residences residences
 	affinity   affinity
@@ -140,6 +141,8 @@ func (h *Host) obey(m *control.Message) {
 	switch m := m.Kind.(type) {
 	case *control.Message_Rows:
 		h.onRows(m.Rows)
+	case *control.Message_LookUp:
+		h.onLookedUp(m.LookUp)
 	case *control.Message_Quota:
 		h.onQuota(m.Quota)
 	case *control.Message_Retire:
@@ -194,6 +197,7 @@ func (h *Host) Advance(observations *control.Observations) grid.Time {
 	h.returnExcess()
 	h.merge(h.desk())
 	h.posted.EndEntry()
+	defer h.advanceLookups() // when it is known who has been frozen
 	wake = min(wake, h.reloadModules())
 	return min(wake, h.drainOverflows(), h.advanceDoubts(), h.advanceDepartures(observations), h.freeOldCopies(), h.reportQuotas(), h.nextAlarm(), h.recheckAt)
 }

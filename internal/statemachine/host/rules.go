@@ -61,7 +61,7 @@ func (t *handler) Call(address []byte, c *executor.Call) error {
 	to, known := w.host.ids[string(address)]
 	switch c.Callee, c.Deadline = to, s.wallDeadline(int64(c.Deadline)); {
 	case !known || !w.host.rows[to].access.admitsService(s.tenant):
-		return sandbox.ErrUnknownAddress
+		return t.denyAddress()
 	case len(c.Method) > grid.MaxMethodBytes || len(c.Body) > grid.MaxBodyBytes || w.limits.MaxNoteBytes.Exceeded(int(c.Bytes)-len(c.Method)-len(c.Body)):
 		return sandbox.ErrTooLarge
 	case !w.ledger.DiskAllows(diskspace.Write):

@@ -152,6 +152,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		h.compiling[readModuleHash(&r)] = struct{}{}
 	}
 	h.doubts = readDoubts(&r)
+	h.loadLookups()
 	h.roll.read(&r)
 	h.readOverflows(&r)
 	for h.readMoves(&r); r.More(); {

@@ -29,6 +29,7 @@ type service struct {
 	leaving *departure
 	id      grid.ServiceID
 	inTurns bool
+	looksUp bool // it is in lookups.services
 	unsaved bool
 	mail    mailbox.Mailbox
 
@@ -44,6 +45,7 @@ type service struct {
 	firstRead    executor.FirstRead // likewise
 	conduct
 	hitches
+	lookup   lookup
 	space    store.SpaceID
 	sum      store.Sum // of the whole space
 	records  record.Space

@@ -40,6 +40,7 @@ type shard struct {
 	limit         int64            // the figure for spent at which the share at hand has had its part
 	slowUntil     grid.Time        // none of its services is slow after this
 	suspects      int              // but for so many
+	lookingUp     []*service       // have begun a lookup in this entry
 	verdict       executor.Verdict // of the handler of this step, if it has had one
 	passed        []*service       // slow ones that this round has passed over
 

@@ -39,6 +39,11 @@ func (g *bench) setQuota(q *control.Quota) {
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Quota{Quota: q}}).Encode())
 }
 
+func (g *bench) answerLookup() {
+	g.restart() // a wait for the registry must outlast that
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_LookUp{LookUp: g.host.lookups.asked}}).Encode())
+}
+
 var ann = grid.NewCaller("acme", "ann", false)
 
 func TestAPrivateServiceTakesOnlyItsTenantsCalls(t *testing.T) {
@@ -59,7 +64,9 @@ func TestAPrivateServiceTakesOnlyItsTenantsCalls(t *testing.T) {
 			g.callAs(caller, 10, "m", "")
 		}
 		g.callAs(bob, 11, "m", "")
+		g.answerLookup()
 		g.callAs(old, a, "m", "")
+		g.answerLookup()
 		defer func() { g.ran = nil }()
 		return g.ran
 	}

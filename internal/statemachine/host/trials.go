@@ -85,6 +85,8 @@ func (s *service) setTrials(n int) {
 // countTrial follows a step that has used so much fuel. A service begins its trials anew when it is idle, or has had its long step.
 func (w *shard) countTrial(s *service, used int64) {
 	switch {
+	case s.looksUp && s.lookup.begun:
+		s.handled--
 	case w.verdict == executor.CutShort:
 		w.env.Note("trial cut short")
 		s.handled-- // so that the same kind of work comes next

@@ -21,6 +21,9 @@ func (h *Host) post(s *service, message []byte) {
 	if s.frozen() {
 		h.env.Note("held")
 	}
+	if s.looksUp {
+		s.lookup.trim(s)
+	}
 	s.mail.Post(message, h.env.Now, &h.posted)
 	s.enlist()
 }
@@ -190,9 +193,9 @@ func (w *shard) done(more int64) bool {
 	return w.spent+more >= w.limit || w.limits.RoundBytes.Reached(len(w.sent.data)) || w.wroteEnough()
 }
 
-// sitsOut reports whether a service must wait for what it has written to be sent or stored, for its module, for its tenant's quota, or for having held up the group.
+// sitsOut reports whether a service must wait for what it has written to be sent or stored, for its module, for its tenant's quota, for the registry, or for having held up the group.
 func (s *service) sitsOut() bool {
-	return s.slowed() || s.waitsForStream() || s.waitsForStore() || s.waitsForModule() || s.waitsForQuota() || s.shard.env.Now < s.restUntil
+	return s.slowed() || s.waitsForStream() || s.waitsForStore() || s.waitsForModule() || s.waitsForQuota() || s.waitsForLookup() || s.shard.env.Now < s.restUntil
 }
 
 // turn runs a service until its turn or the round is over, and reports whether it has nothing left that it may do.
@@ -203,6 +206,9 @@ func (w *shard) turn(s *service, more int64) (idle bool) {
 		w.ledger.Charged, w.verdict = 0, executor.Decided
 		used := w.step(s, !held && s.clientsNext())
 		w.countTrial(s, used)
+		if s.looksUp {
+			w.endLookupStep(s)
+		}
 		if w.limits.MaxUnsavedRecords.Exceeded(s.records.Unsaved) {
 			s.save()
 		}
@@ -275,9 +281,12 @@ func (w *shard) stepWithTasks(s *service, client bool) int64 {
 
 // takeMessage handles the next message of one of a service's mailboxes, and returns its cost in fuel.
 func (w *shard) takeMessage(s *service, client bool) (used int64) {
-	box, unspilled := &s.mail.Services, len(w.unspilled)
+	box, source, unspilled := &s.mail.Services, fromMail, len(w.unspilled)
 	if client {
-		box = &s.mail.Clients
+		box, source = &s.mail.Clients, fromClients
+	}
+	if s.looksUp {
+		s.lookup.take(source)
 	}
 	pace := box.Pace
 	message := s.mail.Take(box, w.env.Now)

@@ -61,7 +61,7 @@ func (r *Registry) Request(in machine.Request) {
 		return
 	}
 	switch c.Kind.(type) {
-	case *request.Command_Deploy, *request.Command_Upgrade, *request.Command_Delete, *request.Command_AwaitTable, *request.Command_SetAudience:
+	case *request.Command_Deploy, *request.Command_Upgrade, *request.Command_Delete, *request.Command_SetAudience:
 		r.beginPending(p)
 	default:
 		r.answer(p, request.NewResponse(r.carryOut(c)))
@@ -208,12 +208,8 @@ func (r *Registry) addPending(p *record.Pending) {
 	r.pending = append(r.pending, p)
 }
 
-// needsEveryGroup is true of a command after which a new address may be called. A group that lacked its row would
-// tell a service that there is no such address. One that is being imported waits for that when it has been opened.
-// So does a new audience, since a call between services is checked in the caller's group.
-func needsEveryGroup(c *request.Command) bool {
-	return c.GetAwaitTable() || c.GetSetAudience() != nil || slices.ContainsFunc(c.GetDeploy().GetServices(), func(s *apiv1.NewService) bool { return !s.Importing })
-}
+// needsEveryGroup is true of a new audience, since a call between services is checked in the caller's group.
+func needsEveryGroup(c *request.Command) bool { return c.GetSetAudience() != nil }
 
 // attempt tries to carry out a pending command.
 func (r *Registry) attempt(p *record.Pending) {
@@ -249,8 +245,6 @@ func (r *Registry) changeRows(c *request.Command) (body proto.Message, owners []
 		return r.upgrade(c, kind.Upgrade)
 	case *request.Command_SetAudience:
 		return r.setAudience(c, kind.SetAudience)
-	case *request.Command_AwaitTable:
-		return nil, nil, nil
 	}
 	return r.delete(c, c.GetDelete().GetAddress())
 }
@@ -309,7 +303,7 @@ func unconfirmed(p *record.Pending, group uint32) error {
 		return request.Refuse(request.Response_UNAVAILABLE, "the change is saved, and will take effect when group %d answers: see meridian status", group)
 	}
 	return request.Refuse(request.Response_UNAVAILABLE,
-		"the change is saved, but group %d has not heard of it, and its services can't call a new address until it has: see meridian status", group)
+		"the change is saved, but group %d has not heard of it, and its services go by the old audience until it has: see meridian status", group)
 }
 
 // mark notes how far each group has to acknowledge to have a command's rows, once those have been sent to it.

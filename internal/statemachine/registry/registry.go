@@ -110,6 +110,11 @@ func (r *Registry) Control(from grid.GroupID, m *control.Message) {
 		r.moduleReady(group, kind.ModuleReady.Hash)
 	case *control.Message_ModuleGone:
 		r.moduleGone(group, kind.ModuleGone)
+	case *control.Message_LookUp:
+		if g, err := r.member(group); err == nil {
+			r.sendMissedRows(g)
+			r.tell(group, m)
+		}
 	case *control.Message_Flush:
 		r.flush(group)
 	case *control.Message_QuotaUse:

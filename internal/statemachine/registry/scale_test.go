@@ -166,9 +166,6 @@ func TestAGroupThatIsLongAwayIsSentOnlyItsOwnRows(t *testing.T) {
 	if got := h.heard(2); got != "s3 other " {
 		t.Errorf("when back, it was told of %s", got)
 	}
-	if len(h.responses[other.ID]) > 0 {
-		t.Error("the deploy was answered before the group had its row")
-	}
 	if h.acknowledge(); len(h.responses[other.ID]) != 1 {
 		t.Fatal("the deploy has no answer")
 	}
@@ -188,6 +185,20 @@ func TestAGroupLearnsTheRowsThatItMissedBeforeItIsGivenAService(t *testing.T) {
 	h.heard(2)
 	h.apply(h.slice(nil, 2, prepared(1)))
 	if got := h.heard(2); got != "callee s1 " {
+		t.Errorf("it was told of %s", got)
+	}
+}
+
+func TestAGroupLearnsTheRowsThatItMissedBeforeItsLookupIsAnswered(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(3, 3)
+	h.down[2] = true
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), defaults.Registry.MaxBacklogBytes.Get()+1)))))
+	h.pass(defaults.Registry.SilentAfter.Get())
+	must(0, h.do(deployOne("callee", 0, []byte("code")), nil))(t)
+	h.heard(2)
+	h.apply(h.slice(nil, 2, &control.Message{Kind: &control.Message_LookUp{LookUp: 1}}))
+	if got := h.heard(2); got != "callee " {
 		t.Errorf("it was told of %s", got)
 	}
 }

@@ -3,16 +3,17 @@
 package e2e
 
 import (
-	"os"
-	"os/exec"
-	"path/filepath"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/node/localgrid/gridtest"
 )
 
 // withKey makes one copy of a request. Which of two copies was sent first is nothing that the grid can see.
@@ -56,7 +57,7 @@ func TestWhatAGatewayHasRefusedIsNotDoneByAnotherCopy(t *testing.T) {
 	u.must(retire("second"))
 }
 
-// The runbook has an operator import while a group is down, and says that the copies take calls at once. So a copy
+// The runbook has an operator import while a group is down. The copies take calls at once. So a copy
 // may have changed by the time that the digest is sent again.
 func TestAnImportWhoseServiceTakesCallsWhileItWaitsSucceeds(t *testing.T) {
 	t.Parallel()
@@ -67,23 +68,22 @@ func TestAnImportWhoseServiceTakesCallsWhileItWaitsSucceeds(t *testing.T) {
 	u.run("export visits visits.export")
 	u.fault("kill", "1")
 
-	log, err := os.Create(filepath.Join(u.home, "import.log"))
+	gateway, err := url.Parse(u.manifest().Gateways[0])
 	u.must(err)
-	defer log.Close()
-	said := func() string { text, _ := os.ReadFile(log.Name()); return string(text) }
-	cmd := exec.CommandContext(u.Context(), gridtest.Binary(u), strings.Fields("import visits.export --address restored --group 0 --timeout 3m")...)
-	cmd.Dir, cmd.Stderr = u.home, log
-	u.must(cmd.Start())
-	u.waitUntil("the copy takes calls", func() bool {
-		total, _, _ := u.try(nil, "call restored get")
-		return total == "5"
-	})
-	u.prints("call restored add 1", "6")
-	u.waitUntil("the import says that it is waiting", func() bool { return strings.Contains(said(), "has not heard") })
-	u.run("retire 1 --dead")
-	if err := cmd.Wait(); err != nil {
-		t.Fatalf("the import has ended with %v:\n%s", err, said())
+	var changed atomic.Bool
+	lossy := httputil.NewSingleHostReverseProxy(gateway)
+	lossy.ModifyResponse = func(r *http.Response) error {
+		if strings.HasSuffix(r.Request.URL.Path, "/Import") && !changed.Load() {
+			if total, _, _ := u.try(nil, "call restored add 1"); total == "6" {
+				changed.Store(true)
+				panic(http.ErrAbortHandler) // the answer to the digest is lost
+			}
+		}
+		return nil
 	}
+	proxy := httptest.NewServer(lossy)
+	defer proxy.Close()
+	u.run("import visits.export --address restored --group 0 --endpoint %s --token %s", proxy.URL, u.manifest().Token)
 	u.fails("import visits.export --address restored", "has changed since")
 	u.prints("call restored get", "6")
 }

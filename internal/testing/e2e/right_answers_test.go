@@ -219,9 +219,7 @@ func TestAServiceIsNotToldThatADeployedAddressIsUnknown(t *testing.T) {
 			if cut {
 				u.toEach(u.openGrid().Group(1), func(n *localgrid.Node) error { return n.Cut(grid.Registry) })
 			}
-			if _, _, err := u.try(nil, "--timeout 20s deploy hoard --address visits --group 0"); err != nil {
-				return // it has promised nothing
-			}
+			u.run("deploy hoard --address visits --group 0")
 			if _, body := u.post("/v1/call/asker/ask", "1m", "Meridian-Timeout", "10000"); strings.Contains(body, "unknown address") {
 				t.Fatal(body)
 			}

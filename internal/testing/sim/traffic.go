@@ -59,6 +59,9 @@ func (s *simulation) drawTask(to *service) testservice.Task {
 	if s.Chance(0.03) {
 		t.Work = s.Between(100*time.Microsecond, 50*time.Millisecond)
 	}
+	if s.Chance(0.01) {
+		t.Path = []string{"nowhere"}
+	}
 	for s.Chance(0.55) && len(t.Path) < 4 {
 		t.Path = append(t.Path, pick(r, to, pick(r, s.services...), pick(r, s.services...), pick(r, s.services...)).address)
 		t.Fan = pick(r, 1, 1, 2, 4, 12)

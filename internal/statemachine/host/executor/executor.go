@@ -50,7 +50,7 @@ const (
 	Stopped                 // it trapped, ran into a limit, or gave up when it was refused room
 	DiskFull                // it was stopped for full disks
 	NoRoom                  // it is a call's, and is to run again as if it never had, once its reply has room
-	CutShort                // it outlasted its trial, and is to run again as if it never had
+	CutShort                // it outlasted its trial or has to wait, and is to run again as if it never had
 )
 
 // Undone reports whether the handler is to run again, as if it never had.
@@ -63,6 +63,9 @@ func (e DiskError) Error() string { return string(e) }
 
 // ErrTooMuch stops a handler that exceeds MaxEffects or MaxEffectBytes.
 var ErrTooMuch = errors.New("the handler wrote or sent too much")
+
+// ErrRunLater from the Rules has the handler cut short.
+var ErrRunLater = errors.New("the handler is to run later")
 
 // Effects are what one handler has done. If Err is set, none of it counts.
 type Effects struct {
@@ -145,7 +148,7 @@ func (x *Executor) Execute(m *sandbox.Message, s State) *Effects {
 
 func (t *transaction) judge(err error, kind sandbox.Kind, allowed int64) Verdict {
 	switch {
-	case allowed < sandbox.MaxFuel && (err == sandbox.ErrOutOfFuel || err == sandbox.ErrTooDeep):
+	case errors.Is(err, ErrRunLater), allowed < sandbox.MaxFuel && (err == sandbox.ErrOutOfFuel || err == sandbox.ErrTooDeep):
 		return CutShort
 	case errors.Is(err, budgets.ErrNoRoomToReply) && kind == sandbox.KindCall:
 		return NoRoom

@@ -125,7 +125,6 @@ type Command struct {
 	//	*Command_RevokeToken
 	//	*Command_Note
 	//	*Command_LongestWaits
-	//	*Command_AwaitTable
 	//	*Command_CondemnGroup
 	//	*Command_CreateTenant
 	//	*Command_SetTenant
@@ -423,15 +422,6 @@ func (x *Command) GetLongestWaits() *LongestWaits {
 	return nil
 }
 
-func (x *Command) GetAwaitTable() bool {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_AwaitTable); ok {
-			return x.AwaitTable
-		}
-	}
-	return false
-}
-
 func (x *Command) GetCondemnGroup() uint32 {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_CondemnGroup); ok {
@@ -561,10 +551,6 @@ type Command_LongestWaits struct {
 	LongestWaits *LongestWaits `protobuf:"bytes,19,opt,name=longest_waits,json=longestWaits,proto3,oneof"` // none
 }
 
-type Command_AwaitTable struct {
-	AwaitTable bool `protobuf:"varint,22,opt,name=await_table,json=awaitTable,proto3,oneof"` // none, once every group has the table as it is now
-}
-
 type Command_CondemnGroup struct {
 	CondemnGroup uint32 `protobuf:"varint,24,opt,name=condemn_group,json=condemnGroup,proto3,oneof"` // none. It is the first step of retiring a dead group
 }
@@ -624,8 +610,6 @@ func (*Command_RevokeToken) isCommand_Kind() {}
 func (*Command_Note) isCommand_Kind() {}
 
 func (*Command_LongestWaits) isCommand_Kind() {}
-
-func (*Command_AwaitTable) isCommand_Kind() {}
 
 func (*Command_CondemnGroup) isCommand_Kind() {}
 
@@ -1915,7 +1899,7 @@ var File_internal_statemachine_registry_request_request_proto protoreflect.FileD
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xa3\x0e\n" +
+	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\x80\x0e\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -1949,9 +1933,7 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"issueToken\x12D\n" +
 	"\frevoke_token\x18\x11 \x01(\v2\x1f.meridian.v1.RevokeTokenRequestH\x00R\vrevokeToken\x12,\n" +
 	"\x04note\x18\x12 \x01(\v2\x16.meridian.request.NoteH\x00R\x04note\x12E\n" +
-	"\rlongest_waits\x18\x13 \x01(\v2\x1e.meridian.request.LongestWaitsH\x00R\flongestWaits\x12!\n" +
-	"\vawait_table\x18\x16 \x01(\bH\x00R\n" +
-	"awaitTable\x12%\n" +
+	"\rlongest_waits\x18\x13 \x01(\v2\x1e.meridian.request.LongestWaitsH\x00R\flongestWaits\x12%\n" +
 	"\rcondemn_group\x18\x18 \x01(\rH\x00R\fcondemnGroup\x12G\n" +
 	"\rcreate_tenant\x18G \x01(\v2 .meridian.v1.CreateTenantRequestH\x00R\fcreateTenant\x12>\n" +
 	"\n" +
@@ -2213,7 +2195,6 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 		(*Command_RevokeToken)(nil),
 		(*Command_Note)(nil),
 		(*Command_LongestWaits)(nil),
-		(*Command_AwaitTable)(nil),
 		(*Command_CondemnGroup)(nil),
 		(*Command_CreateTenant)(nil),
 		(*Command_SetTenant)(nil),

@@ -1,0 +1,142 @@
+package host
+
+import (
+	"slices"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/storage/store"
+)
+
+// A deploy doesn't wait for a group that is down, and no group can tell that its table is old. So a handler that calls an unknown
+// address is undone, and its service waits while the group asks the registry. The answer comes behind all rows that the registry has.
+// The table is then new enough for all that the service had waiting before the question, and only those handlers are told "unknown".
+// If the registry is silent, they are told that there is no room, which they may try again. See journal/unknown-addresses.md.
+
+const lookupSpace store.SpaceID = 360
+
+var lookupKey = []byte("lookups")
+
+// lookups numbers the group's questions. At most one is unanswered.
+type lookups struct {
+	asked, answered uint64
+	askedAt         grid.Time
+	services        []*service // that may have a lookup
+	unsaved         bool
+}
+
+// A lookup says for which of a service's work a question speaks.
+type lookup struct {
+	question uint64 // or 0
+	first    [2]int // so many messages of the mailboxes fromMail and fromClients
+	rerun    uint8  // a bit for the source whose handler was undone, until that has run again
+
+	covered bool // it speaks for the message that this step has taken
+	begun   bool // in this step
+}
+
+// take notes that a message has left a mailbox. One that came after the question may lead to any of the service's later work.
+func (l *lookup) take(source int) {
+	if l.covered = l.first[source] > 0; l.covered {
+		l.first[source]--
+	} else {
+		*l = lookup{}
+	}
+}
+
+// trim precedes each new message, since some may have been taken from the back of a mailbox.
+func (l *lookup) trim(s *service) {
+	l.first = [2]int{min(l.first[fromMail], s.mail.Services.Len()), min(l.first[fromClients], s.mail.Clients.Len())}
+}
+
+// denyAddress answers a call to an address that the table lacks, or hides from this service.
+func (t *handler) denyAddress() error {
+	s, l := t.service, &t.service.lookup
+	h := s.shard.host
+	switch {
+	case l.question != 0 && l.question <= h.lookups.answered && (l.covered || l.rerun == 1<<t.source):
+		h.env.Note("address denied")
+		return sandbox.ErrUnknownAddress
+	case h.lookupIsOverdue():
+		h.env.Note("address left unsettled")
+		return sandbox.ErrNoRoom
+	}
+	if !s.looksUp {
+		s.looksUp, s.shard.lookingUp = true, append(s.shard.lookingUp, s)
+	}
+	*l = lookup{question: h.lookups.asked + 1, rerun: 1 << t.source, begun: true}
+	return executor.ErrRunLater
+}
+
+// endLookupStep follows a step of a service that has a lookup. Any message that was undone is back in its mailbox by now.
+func (w *shard) endLookupStep(s *service) {
+	switch l := &s.lookup; {
+	case l.begun:
+		l.first = [2]int{s.mail.Services.Len(), s.mail.Clients.Len()}
+	case l.covered && w.verdict == executor.CutShort:
+		l.first[w.handler.source]++
+	}
+	for source, seed := range s.drawn {
+		if seed == 0 { // no run of this source is waiting to be repeated
+			s.lookup.rerun &^= 1 << source
+		}
+	}
+	s.lookup.covered, s.lookup.begun = false, false
+}
+
+func (s *service) waitsForLookup() bool {
+	return s.looksUp && s.lookup.question > s.shard.host.lookups.answered && !s.shard.host.lookupIsOverdue()
+}
+
+func (h *Host) lookupIsOverdue() bool {
+	return h.lookups.asked > h.lookups.answered && h.limits.LookupWait.Reached(h.env.Now.Sub(h.lookups.askedAt))
+}
+
+func (h *Host) onLookedUp(question uint64) { h.lookups.answered, h.lookups.unsaved = question, true }
+
+// advanceLookups ends an entry.
+func (h *Host) advanceLookups() {
+	ls := &h.lookups
+	for _, w := range h.shards {
+		ls.services, w.lookingUp = append(ls.services, w.lookingUp...), nil
+	}
+	if len(ls.services) == 0 && !ls.unsaved {
+		return
+	}
+	ls.services = slices.DeleteFunc(ls.services, func(s *service) bool {
+		if !s.inTurns || s.lookup.question == 0 || h.rows[s.id].service != s {
+			s.looksUp, s.lookup = false, lookup{}
+		}
+		return !s.looksUp
+	})
+	if ls.asked == ls.answered && slices.ContainsFunc(ls.services, func(s *service) bool { return s.lookup.question > ls.asked }) {
+		ls.asked, ls.askedAt = ls.asked+1, h.env.Now
+		h.tellRegistry(&control.Message{Kind: &control.Message_LookUp{LookUp: ls.asked}})
+	}
+	b := wire.Uint(wire.Uint(wire.Uint(nil, ls.asked), ls.answered), ls.askedAt)
+	for _, s := range ls.services {
+		l := &s.lookup
+		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.id), l.question), l.first[0]), l.first[1]), l.rerun)
+	}
+	h.env.Store.Set(lookupSpace, lookupKey, b)
+	ls.unsaved = false
+}
+
+func (h *Host) loadLookups() {
+	value, ok := h.env.Store.Get(lookupSpace, lookupKey)
+	if !ok {
+		return
+	}
+	r := wire.Read(value)
+	h.lookups = lookups{asked: r.Uint(), answered: r.Uint(), askedAt: grid.Time(r.Uint())}
+	for r.More() {
+		id, l := grid.ServiceID(r.Uint()), lookup{question: r.Uint(), first: [2]int{int(r.Uint()), int(r.Uint())}, rerun: uint8(r.Uint())}
+		if h.knows(id) && h.rows[id].service != nil {
+			h.rows[id].service.looksUp, h.rows[id].service.lookup = true, l
+			h.lookups.services = append(h.lookups.services, h.rows[id].service)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/sim/testservice"
+)
+
+func TestAGroupThatHasMissedADeployNeverDeniesItsAddress(t *testing.T) {
+	scenario(t, calm(2, 3), func(s *simulation) {
+		const denied = "event: address denied"
+		caller := s.deployOn(1, 0)[0]
+		began, from := s.Now(), s.newSession(caller)
+		for range window {
+			s.perform(from, testservice.Task{Path: []string{"nowhere"}, Fan: 2})
+		}
+		s.awaitCalls()
+		s.expect(s.Now()-began < time.Duration(window)*2*time.Millisecond+50*time.Millisecond, "calls that waited together took %v", s.Now()-began)
+		s.expectEvent("address denied")
+		s.pass(time.Second)
+		before := s.reached[denied]
+
+		mend := s.sever(func(from, to grid.NodeID) bool { return from.Group == grid.Registry && to.Group == 1 })
+		callee := s.deployOn(0)[0]
+		s.outcomeOf(s.ask(caller, relay(callee, 1)))
+		s.expectEvent("address left unsettled")
+		mend()
+		s.await(waitLimit, s.undrainedStreams)
+
+		restart := s.cutPower(s.groups[1].members)
+		callee = s.deployOn(0)[0]
+		s.expect(s.reached[denied] == before, "an address was denied after its deploy")
+		restart()
+		s.outcomeOf(s.ask(caller, testservice.Task{Path: []string{callee.address}, Fan: 1, Ending: testservice.AfterCalls}))
+		_, called := s.lines[lineID{callee.address, 1}]
+		s.expect(called, "the new service was not called")
+	})
+}
+
+func TestAnAnswerOfTheRegistryDoesNotSpeakForLaterCalls(t *testing.T) {
+	scenario(t, calm(2, 1), func(s *simulation) {
+		caller := s.deployOn(1, 0)[0]
+		from := s.newSession(caller)
+		s.perform(from, testservice.Task{Path: []string{"nowhere"}, Fan: 1})
+		stop := s.keepCalling(caller, time.Millisecond, testservice.Task{Work: 5 * time.Millisecond}) // so that it is never idle
+		s.expectEvent("address denied")
+		mend := s.sever(func(from, to grid.NodeID) bool { return from.Group == grid.Registry && to.Group == 1 })
+		s.outcomeOf(s.perform(from, relay(s.deployOn(0)[0], 1)))
+		s.expect(s.reached["event: address denied"] == 1, "an address was denied after its deploy")
+		stop()
+		mend()
+	})
+}
