@@ -103,7 +103,7 @@ func TestQueueSkipsItsDeletedKeys(t *testing.T) {
 		if !bytes.Equal(key, benchKey(nil, 2*n)) {
 			t.Fatalf("item %d is %q", n, key)
 		}
-		if steps := (&merge{disk: s.parts[0].ranges}).steps(); steps > 2*worthwhileGap {
+		if steps := (&merge{disk: &s.parts[0].ranges}).steps(); steps > 2*worthwhileGap {
 			t.Fatalf("item %d took %d steps", n, steps)
 		}
 		if s.Delete(1, key); n%500 == 0 {

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -40,11 +38,11 @@ type part struct {
 
 	// Opening an iterator costs more than a seek, so these two are kept until the disk changes. An ingest is counted
 	// only after it can be read, so whatever makes this lane rely on one must close them: Finish and Adopt do.
-	points, ranges    *pebble.Iterator
-	opened            uint64 // Store.ingests when they were
-	rangesEnd         []byte
-	key, value, limit []byte // scratch
-	scanSteps         int64
+	points                 *pebble.Iterator
+	ranges                 diskCursor
+	opened                 uint64 // Store.ingests when they were
+	key, value, end, limit []byte // scratch
+	scanSteps              int64
 }
 
 func (s *Store) newMachine(cacheBytes int) (m machine) {
@@ -249,26 +247,6 @@ func (in *part) readDisk(sp SpaceID, key []byte) (value []byte, found bool) {
 	return nil, false
 }
 
-// seekDisk returns an iterator at the first key in a range of a space, or nil if the store has failed. If there is a
-// limit, which is a whole key of Pebble's, the iterator may pause there.
-func (in *part) seekDisk(sp SpaceID, from, to, limit []byte) (*pebble.Iterator, pebble.IterValidityState) {
-	it := in.iterator(&in.ranges)
-	if it == nil {
-		return nil, pebble.IterExhausted
-	}
-	if in.key = appendDataKey(in.key[:0], sp, to); len(to) == 0 {
-		in.key = appendSpaceKey(in.key[:0], sp, inSpaceEnd)
-	}
-	// While the bounds stay, Pebble turns a short seek forward into a step.
-	if !bytes.Equal(in.key, in.rangesEnd) {
-		in.rangesEnd = append(in.rangesEnd[:0], in.key...)
-		it.SetBounds(nil, in.rangesEnd)
-	}
-	in.key = appendDataKey(in.key[:0], sp, from)
-	it.ResetStats()
-	return it, it.SeekGEWithLimit(in.key, limit)
-}
-
 func (in *part) iterator(kept **pebble.Iterator) *pebble.Iterator {
 	if in.store.Err() != nil {
 		return nil
@@ -289,10 +267,10 @@ func (in *part) iterator(kept **pebble.Iterator) *pebble.Iterator {
 
 // closeIterators also lets Pebble delete the files that they were holding on to.
 func (in *part) closeIterators() {
-	for _, it := range []*pebble.Iterator{in.points, in.ranges} {
+	for _, it := range []*pebble.Iterator{in.points, in.ranges.Iterator} {
 		if it != nil {
 			in.store.fail(it.Close())
 		}
 	}
-	in.points, in.ranges, in.rangesEnd = nil, nil, in.rangesEnd[:0]
+	in.points, in.ranges = nil, diskCursor{}
 }

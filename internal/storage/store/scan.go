@@ -158,11 +158,10 @@ type merge struct {
 	ahead         gap // the next one, if gapAhead
 	gapAhead      bool
 	dirty, frozen keyCursor
-	start         []byte           // of the last seek
-	disk          *pebble.Iterator // nil until it has been moved to there
-	diskState     pebble.IterValidityState
-	diskUsed      bool   // its key has been dealt with
-	passed        []byte // the last changed key, which hides the disk's, if anyPassed
+	start         []byte      // of the last seek
+	disk          *diskCursor // nil until it has been moved to there
+	diskUsed      bool        // its key has been dealt with
+	passed        []byte      // the last changed key, which hides the disk's, if anyPassed
 	anyPassed     bool
 
 	counted, jumps int
@@ -233,15 +232,19 @@ func (m *merge) diskBelow(limit []byte, limited bool) bool {
 		stop = in.limit
 	}
 	if m.disk == nil {
-		m.disk, m.diskState = in.seekDisk(m.space, m.start, m.to, stop)
-	} else if m.diskUsed || m.diskState == pebble.IterAtLimit {
-		m.diskState, m.diskUsed = m.disk.NextWithLimit(stop), false
+		if m.disk = in.seekDisk(m.space, m.start, m.to, stop); m.disk == nil {
+			m.ended = true
+			return false
+		}
+	} else if m.diskUsed || m.disk.state == pebble.IterAtLimit {
+		m.disk.next(stop)
+		m.diskUsed = false
 	}
-	if m.diskState == pebble.IterValid && m.anyPassed && bytes.Equal(m.disk.Key()[dataPrefixBytes:], m.passed) {
-		m.diskState = m.disk.NextWithLimit(stop)
+	if m.disk.state == pebble.IterValid && m.anyPassed && bytes.Equal(m.disk.Key()[dataPrefixBytes:], m.passed) {
+		m.disk.next(stop)
 	}
-	if m.diskState == pebble.IterExhausted {
-		m.ended = m.disk == nil || in.store.fail(m.disk.Error()) != nil
+	if m.disk.state == pebble.IterExhausted {
+		m.ended = in.store.fail(m.disk.Error()) != nil
 	}
-	return m.diskState == pebble.IterValid && below(m.disk.Key(), stop)
+	return m.disk.state == pebble.IterValid && below(m.disk.Key(), stop)
 }
