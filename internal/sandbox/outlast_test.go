@@ -67,13 +67,15 @@ func TestAStackThatIsMiscountedIsTooDeepWhateverRanBefore(t *testing.T) {
 
 // chaser returns a module whose handler follows so many links, each in another line of a large ring.
 func chaser(links int) []byte {
+	return guest(slices.Concat(Code{}.I32(0), slices.Repeat(Code{}.Access(I32Load, 60), links)).Op(LocalSet, localScratch), withRing)
+}
+
+func withRing(m *Module) {
 	const ringBytes = 16 << 20
 	link := Code{}.Op(Loop).Get(0).Get(0).I32(1664525).Op(I32Mul).I32(12345*64).Op(I32Add).I32(ringBytes-1).Op(I32And).
 		Op(LocalTee, 0).Access(I32Store, 60).Get(0).Op(BrIf, 0).Op(End)
-	return guest(slices.Concat(Code{}.I32(0), slices.Repeat(Code{}.Access(I32Load, 60), links)).Op(LocalSet, localScratch), func(m *Module) {
-		m.Memory.Min = ringBytes / PageSize
-		m.Start = new(m.AddFunc(Signature{}, []Type{I32}, link))
-	})
+	m.Memory.Min = ringBytes / PageSize
+	m.Start = new(m.AddFunc(Signature{}, []Type{I32}, link))
 }
 
 // Even a short run pays, since an entry may have thousands of them. And it pays the same each time.

@@ -24,6 +24,7 @@ func (d *threadDelays) read() (thread int, delay time.Duration) {
 	thread = syscall.Gettid()
 	file, known := d.files[thread]
 	if !known {
+		d.forgetEnded()
 		if file, _ = os.Open(fmt.Sprintf("/proc/self/task/%d/schedstat", thread)); d.files == nil {
 			d.files = map[int]*os.File{}
 		}
@@ -44,6 +45,16 @@ func (d *threadDelays) read() (thread int, delay time.Duration) {
 		return 0, 0
 	}
 	return thread, time.Duration(nanos)
+}
+
+// forgetEnded closes the files of threads that have gone, as one does with each background lane.
+func (d *threadDelays) forgetEnded() {
+	for thread, file := range d.files {
+		if _, err := os.Stat(fmt.Sprint("/proc/self/task/", thread)); err != nil {
+			file.Close()
+			delete(d.files, thread)
+		}
+	}
 }
 
 func (d *threadDelays) close() {

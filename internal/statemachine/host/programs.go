@@ -258,6 +258,7 @@ func (w *shard) program(hash *moduleHash) (sandbox.Program, error) {
 // lend returns an instance of a module.
 func (h *Host) lend(hash moduleHash) (loan, error) {
 	pool := &h.programs
+	pool.openBeside(hash)
 	m := pool.modules[hash]
 	if m != nil && len(m.idle) > 0 {
 		return pool.take(m), nil
@@ -270,6 +271,19 @@ func (h *Host) lend(hash moduleHash) (loan, error) {
 		return loan{}, err
 	}
 	return pool.add(hash, p), nil
+}
+
+// openBeside fetches a module from the cache without the lock, since a replay needs hundreds before the loaders have them.
+// One that has been evicted is too large for that.
+func (pool *programs) openBeside(hash moduleHash) {
+	if pool.cached == nil || pool.evicted[hash] || !pool.lacks(hash) {
+		return
+	}
+	pool.mu.Unlock()
+	template := pool.cached(hash)
+	if pool.mu.Lock(); template != nil && pool.lacks(hash) {
+		pool.addModule(hash, template)
+	}
 }
 
 // instanceMaker returns the quickest way to an instance. Only a replica that lacks a module which its group has run needs

@@ -336,10 +336,15 @@ func (c *cache) sweep(number int, keepHot bool) {
 			continue
 		}
 		p := place{r, a, c.index.hash(r.space, r.key())}
-		switch {
-		case c.isDirty(r) || c.isFrozen(r) || r.hot() && keepHot:
+		switch stays := c.isDirty(r) || c.isFrozen(r) || r.hot() && keepHot; {
+		case stays && r.needed() == len(c.chunks[number].memory): // it has the chunk to itself
+			r.usedIn = 0
+			c.enqueue(&c.values, number)
+			c.count(&c.values, r.needed())
+			return
+		case stays:
 			moved := c.replace(p, r.space, r.key(), r.value())
-			moved.epoch, moved.change, moved.absent, moved.kind = r.epoch, r.change, r.absent, r.kind
+			moved.epoch, moved.change, moved.absent, moved.kind, moved.digest = r.epoch, r.change, r.absent, r.kind, r.digest
 			if c.isDirty(r) {
 				c.dirty.changes[r.change].address = moved.address
 			}

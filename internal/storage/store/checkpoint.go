@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"meridian/internal/storage/diskspace"
 )
 
 const (
@@ -103,6 +105,19 @@ func (c *Checkpoint) Write() error {
 
 func (c *Checkpoint) frees() bool { return len(c.drops)+len(c.rangeDrops) > 0 }
 
+// mustWiden reports whether the checkpoint's table is to reach back to the start of its first space. Pebble merges only tables
+// that overlap, so a service that only appends would otherwise add a small file with each checkpoint, for ever.
+func (c *Checkpoint) mustWiden() bool {
+	const every = 8
+	if space := c.store.compactions.space; space != nil && !space.Usage().Allows(diskspace.Compaction) {
+		return false // nothing would be merged, and a dropped range frees only the tables that lie within it
+	}
+	if slices.ContainsFunc(c.parts, func(in frozenPart) bool { return in.changes.bytes >= longStretchBytes }) {
+		return false
+	}
+	return c.store.smallCheckpoints.Add(1)%every == 0
+}
+
 func (c *Checkpoint) write() error {
 	s := c.store
 	if _, restoring := s.Restoring(); restoring {
@@ -138,7 +153,7 @@ func (c *Checkpoint) write() error {
 		}
 		return tables[len(tables)-1]
 	}
-	own := map[SpaceID]*table{}
+	own, widen := map[SpaceID]*table{}, c.mustWiden()
 	for _, sp := range c.spaces(dropped) {
 		shared := tableFor(arrivalKey(sp), true)
 		switch _, gone := slices.BinarySearch(dropped, sp); {
@@ -153,7 +168,13 @@ func (c *Checkpoint) write() error {
 		default:
 			// The deletion of a range may reach past a cut, and so overlap the next table.
 			mayCut := len(c.rangeDrops[sp]) == 0
-			c.writeChanges(shared, sp, func(key []byte) *table { return tableFor(key, mayCut) })
+			c.writeChanges(shared, sp, func(key []byte) *table {
+				if widen {
+					tableFor(wideningKey(sp), mayCut).delete(wideningKey(sp))
+					widen = false
+				}
+				return tableFor(key, mayCut)
+			})
 		}
 	}
 	for _, p := range c.piles { // each has its own table, which goes when its pieces have

@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -61,5 +62,18 @@ func TestAKeptDigestIsNeverThatOfAnEarlierValue(t *testing.T) {
 	}
 	if s.Set(1, key, second); s.Old(1, key).Sum != SumOf(key, second) {
 		t.Error("the second sum is wrong")
+	}
+}
+
+func TestAServiceThatOnlyAppendsDoesNotAddAFileWithEachCheckpoint(t *testing.T) {
+	s := openRoomy(t)
+	for n := range 600 {
+		s.Put(1, benchKey(nil, n), nil)
+		checkpoint(t, s, uint64(n))
+	}
+	for deadline := time.Now().Add(time.Minute); s.db.Metrics().Total().TablesCount > 150; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("there are %d tables", s.db.Metrics().Total().TablesCount)
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 //	1 1 space:8       the total of a space, as of that checkpoint
 //	2 space:8 0       the progress of the space's ingest
 //	2 space:8 0 0     empty: ranges of the space have been dropped
+//	2 space:8 0 0 0   only ever deleted: see Checkpoint.mustWiden
 //	2 space:8 1 key   a value
 const (
 	tagRestore = iota
@@ -72,6 +73,8 @@ func cutTotalKey(key []byte) (SpaceID, bool) {
 func arrivalKey(sp SpaceID) []byte { return appendSpaceKey(nil, sp, inSpaceArrival) }
 
 func holesKey(sp SpaceID) []byte { return append(arrivalKey(sp), 0) }
+
+func wideningKey(sp SpaceID) []byte { return append(holesKey(sp), 0) }
 
 // spaceRange covers a space's values and its records.
 func spaceRange(sp SpaceID) pebble.KeyRange {

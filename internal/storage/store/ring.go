@@ -135,7 +135,7 @@ func (g *ring) allocate(q *chunkQueue, size int) address {
 	if size > g.chunkBytes/4 {
 		c := chunk{used: size}
 		if size >= mappedChunkBytes { // in Go's heap, the collector would let as much garbage gather again
-			c.memory = mapMemory(size)
+			c.memory = g.room.takeLarge(size)
 		}
 		if c.mapped = c.memory != nil; !c.mapped {
 			c.memory = make([]byte, size)

@@ -10,6 +10,8 @@ import (
 const (
 	hugePageBytes = 2 << 20
 	hugeAbove     = 4 << 20 // a cache that holds less isn't worth rounding up to huge pages
+
+	maxSpareLarge = 4
 )
 
 // A room is the memory that the rings of all parts share.
@@ -21,8 +23,9 @@ type room struct {
 	serial    atomic.Int64 // of the last chunk queued
 
 	mu     sync.Mutex
-	spare  []chunk // empty ones
-	closed bool    // an ingest may give its chunks back after that
+	spare  []chunk  // empty ones
+	large  [][]byte // the mappings of the last few large records
+	closed bool     // an ingest may give its chunks back after that
 	low    atomic.Bool
 }
 
@@ -52,15 +55,36 @@ func (r *room) takeChunk() (c chunk) {
 	return c
 }
 
+// takeLarge returns mapped memory for one record, or nil.
+func (r *room) takeLarge(size int) []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, b := range r.large {
+		if size <= cap(b) && cap(b) <= size+size/16 {
+			r.large = slices.Delete(r.large, i, i+1)
+			return b[:size]
+		}
+	}
+	return mapMemory(size)
+}
+
 // giveBack keeps a chunk for any ring to use, as far as the budget allows. Memory that comes fresh from the system costs
 // far more than filling it does.
 func (r *room) giveBack(c chunk) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.closed && len(c.memory) == r.chunkBytes() && len(r.spare)*r.chunkBytes() < r.free()+2*hugePageBytes {
+	c.memory = c.memory[:cap(c.memory)]
+	switch usual := len(c.memory) == r.chunkBytes(); {
+	case !r.closed && usual && len(r.spare)*r.chunkBytes() < r.free()+2*hugePageBytes:
 		r.spare = append(r.spare, chunk{memory: c.memory, mapped: c.mapped})
-	} else if c.mapped {
+	case !c.mapped:
+	case r.closed || usual || len(c.memory) > hugePageBytes:
 		unmapMemory(c.memory)
+	default:
+		if r.large = append(r.large, c.memory); len(r.large) > maxSpareLarge {
+			unmapMemory(r.large[0])
+			r.large = slices.Delete(r.large, 0, 1)
+		}
 	}
 }
 
@@ -72,7 +96,10 @@ func (r *room) close() {
 			unmapMemory(c.memory)
 		}
 	}
-	r.spare, r.closed = nil, true
+	for _, b := range r.large {
+		unmapMemory(b)
+	}
+	r.spare, r.large, r.closed = nil, nil, true
 }
 
 // WantsMemory reports, once, that the cache is growing, and that Provide should be called.

@@ -113,7 +113,8 @@ type Store struct {
 	dropped  recentDrops
 	owned    recentDrops
 
-	copiesUrgent atomic.Bool
+	copiesUrgent     atomic.Bool
+	smallCheckpoints atomic.Uint64
 
 	copies     copies
 	increments increments
