@@ -55,7 +55,7 @@ type Consensus struct {
 	// BatchEntries is the number of entries at which it is.
 	BatchEntries Count `default:"64" draw:"1.."`
 	// HedgeEntries is the number of entries that wait for a majority at which nothing is held back.
-	HedgeEntries Entries `default:"3" draw:"1..16"`
+	HedgeEntries Entries `default:"4" draw:"1..16"`
 	// FarBy is by how much a follower's round trip must exceed twice a majority's, for it to be the first to get batches.
 	FarBy Duration `default:"1ms" draw:"1us.."`
 	// BusyEntries is the number of entries in one tick from which a leader batches.

@@ -26,7 +26,7 @@ type Replica struct {
 	// MaxGap is the most.
 	MaxGap Duration `default:"40ms" draw:"1us.."`
 	// BusyGap is the gap of a group whose state machine works all the time.
-	BusyGap Duration `default:"8ms" draw:"1us.."`
+	BusyGap Duration `default:"20ms" draw:"1us.."`
 	// MaxTravelling is the most entries that are made in one round trip. They don't count toward MaxUncommitted or MaxUnverified.
 	MaxTravelling Entries `default:"32" draw:"1.."`
 	// CrowdMemory is how long the gap is kept after inputs last overlapped.

@@ -5,7 +5,8 @@
 //
 //   - The cost of a commit: its time beyond the network's round trip. That rises when cores or disks are crowded, which fewer
 //     entries relieve. Distance is no cost, since any number of entries can be on the wire.
-//   - BusyGap, times the share of the time in which the state machine works. A busy group has better uses for its cores.
+//   - BusyGap, times the square of the share of the time in which the state machine works. A busy group has better uses for
+//     its cores than small entries, and one that has room has none.
 //   - The round trip, divided among MaxTravelling entries.
 //
 // A lone caller has nothing to gain from a gap, and a move's messages can't afford one. journal/pacing-entries.md has the figures.
@@ -90,7 +91,7 @@ func (p *Pacer) Gap(now time.Duration, hurried, committing bool) time.Duration {
 	case hurried:
 		return p.leastGap()
 	}
-	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost, time.Duration(p.busyShare*float64(p.limits.BusyGap.Use()))))
+	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost, time.Duration(p.busyShare*p.busyShare*float64(p.limits.BusyGap.Use()))))
 }
 
 func (p *Pacer) leastGap() time.Duration {
