@@ -8,7 +8,6 @@ import (
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
@@ -261,16 +260,7 @@ func (a *applier) write(checkpoint *store.Checkpoint, m *machine.Machine, saved 
 		a.run()
 	}
 	keepFinals := a.keepFinals(checkpoint.Index())
-	head := wire.Uint(wire.Uint([]byte{byte(grid.FrameStandby), standbyDelta}, a.saved), checkpoint.Index())
 	a.writer.Do(func() {
-		if standbys := replicaSet(a.subscribers.Load()); standbys != 0 {
-			frame, ok := checkpoint.AppendDelta(head)
-			for i := range a.r.cfg.Replicas {
-				if ok && standbys.has(i) && len(frame) < grid.MaxFrameBytes {
-					a.r.sendStandby(i, frame)
-				}
-			}
-		}
 		err := keepFinals()
 		if err == nil {
 			err = checkpoint.Write()

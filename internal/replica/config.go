@@ -107,9 +107,6 @@ type Tuning struct {
 	CheckpointAge   time.Duration // after which any change is due for one
 	KeepLogBytes    int64         // kept behind the checkpoint for replicas that lag
 
-	// DeltaInterval, if it is set, has all but a majority and one more take the state that often, and run no entries. That saves
-	// CPU. It is off because the loss of two replicas then stops the group for a while. See journal/who-executes.md.
-	DeltaInterval time.Duration
 	// SpreadAbove is the work of a round that is worth waking other cores for. Zero means that none is.
 	SpreadAbove time.Duration
 

@@ -376,7 +376,6 @@ func (l *leader) tick() {
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
 	l.observations.askAround()
-	l.appointStandbys()
 	l.pacer.Observe(r.node.MajorityRoundTrip(), l.budget.busyShare(r.world.Elapsed()))
 	l.budget.adjust(r.world.Elapsed(), l.pacer.CommitTime(), r.cfg.Limits)
 	faster, slow := l.fasterSuccessor()

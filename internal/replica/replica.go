@@ -59,7 +59,6 @@ type Replica struct {
 	gateways   map[uint16]gateway // by index
 	state      state
 	switchover switchover
-	standby    standby
 	known      grid.Leadership
 	preference handover.Preference
 	relievedAt [grid.MaxReplicas]time.Duration // when it last asked each to lead, for being slow or for lack of links to disks with space
@@ -240,8 +239,6 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		}
 	case kind == grid.FrameStanding && fromPeer:
 		r.onStanding(int(from.Index), content)
-	case kind == grid.FrameStandby && fromPeer:
-		r.onStandby(int(from.Index), content)
 	case kind == grid.FrameTrace && fromPeer:
 		r.onTrace(from.Index, content)
 	case kind == grid.FrameAsk:
@@ -470,7 +467,6 @@ func (r *Replica) tick() {
 	awaited := len(r.state.tasks.Reached)+len(r.state.tasks.Checks) > 0 || r.world.Elapsed()-r.state.tasksAt < r.tickInterval()
 	r.tickGateways()
 	r.seekWitnesses()
-	r.tickStandby()
 	r.limitWaitForCommit()
 	r.fetchIfLogIsKept()
 	r.setEager(awaited)

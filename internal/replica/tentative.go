@@ -90,7 +90,6 @@ func (r *Replica) feed() {
 	if s.fed < r.log.Last() && r.mayRunAhead(commit) {
 		last = r.log.Last()
 	}
-	last = r.standby.limit(last)
 	for s.fed < last && s.fed-s.executed < 2*batch.Get() {
 		wanted := batch.Clamp(last - s.fed)
 		entries, err := r.log.Entries(s.fed+1, s.fed+wanted+1, r.limits.FeedBytes.Get())

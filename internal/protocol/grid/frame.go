@@ -55,7 +55,6 @@ const (
 	FrameFetch                           // asks for pages of a copy
 	FramePage                            // answers a FrameFetch
 	FrameTrace                           // inside a group: asks for a peer's trace, or gives it
-	FrameStandby                         // inside a group: see replica/standby.go
 )
 
 // FrameUpgrade holds an upgrade.Exchange. It passes between any two nodes, whatever their formats, so its number is frozen.

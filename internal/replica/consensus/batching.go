@@ -40,7 +40,7 @@ func (n *Node) chooseBatched() {
 			p.dawdledAt = now + 2 // the very last
 		case match[i] < t.commit || p.hashed < t.commit:
 			p.dawdledAt = now + 1
-		case n.Far(i):
+		case n.far(i):
 			p.dawdledAt = now
 		}
 		order = append(order, p)

@@ -50,7 +50,7 @@ func (n *Node) measureDistance() {
 	}
 }
 
-// Far reports whether a follower's answers come long after a majority's.
-func (n *Node) Far(index int) bool {
+// far reports whether a follower's answers come long after a majority's.
+func (n *Node) far(index int) bool {
 	return n.Limits.FarBy.Exceeded(n.roundTrip(index) - 2*n.vote.roundTrip)
 }
