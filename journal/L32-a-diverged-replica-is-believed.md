@@ -11,7 +11,7 @@
 
 **The cause.** Traces were compared every 128 entries, and a leader answered and sent as soon as it had applied an entry. The trace left out answers to clients and gateways altogether.
 
-**The fix** is one rule, in `replica/agreement.go`. An entry is *witnessed* once a majority has run it to the same trace, and until then nothing that follows from it leaves a replica's memory.
+**The fix** is one rule, in `replica/verification.go`. An entry is *witnessed* once a majority has run it to the same trace, and until then nothing that follows from it leaves a replica's memory.
 One other replica's word would have been cheaper, but two can go wrong alike.
 
 | way out | where it waits |

@@ -16,7 +16,7 @@ Only the last two were built.
 - **Copy freely, and count a copy's vote with its original's.** No catch-up waits, but the bad state spreads, the mark has to
   outlast restarts, and the operator has two replicas to wipe.
 - **Inject divergence only where it can be outvoted** (`dccd703`). That hid the fault from the simulation, and is undone.
-- **The replica that is asked for its state asks its peers** (`internal/replica/witness.go`). Chosen. It serves once those that
+- **The replica that is asked for its state asks its peers** (`internal/replica/inquiry.go`). Chosen. It serves once those that
   share its trace, at the image's index or later, outnumber the others that have a state. It costs one slot of a ring for each
   entry, and sends nothing until a state is wanted or traces differ. The first page waits, not the last, so that no state is
   fetched in vain.

@@ -44,6 +44,6 @@ func (c *streamSender) takeAhead(k *link, messages []byte) {
 	}
 	if c.l.add(len(messages), func(in machine.Inputs) machine.Inputs { return in.Ahead(k.group, messages) }) {
 		c.r.cfg.Event("a move's step went ahead of its stream")
-		k.logged, c.l.urgent = bytes.Clone(messages), true
+		k.logged, c.l.proposer.urgent = bytes.Clone(messages), true
 	}
 }

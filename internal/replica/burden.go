@@ -14,7 +14,7 @@ func (r *Replica) large(bytes int64) bool {
 // noteLeastLarge outlasts the term, so that a leader with a larger disk than its followers' stands last too.
 func (f *observations) noteLeastLarge() {
 	least := f.r.space.Usage().LargeEntry()
-	for _, s := range f.standings {
+	for _, s := range f.statuses {
 		if s.GetDisk() != nil {
 			least = min(least, usageOf(s.Disk).LargeEntry())
 		}
@@ -43,7 +43,7 @@ func (l *leader) blocked() bool {
 	r, now := l.r, l.r.world.Elapsed()
 	index, bytes := r.burden()
 	logged := index != 0 && l.observations.disksTooSmall(bytes, index) >= grid.Majority(r.cfg.Replicas)
-	queued := len(l.batches) > 0 && r.large(int64(len(l.batches[0]))) && l.wouldBlock(len(l.batches[0]))
+	queued := r.large(int64(len(l.queue.next()))) && l.wouldBlock(len(l.queue.next()))
 	if !logged && !queued {
 		l.unblockedAt = now
 	}
@@ -52,7 +52,7 @@ func (l *leader) blocked() bool {
 
 // disksTooSmall counts the live replicas that have no space for an entry, and lack it.
 func (f *observations) disksTooSmall(bytes int64, index uint64) (n int) {
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if s.GetDisk() != nil && f.r.node.Live(i) && usageOf(s.Disk).Entries() < bytes && f.r.node.Lacks(i, index) {
 			n++
 		}

@@ -21,7 +21,7 @@ func roomy(c *control.DiskCredit) bool { return c != nil && usageOf(c).Allows(di
 
 // roomyAmong counts those of some replicas that have space, as far as we can tell: one that we don't hear is taken to have it.
 func (f *observations) roomyAmong(among func(index int) bool) (n int) {
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if among(i) && (!f.r.node.Live(i) || roomy(s.GetDisk()) && !f.outdated(s.Disk)) {
 			n++
 		}
@@ -31,7 +31,7 @@ func (f *observations) roomyAmong(among func(index int) bool) (n int) {
 
 // hearsTooLittleSpace reports whether services can't grow on the disks that we hear, but might with the rest.
 func (f *observations) hearsTooLittleSpace() bool {
-	majority := grid.Majority(len(f.standings))
+	majority := grid.Majority(len(f.statuses))
 	return (f.creditInDoubt || f.credit != nil && !roomy(f.credit)) &&
 		f.roomyAmong(f.r.node.Live) < majority && f.roomyAmong(func(int) bool { return true }) >= majority
 }
@@ -43,7 +43,7 @@ func (f *observations) askAround() {
 		return
 	}
 	f.canvass.askedAt = now
-	for i := range f.standings {
+	for i := range f.statuses {
 		if f.mayLeadRoomier(i) {
 			r.sendCanvass(i, control.Canvass_ASK_AROUND, 0)
 		}
@@ -52,7 +52,7 @@ func (f *observations) askAround() {
 
 // mayLeadRoomier rules out a follower that would find its own disk short beside a roomy majority's, and so hand back.
 func (f *observations) mayLeadRoomier(index int) bool {
-	own := f.standings[index].GetDisk()
+	own := f.statuses[index].GetDisk()
 	return own != nil && usageOf(own).Allows(diskspace.LogBacklog) && f.maySucceed(index, f.keepsUp) && !f.gaveBack(index)
 }
 
@@ -65,7 +65,7 @@ func (f *observations) gaveBack(index int) bool {
 }
 
 func (r *Replica) sendCanvass(to int, step control.Canvass_Step, replica int) {
-	r.sendStanding(to, &control.Standing{Canvass: &control.Canvass{Step: step, Replica: uint32(replica)}})
+	r.sendStatus(to, &control.ReplicaStatus{Canvass: &control.Canvass{Step: step, Replica: uint32(replica)}})
 }
 
 func (r *Replica) onCanvass(from int, c *control.Canvass) {
@@ -92,13 +92,13 @@ func (f *observations) reachesMoreSpace() (successor int, ok bool) {
 	if !f.hearsTooLittleSpace() || !r.limits.LeastTenure.Reached(now-r.leader.since) {
 		return 0, false
 	}
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		reached := func(peer int) bool {
 			at := f.canvass.reachedAt[i][peer]
 			return peer == i || at != 0 && now-at < r.cfg.Limits.Consensus.ElectionTimeout.Get()
 		}
-		if f.mayLeadRoomier(i) && f.roomyAmong(reached) >= grid.Majority(len(f.standings)) &&
-			(!ok || growthLimit(s.Disk) > growthLimit(f.standings[successor].Disk)) {
+		if f.mayLeadRoomier(i) && f.roomyAmong(reached) >= grid.Majority(len(f.statuses)) &&
+			(!ok || growthLimit(s.Disk) > growthLimit(f.statuses[successor].Disk)) {
 			successor, ok = i, true
 		}
 	}

@@ -17,7 +17,7 @@ import (
 const entryOverheadBytes = 2048
 
 // checkpoints is the applier's record of what is on disk. A checkpoint is cut between two entries, and
-// written by another lane while the machine goes on, once its entry is verified (agreement.go).
+// written by another lane while the machine goes on, once its entry is verified (verification.go).
 //
 // One is due by its age, by the bytes of log or of unwritten state, or by the time that a restart would spend
 // replaying the log. The bytes say little of that time: a short call may compute for long, or use many keys
@@ -38,7 +38,7 @@ type checkpoints struct {
 	tidying bool
 	cutDue  bool // once the state is committed
 	writing bool
-	held    func() // writes the one that has been cut, while that waits for witnesses
+	held    func() // writes the one that has been cut, while that waits to be verified
 
 	writingBytes  int64 // about
 	writingPieces int64 // of those, in long streams
@@ -132,7 +132,7 @@ func (a *applier) applied(bytes int, observations *control.Observations) {
 func (a *applier) storeBehind() bool { return a.writing && a.r.store.Dirty() > 2*a.dirtyLimit() }
 
 // overfull reports whether all entries must. The others may go on for longer only if the cache and the disk have room.
-// A checkpoint that waits for witnesses holds none up: one of the next MaxUnverified ends that wait.
+// A checkpoint that waits to be verified holds none up: one of the next MaxUnverified ends that wait.
 func (a *applier) overfull() bool {
 	return a.held == nil && a.storeBehind() && (a.starved || !a.r.space.Usage().Allows(diskspace.Growth) ||
 		a.r.store.Dirty() > min(3*a.dirtyLimit(), a.r.cfg.CacheBytes*2/3))
@@ -208,14 +208,14 @@ func (a *applier) cut() {
 	checkpoint := m.Cut()
 	a.hasTurn, a.tidying, a.writing, a.sharing, a.imageDue = false, false, true, a.imageDue, false
 	a.schedule()
-	trace, identical := m.Trace(), []store.SpaceID(nil)
+	hash, identical := m.Trace(), []store.SpaceID(nil)
 	if a.sharing && a.host != nil {
-		trace, identical = trace^a.host.LateCopies(), a.host.IdenticalSpaces()
+		hash, identical = hash^a.host.LateCopies(), a.host.IdenticalSpaces()
 	}
 	saved := func() {
 		a.r.cfg.Event("checkpoint")
 		if a.sharing {
-			a.share(trace, identical)
+			a.share(hash, identical)
 		}
 		a.saved, a.sharing = index, false
 		a.backups.onSaved(index)
@@ -223,7 +223,7 @@ func (a *applier) cut() {
 		a.stock()
 		a.report(nil, nil)
 	}
-	a.held, a.rerun.target = func() { a.write(checkpoint, m, saved) }, mark{}
+	a.held, a.rerun.target = func() { a.write(checkpoint, m, saved) }, entryHash{}
 	a.stock()
 	a.report(nil, nil)
 	a.tellControl(func() { a.r.holdCheckpoint(index) })
@@ -292,10 +292,10 @@ func (a *applier) pin(use func(*store.Snapshot)) {
 }
 
 // share gives the server an image of the checkpoint that has just been written.
-func (a *applier) share(trace uint64, identical []store.SpaceID) {
+func (a *applier) share(hash uint64, identical []store.SpaceID) {
 	a.pin(func(snapshot *store.Snapshot) {
 		a.r.cfg.Event("shared image pinned")
-		a.r.server.Lane.Do(func() { a.r.server.Share(snapshot, trace, identical) })
+		a.r.server.Lane.Do(func() { a.r.server.Share(snapshot, hash, identical) })
 	})
 }
 

@@ -93,8 +93,8 @@ func (r *Replica) lastUnapplied(matches func(machine.Opened) bool) (entry machin
 	return machine.Opened{}, 0
 }
 
-// take is given each standing, the leader's own too.
-func (c *leaderClock) take(s *control.Standing) {
+// take is given each status, the leader's own too.
+func (c *leaderClock) take(s *control.ReplicaStatus) {
 	switch {
 	case s.SteadyTime == 0:
 	case c.continues != 0 && s.SteadyTerm == c.continues:

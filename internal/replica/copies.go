@@ -18,7 +18,7 @@ func (r *Replica) onCopies(copies []transfer.Status) {
 	r.applier.lane.Do(func() { r.applier.onCopies(copies) })
 	r.control.Do(func() {
 		r.state.copies = copies
-		r.stand()
+		r.sendOwnStatus()
 		r.settle()
 	})
 }
@@ -174,7 +174,7 @@ func (a *applier) waitsForCopy(entry machine.Opened) bool {
 	case awaited.Move == 0:
 		return false
 	case awaited.Wrong && awaited.InLog:
-		a.tellControl(func() { r.restore(index+1, "it had applied a service's writes differently from the majority") })
+		a.tellControl(func() { r.recovery.restore(index+1, "it had applied a service's writes differently from the majority") })
 	case awaited.Wrong:
 		a.tellControl(func() { r.discardCopy(awaited.Space) })
 	default:
@@ -188,7 +188,7 @@ func (a *applier) waitsForCopy(entry machine.Opened) bool {
 // the cache, so the state goes back to its last checkpoint, and the log is replayed from there.
 func (r *Replica) discardCopy(space store.SpaceID) {
 	r.cfg.Log.Warn("the copy of a service that is moving in doesn't match its digest, and will be fetched again")
-	r.reopenState("copy discarded", func(done func()) {
+	r.recovery.reopenState("copy discarded", func(done func()) {
 		if err := r.store.Discard(space); err != nil {
 			r.fail(err)
 			return

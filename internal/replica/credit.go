@@ -38,7 +38,7 @@ func newCredits(r *Replica) credits {
 func (f *observations) reviewCredit() {
 	var live, lately []*control.DiskCredit
 	now := f.r.world.Elapsed()
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if s.GetDisk() != nil && f.r.node.Live(i) && !f.outdated(s.Disk) {
 			live, f.lastLive[i] = append(live, s.Disk), liveCredit{s.Disk, now}
 		}
@@ -73,7 +73,7 @@ func (f *observations) outdated(c *control.DiskCredit) bool {
 // The majority that has space to grow need not be the one that has space to answer reads, since only growth and
 // other writes must leave room for a replica's next compaction.
 func (f *observations) majorityCredit(given []*control.DiskCredit) *control.DiskCredit {
-	majority := grid.Majority(len(f.standings))
+	majority := grid.Majority(len(f.statuses))
 	if len(given) < majority {
 		return nil
 	}
@@ -91,7 +91,7 @@ func (f *observations) majorityCredit(given []*control.DiskCredit) *control.Disk
 
 // short reports whether a replica's disk is so much fuller than a majority's that it will soon fall behind.
 func (f *observations) short(index int) bool {
-	own := f.standings[index].GetDisk()
+	own := f.statuses[index].GetDisk()
 	return own != nil && !usageOf(own).Allows(diskspace.LogBacklog) && f.available > 2*max(own.Available, own.Reserve/16)
 }
 
@@ -111,7 +111,7 @@ func (l *leader) hasSpaceFor(n need) bool { return l.hasSpaceBeside(n, l.r.disk.
 func (l *leader) hasSpaceBeside(n need, streams int64) bool {
 	d := &l.r.disk // the replicas' figures may not show the slices that were taken lately
 	usage := diskspace.Usage{Available: l.observations.available - d.taken[0] - d.taken[1], Reserve: l.observations.credit.GetReserve()}
-	bytes := 2 * (d.waiting - d.streams + int64(l.queuedBytes+n.bytes))
+	bytes := 2 * (d.waiting - d.streams + int64(l.queue.bytes+n.bytes))
 	return n.rank == diskspace.Essential || l.observations.credit == nil ||
 		usage.Spare(n.rank) >= bytes && usage.Spare(diskspace.Message) >= bytes+streams
 }

@@ -131,7 +131,7 @@ func (d *delays) pingPeers(gap time.Duration) {
 
 // send goes round the entries that are on their way. Those would queue for any leader.
 func (d *delays) send(to int, ping *control.Ping) {
-	frame := control.Append([]byte{byte(grid.FrameStanding)}, &control.Standing{Ping: ping})
+	frame := control.Append([]byte{byte(grid.FrameStatus)}, &control.ReplicaStatus{Ping: ping})
 	d.world.Send(grid.NodeID{Group: d.self.Group, Index: uint16(to)}, grid.Pulse, frame)
 }
 

@@ -93,7 +93,7 @@ func (r *Replica) openState() (err error) {
 	if errors.Is(err, store.ErrDamaged) && r.cfg.Replicas > 1 {
 		r.cfg.Log.Error("the state on disk is damaged, and will be rebuilt", "error", err)
 		r.cfg.Event("damaged state set aside")
-		r.lastRepair = "its state was damaged"
+		r.recovery.lastRepair = "its state was damaged"
 		if err = r.setStateAside(); err == nil {
 			err = r.openStore()
 		}
@@ -106,7 +106,7 @@ func (r *Replica) openLog(early wal.EarlyReader) (err error) {
 		return err
 	}
 	if r.log.Damaged() || r.log.Last() == 0 && r.cfg.hasLogAside() {
-		r.lastRepair = cmp.Or(r.lastRepair, "its log was damaged or lost")
+		r.recovery.lastRepair = cmp.Or(r.recovery.lastRepair, "its log was damaged or lost")
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ type erasure struct {
 	unstarvedAt time.Duration // when it last could write a checkpoint and take entries
 	starvedLong bool          // that is more than SpaceTimeout ago
 
-	request     uint64 // see control.Standing
+	request     uint64 // see control.ReplicaStatus
 	requestedAt time.Duration
 	behindAt    time.Duration // when it found itself behind the leader's log on a low disk, or 0
 
@@ -54,7 +54,7 @@ func (r *Replica) reviewErasure(usage diskspace.Usage) {
 	case r.state.erased && spare > needed && (now >= d.retryAt || needed < d.largestBytes/8*7):
 		d.largestBytes = needed
 		r.beginSqueeze(spare - needed)
-		r.restore(max(base, machine.FirstIndex), r.lastRepair)
+		r.recovery.restore(max(base, machine.FirstIndex), r.recovery.lastRepair)
 	case r.state.restoring && !r.state.erased && r.spaceAdvice() != nil:
 		if fetched, _ := r.puller.CatchUpProgress(); needed < (d.largestBytes-(fetched-d.fetchedBytes))/2-usage.Batch() {
 			r.puller.Lane.Do(r.beginCatchUpAgain)
@@ -71,7 +71,7 @@ func (r *Replica) reviewRequest() {
 		d.request = 0
 	case d.request == 0 || r.limits.SpaceTimeout.Reached(now-d.requestedAt):
 		d.request, d.requestedAt = r.world.Random()|1, now
-		r.stand()
+		r.sendOwnStatus()
 	}
 }
 
@@ -82,11 +82,11 @@ func (r *Replica) onMayErase(request, index uint64) {
 		return
 	}
 	r.cfg.Log.Warn("erasing the state, because the disk is full and a majority has a newer one", "index", r.state.applied, "theirs", index)
-	if r.lastRepair = "its disk was full"; d.behindAt != 0 {
+	if r.recovery.lastRepair = "its disk was full"; d.behindAt != 0 {
 		d.retryAt = r.world.Elapsed() + r.cfg.Limits.Transfer.SpaceInterval.Use() // by then the leader has given its figure
 	}
 	r.erase()
-	r.stand()
+	r.sendOwnStatus()
 }
 
 // restoreIfItFits is restore for a state that the log no longer continues. The peers pin an image for each catch-up,
@@ -99,7 +99,7 @@ func (r *Replica) restoreIfItFits(atLeast uint64, why string) {
 		d.behindAt = now
 	}
 	if !r.space.Usage().Low() || r.leader != nil || r.limits.SpaceTimeout.Reached(now-d.behindAt) {
-		r.restore(atLeast, why)
+		r.recovery.restore(atLeast, why)
 	}
 }
 
@@ -130,7 +130,7 @@ func (r *Replica) onNoSpace() {
 func (r *Replica) erase() {
 	r.cfg.Event("state erased for lack of disk space")
 	r.leaveState()
-	r.reopenState("", func(func()) {
+	r.recovery.reopenState("", func(func()) {
 		if err := r.store.Erase(); err != nil {
 			r.fail(err)
 		}
@@ -153,9 +153,9 @@ func (r *Replica) leaveState() {
 // allowErasures answers the requests of those replicas whose states the group has no need of.
 func (f *observations) allowErasures() {
 	stable := f.r.node.Stable()
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if s.GetEraseRequest() != 0 && s.Applied < stable && f.r.node.InTouch(i) && f.heldSince(stable, f.requestedAt[i]) {
-			f.r.sendStanding(i, &control.Standing{MayErase: s.EraseRequest, Applied: stable})
+			f.r.sendStatus(i, &control.ReplicaStatus{MayErase: s.EraseRequest, Applied: stable})
 		}
 	}
 }
@@ -163,19 +163,19 @@ func (f *observations) allowErasures() {
 // heldSince reports whether a majority is in touch, and has said since some time that it keeps states at an index or later.
 func (f *observations) heldSince(index uint64, since time.Duration) bool {
 	holders := 0
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if f.counted(s) >= index && s.GetEraseRequest() == 0 && f.heardAt[i] > since && (i == int(f.r.cfg.Self.Index) || f.r.node.InTouch(i)) {
 			holders++
 		}
 	}
-	return holders >= grid.Majority(len(f.standings))
+	return holders >= grid.Majority(len(f.statuses))
 }
 
-// adviseOnSpace answers the standing of a replica that is starved or has no state.
+// adviseOnSpace answers the status of a replica that is starved or has no state.
 //
 // A starved replica may have applied all that there is, in memory, and its state is then not older than the stable
 // index. So if a majority has space, that replica is told to stop applying, and an entry is made for it to miss.
-func (f *observations) adviseOnSpace(to int, s *control.Standing) {
+func (f *observations) adviseOnSpace(to int, s *control.ReplicaStatus) {
 	r := f.r
 	if to == int(r.cfg.Self.Index) || r.state.restoring || r.disk.credit == nil || !s.Starved && s.Applied != 0 {
 		return
@@ -184,7 +184,7 @@ func (f *observations) adviseOnSpace(to int, s *control.Standing) {
 	if advice.FallBehind {
 		f.note()
 	}
-	r.sendStanding(to, &control.Standing{SpaceAdvice: advice})
+	r.sendStatus(to, &control.ReplicaStatus{SpaceAdvice: advice})
 }
 
 func (r *Replica) onSpaceAdvice(from int, advice *control.SpaceAdvice) {

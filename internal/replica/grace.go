@@ -28,10 +28,10 @@ func (s replicaSet) has(index int) bool { return s>>index&1 != 0 }
 func (s replicaSet) size() int          { return bits.OnesCount64(uint64(s)) }
 
 // noteDone keeps since when this replica has had each of the modules and copies for which a majority waits CopyGrace.
-func (r *Replica) noteDone(s *control.Standing) {
+func (r *Replica) noteDone(s *control.ReplicaStatus) {
 	before := r.state.doneAt
 	r.state.doneAt = map[task]time.Duration{}
-	note := func(c task) { r.state.doneAt[c] = cmp.Or(before[c], r.stoodAt) }
+	note := func(c task) { r.state.doneAt[c] = cmp.Or(before[c], r.statusAt) }
 	for _, hash := range s.Compiled {
 		note(task{module: string(hash)})
 	}
@@ -60,10 +60,10 @@ type agreement struct {
 
 // agree reports, once, that a majority has done a task and that the other live replicas have too, or have
 // had their time, if they are given any.
-func (f *observations) agree(before map[task]agreement, c task, grace *limits.Duration, has func(*control.Standing) bool) (news, everyone bool) {
+func (f *observations) agree(before map[task]agreement, c task, grace *limits.Duration, has func(*control.ReplicaStatus) bool) (news, everyone bool) {
 	done := f.liveReplicas(has)
 	a, known := before[c]
-	if !a.logged && done.size() < grid.Majority(len(f.standings)) {
+	if !a.logged && done.size() < grid.Majority(len(f.statuses)) {
 		return false, false
 	}
 	now, late, short := f.r.world.Elapsed(), f.awaited(c)&^done, &f.r.limits.ShortGrace
@@ -89,14 +89,14 @@ func (f *observations) agree(before map[task]agreement, c task, grace *limits.Du
 		f.agreed = map[task]agreement{}
 	}
 	f.agreed[c] = a
-	return news, done.size() == len(f.standings)
+	return news, done.size() == len(f.statuses)
 }
 
 // agreeToFreeze is agree for the last step before a takeover.
 func (f *observations) agreeToFreeze(before map[task]agreement, move grid.MoveID) bool {
 	verified, grace := reached(move, control.Ready_VERIFIED), &f.r.limits.ApplyGrace
 	holders := f.liveReplicas(verified)
-	if (holders &^ f.leftBehind).size() < grid.Majority(len(f.standings)) {
+	if (holders &^ f.leftBehind).size() < grid.Majority(len(f.statuses)) {
 		grace = &f.r.limits.CopyGrace
 	}
 	news, _ := f.agree(before, task{move: move, stage: control.Ready_VERIFIED}, grace, verified)
@@ -118,12 +118,12 @@ func (f *observations) findLeftBehind(before map[task]agreement) {
 	sealed := func(move uint64) bool {
 		return !slices.ContainsFunc(tasks.Checks, func(c host.Check) bool { return uint64(c.Move) == move })
 	}
-	f.leftBehind |= f.liveReplicas(func(s *control.Standing) bool { return slices.ContainsFunc(s.Lacking, sealed) })
+	f.leftBehind |= f.liveReplicas(func(s *control.ReplicaStatus) bool { return slices.ContainsFunc(s.Lacking, sealed) })
 }
 
 // liveReplicas returns those that are sound, in touch, and pass a test.
-func (f *observations) liveReplicas(has func(*control.Standing) bool) (set replicaSet) {
-	for i, s := range f.standings {
+func (f *observations) liveReplicas(has func(*control.ReplicaStatus) bool) (set replicaSet) {
+	for i, s := range f.statuses {
 		if s.GetSound() && f.r.node.Live(i) && has(s) {
 			set |= 1 << i
 		}
@@ -133,7 +133,7 @@ func (f *observations) liveReplicas(has func(*control.Standing) bool) (set repli
 
 // awaited returns the replicas that are given time for a task.
 func (f *observations) awaited(c task) (set replicaSet) {
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if f.r.node.Live(i) && (s == nil || s.Sound) && !f.slow(i) && !f.hadItsGrace(c, i) {
 			set |= 1 << i
 		}
@@ -144,7 +144,7 @@ func (f *observations) awaited(c task) (set replicaSet) {
 // hadItsGrace reports whether a replica has been waited for once in a move's copy, and still has no byte of it. Or else it has
 // stopped at a takeover, and can reach no index until it has fetched the copy.
 func (f *observations) hadItsGrace(c task, index int) bool {
-	s := f.standings[index]
+	s := f.statuses[index]
 	if c.index != 0 {
 		return f.leftBehind.has(index) && len(s.GetCopying()) > 0
 	}
@@ -154,8 +154,8 @@ func (f *observations) hadItsGrace(c task, index int) bool {
 
 func (f *observations) hasSlack(serving replicaSet) bool {
 	own := f.r.cfg.Zone
-	elsewhere := f.liveReplicas(func(s *control.Standing) bool { return s.Zone != own })
-	return serving.size() > grid.Majority(len(f.standings)) && serving.has(int(f.r.cfg.Self.Index)) && (elsewhere == 0 || serving&elsewhere != 0)
+	elsewhere := f.liveReplicas(func(s *control.ReplicaStatus) bool { return s.Zone != own })
+	return serving.size() > grid.Majority(len(f.statuses)) && serving.has(int(f.r.cfg.Self.Index)) && (elsewhere == 0 || serving&elsewhere != 0)
 }
 
 // reviewAt has the leader look for news at a time that its tick would miss.

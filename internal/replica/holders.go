@@ -22,7 +22,7 @@ import (
 // the paused move is given up.
 
 // counted returns the index up to which a replica counts toward the stable one.
-func (f *observations) counted(s *control.Standing) uint64 {
+func (f *observations) counted(s *control.ReplicaStatus) uint64 {
 	if slices.ContainsFunc(s.GetLacking(), f.binds) {
 		return 0
 	}
@@ -38,18 +38,18 @@ func (f *observations) binds(move uint64) bool {
 		return true
 	}
 	possible, behind := 0, f.r.state.applied < f.r.leader.first
-	for j, s := range f.standings {
+	for j, s := range f.statuses {
 		if s == nil && behind || slices.Contains(s.GetVerified(), move) && (behind || f.r.node.Live(j)) {
 			possible++
 		}
 	}
 	logged := f.agreed[task{move: checks[i].Move, stage: control.Ready_VERIFIED}].logged
-	return checks[i].Passed || logged || possible >= grid.Majority(len(f.standings))
+	return checks[i].Passed || logged || possible >= grid.Majority(len(f.statuses))
 }
 
 // holdersKeepUp reports whether a majority has verified a copy, and is behind no index that we or an earlier leader have called stable.
 func (f *observations) holdersKeepUp(move grid.MoveID) bool {
-	index, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 {
+	index, _ := ofMajority(f, func(_ int, s *control.ReplicaStatus) uint64 {
 		if !slices.Contains(s.Verified, uint64(move)) {
 			return 0
 		}
@@ -60,11 +60,11 @@ func (f *observations) holdersKeepUp(move grid.MoveID) bool {
 
 // reviewStable raises the stable index, and gives up the moves that keep it back at too high a price.
 func (f *observations) reviewStable() {
-	r, logged := f.r, f.r.state.agreement.logged
-	stable, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 { return f.counted(s) })
+	r, logged := f.r, f.r.state.verification.logged
+	stable, _ := ofMajority(f, func(_ int, s *control.ReplicaStatus) uint64 { return f.counted(s) })
 	r.node.LearnStable(min(stable, logged))
 
-	unheld, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Durable })
+	unheld, _ := ofMajority(f, func(_ int, s *control.ReplicaStatus) uint64 { return s.Durable })
 	keptBytes := r.log.Bytes(r.node.Stable()) - r.log.Bytes(min(unheld, logged))
 	full := f.credit != nil && !usageOf(f.credit).Allows(diskspace.Growth)
 	costly := keptBytes > 0 && (full || keptBytes > r.space.Usage().Reserve)
@@ -74,8 +74,8 @@ func (f *observations) reviewStable() {
 	}
 	hinders := r.cfg.Limits.Transfer.UnavailableAfter.Exceeded((r.world.Elapsed() - f.unhinderedAt) / 4)
 	for _, c := range r.state.tasks.Checks {
-		lacks := func(s *control.Standing) bool { return slices.Contains(s.GetLacking(), uint64(c.Move)) }
-		if (costly || hinders && c.Paused) && slices.ContainsFunc(f.standings, lacks) && f.binds(uint64(c.Move)) {
+		lacks := func(s *control.ReplicaStatus) bool { return slices.Contains(s.GetLacking(), uint64(c.Move)) }
+		if (costly || hinders && c.Paused) && slices.ContainsFunc(f.statuses, lacks) && f.binds(uint64(c.Move)) {
 			f.refuse(c.Move)
 		}
 	}
@@ -88,7 +88,7 @@ func (f *observations) reviewStable() {
 func (r *Replica) fetchIfLogIsKept() {
 	s, now := &r.state, r.world.Elapsed()
 	if r.node.Stable() >= s.unstable || !r.known.Known {
-		s.unstable, s.unstableAt = s.agreement.logged, now
+		s.unstable, s.unstableAt = s.verification.logged, now
 	} else if r.cfg.Limits.Transfer.UnavailableAfter.Exceeded(now - s.unstableAt) {
 		s.unstableAt = now
 		for _, c := range s.tasks.Checks {

@@ -22,7 +22,7 @@ func (r *Replica) publishHealth() {
 	h := &control.Health{
 		Role: "follower", WaitingFor: r.node.WaitingFor(), Term: r.node.Term(), Commit: r.node.Commit(),
 		Applied: r.state.applied, Checkpoint: r.state.checkpoint, LogBytes: r.log.Bytes(base),
-		FreeBytes: r.space.FreeBytes(), LastRepair: r.lastRepair, StalledNanos: int64(r.stalledFor()), Life: r.node.Life(), Zone: r.cfg.Zone,
+		FreeBytes: r.space.FreeBytes(), LastRepair: r.recovery.lastRepair, StalledNanos: int64(r.stalledFor()), Life: r.node.Life(), Zone: r.cfg.Zone,
 	}
 	h.CatchUpBytes, h.CatchUpSender = r.puller.CatchUpProgress()
 	switch {
@@ -39,8 +39,8 @@ func (r *Replica) publishHealth() {
 		h.Role = "candidate"
 	}
 	switch {
-	case r.state.agreement.mismatch != nil:
-		h.WaitingFor = r.state.agreement.mismatch.waitingFor()
+	case r.state.verification.mismatch != nil:
+		h.WaitingFor = r.state.verification.mismatch.waitingFor()
 	case r.state.restoring && r.known.Known:
 		h.WaitingFor = "the state of a peer, which it is fetching"
 	case r.state.inquiry.dispute != "":
@@ -65,7 +65,7 @@ func (r *Replica) publishHealth() {
 // It is called at every tick.
 func (r *Replica) stalledFor() time.Duration {
 	now, applied := r.world.Elapsed(), r.state.applied
-	idle := r.log.Last() <= applied && (r.leader == nil || r.leader.queuedBytes == 0)
+	idle := r.log.Last() <= applied && (r.leader == nil || r.leader.queue.bytes == 0)
 	if idle || applied >= r.advanced.index {
 		r.advanced.index, r.advanced.at = max(r.log.Last(), applied+1), now
 	}
@@ -169,7 +169,7 @@ func (r *Replica) answersAsItIs(q *control.Question) bool {
 	if needsConfirming(q) {
 		return false
 	}
-	query, helpless := new(request.Query), !r.known.Known || r.state.agreement.stalled()
+	query, helpless := new(request.Query), !r.known.Known || r.state.verification.stalled()
 	return q.GetLoad() != nil || q.GetExport() != nil ||
 		helpless && proto.Unmarshal(q.GetRegistry(), query) == nil && (query.GetDirectory() != nil || query.GetSurvey() != nil)
 }

@@ -18,9 +18,9 @@ const WrongBuild = "the build that wrote its log"
 
 // A mismatch is the wait of such a replica for a peer that does.
 type mismatch struct {
-	index    uint64 // at which its state was wrong
-	goal     mark   // which a peer must reach
-	final    bool   // the log is not expected to raise the goal
+	index    uint64    // at which its state was wrong
+	goal     entryHash // which a peer must reach
+	final    bool      // the log is not expected to raise the goal
 	began    time.Duration
 	hopedAt  time.Duration // when a peer last had a state, and so might yet
 	hopeless bool          // that is long ago
@@ -35,7 +35,7 @@ func (m *mismatch) waitingFor() string {
 }
 
 // onMismatch takes word that a majority has had another state at an index than we have.
-func (r *Replica) onMismatch(recorded mark) {
+func (r *Replica) onMismatch(recorded entryHash) {
 	if s := &r.state; s.restoring || recorded.index <= s.since || s.applied < recorded.index {
 		return
 	}
@@ -43,8 +43,8 @@ func (r *Replica) onMismatch(recorded mark) {
 	r.cfg.Event("diverged")
 	m := &mismatch{index: recorded.index, goal: recorded, began: r.world.Elapsed(), hopedAt: r.world.Elapsed()}
 	r.leaveState()
-	r.reopenState("", func(func()) {})
-	r.state.agreement.mismatch = m
+	r.recovery.reopenState("", func(func()) {})
+	r.state.verification.mismatch = m
 	r.seekSoundPeer(m)
 }
 
@@ -58,9 +58,9 @@ func (r *Replica) seekSoundPeer(m *mismatch) {
 		term, _ := r.log.Term(r.log.Last())
 		m.final = r.known.Known && term == r.known.Term || r.limits.InquiryTTL.Reached(r.world.Elapsed()-m.began)
 	}
-	r.tellPeers(traceFrame{asks: true, index: m.goal.index})
+	r.tellPeers(hashFrame{asks: true, index: m.goal.index})
 	before := m.hopeless
-	if m.hopeless = r.limits.WitnessTimeout.Reached(r.world.Elapsed() - m.hopedAt); m.hopeless && !before {
+	if m.hopeless = r.limits.HashTimeout.Reached(r.world.Elapsed() - m.hopedAt); m.hopeless && !before {
 		r.cfg.Log.Error("no replica in touch gets the results that the log records, so this build may compute differently "+
 			"from the one that wrote it; nothing has been erased", "index", m.index)
 		r.cfg.Event("no replica matches the log")
@@ -68,19 +68,19 @@ func (r *Replica) seekSoundPeer(m *mismatch) {
 }
 
 // weighPeer takes a peer's answer.
-func (r *Replica) weighPeer(m *mismatch, f traceFrame) {
+func (r *Replica) weighPeer(m *mismatch, f hashFrame) {
 	if f.asks || !f.hasState {
 		return
 	}
 	m.hopedAt = r.world.Elapsed()
-	if longPast := f.index == 0 && f.durable >= m.goal.index; m.final && (longPast || m.goal == mark{f.index, f.trace}) {
-		r.restore(m.index, "its state had diverged from the majority's")
+	if longPast := f.index == 0 && f.durable >= m.goal.index; m.final && (longPast || m.goal == entryHash{f.index, f.hash}) {
+		r.recovery.restore(m.index, "its state had diverged from the majority's")
 	}
 }
 
 // takeFromPeers counts a state of ours as verified on the word of peers, unless the log has yet to judge it.
-func (r *Replica) takeFromPeers(m mark) {
-	s, g := &r.state, &r.state.agreement
+func (r *Replica) takeFromPeers(m entryHash) {
+	s, g := &r.state, &r.state.verification
 	if g.lastRecorded == nil {
 		g.lastRecorded = new(r.lastRecorded())
 	}
@@ -94,7 +94,7 @@ func (r *Replica) takeFromPeers(m mark) {
 }
 
 // lastRecorded returns the last state that an entry which we have yet to apply calls verified, if any does.
-func (r *Replica) lastRecorded() (last mark) {
+func (r *Replica) lastRecorded() (last entryHash) {
 	base, _ := r.log.Base()
 	for at, recorded := range r.recordedIn(max(base, r.state.applied), r.log.Last()) {
 		if recorded.index > last.index { // a new leader may know less than the one before

@@ -45,7 +45,7 @@ type loadQueue struct {
 	busy    int
 }
 
-// A moduleReport is this replica's part of a control.Standing. Each list is sorted.
+// A moduleReport is this replica's part of a control.ReplicaStatus. Each list is sorted.
 type moduleReport struct{ compiled, uncompiled [][]byte }
 
 // begin starts over for a host that has just been opened, or for none.
@@ -192,7 +192,7 @@ func (l *moduleLoader) report() {
 	l.reported = now
 	l.a.tellControl(func() {
 		l.a.r.state.modules = now
-		l.a.r.stand()
+		l.a.r.sendOwnStatus()
 	})
 }
 
@@ -209,13 +209,13 @@ func (f *observations) reviewModules(before map[task]agreement) {
 		if !lists(own.compiled, hash[:]) {
 			continue
 		}
-		has := func(s *control.Standing) bool { return lists(s.Compiled, hash[:]) }
+		has := func(s *control.ReplicaStatus) bool { return lists(s.Compiled, hash[:]) }
 		if ok, _ := f.agree(before, task{module: string(hash[:])}, &f.r.limits.CopyGrace, has); ok {
 			f.note().Compiled = append(f.note().Compiled, hash[:])
 		}
 	}
 	live, lacking := 0, map[string]int{}
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if f.r.node.Live(i) {
 			live++
 			for _, hash := range s.GetUncompiled() {
@@ -225,7 +225,7 @@ func (f *observations) reviewModules(before map[task]agreement) {
 	}
 	uncompiled := slices.Clone(own.uncompiled)
 	for _, hash := range slices.Sorted(maps.Keys(lacking)) {
-		if majority := grid.Majority(len(f.standings)); live >= majority && live-lacking[hash] < majority && !lists(own.uncompiled, []byte(hash)) {
+		if majority := grid.Majority(len(f.statuses)); live >= majority && live-lacking[hash] < majority && !lists(own.uncompiled, []byte(hash)) {
 			uncompiled = append(uncompiled, []byte(hash))
 		}
 	}

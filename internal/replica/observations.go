@@ -15,31 +15,31 @@ import (
 )
 
 // What a replica does outside the log may differ from its peers', so the state machine must not see it.
-// Each replica tells the leader its standing, and the leader puts what enough of them agree on in the log.
+// Each replica tells the leader its status, and the leader puts what enough of them agree on in the log.
 
-// audited reports whether replicas compare their traces at an index.
+// audited reports whether replicas compare their hashes at an index.
 func (r *Replica) audited(index uint64) bool {
 	return index%r.cfg.Limits.Machine.AuditEntries.Use() == 0
 }
 
-func (r *Replica) standingInterval() *limits.Duration {
+func (r *Replica) statusInterval() *limits.Duration {
 	if c := &r.state.tasks; len(c.Compile)+len(c.Checks)+len(c.Frozen)+len(c.Reached) > 0 || c.Moving && len(c.Copies) > 0 {
-		return &r.limits.BusyStandingInterval
+		return &r.limits.BusyStatusInterval
 	}
-	return &r.limits.StandingInterval
+	return &r.limits.StatusInterval
 }
 
-// stand tells the leader this replica's standing.
-func (r *Replica) stand() {
-	r.stoodAt = r.world.Elapsed()
+// sendOwnStatus tells the leader this replica's status.
+func (r *Replica) sendOwnStatus() {
+	r.statusAt = r.world.Elapsed()
 	wall := r.wall.Now() // even with no leader to tell, since a step is timed from when it is first seen
 	if !r.known.Known {
 		return
 	}
 	r.disk.reported = r.disk.credit
-	s := &control.Standing{
-		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring,
-		Compiled: r.state.modules.compiled, Uncompiled: r.state.modules.uncompiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
+	s := &control.ReplicaStatus{
+		Applied: r.state.applied, Trace: r.state.hash, Sound: r.node.Trusted() && !r.state.restoring,
+		Compiled: r.state.modules.compiled, Uncompiled: r.state.modules.uncompiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.recovery.chasing,
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
 		ImageRequest: r.state.imageRequest, Durable: r.durable(),
 		Starved: r.disk.starvedLong, EraseRequest: r.disk.request, Delay: r.delays.report(), Backoff: r.delays.gaveWay.backoffFor(r.known.Term),
@@ -73,16 +73,16 @@ func (r *Replica) stand() {
 	if r.leader != nil {
 		r.leader.observations.take(int(r.cfg.Self.Index), s)
 	} else {
-		r.sendStanding(int(r.known.Index), s)
+		r.sendStatus(int(r.known.Index), s)
 	}
 }
 
-func (r *Replica) sendStanding(to int, s *control.Standing) {
-	r.world.Send(grid.NodeID{Group: r.cfg.Self.Group, Index: uint16(to)}, grid.Urgent, control.Append([]byte{byte(grid.FrameStanding)}, s))
+func (r *Replica) sendStatus(to int, s *control.ReplicaStatus) {
+	r.world.Send(grid.NodeID{Group: r.cfg.Self.Group, Index: uint16(to)}, grid.Urgent, control.Append([]byte{byte(grid.FrameStatus)}, s))
 }
 
-func (r *Replica) onStanding(from int, content []byte) {
-	s := new(control.Standing)
+func (r *Replica) onStatus(from int, content []byte) {
+	s := new(control.ReplicaStatus)
 	switch {
 	case proto.Unmarshal(content, s) != nil:
 	case s.Diverged:
@@ -106,17 +106,17 @@ func (r *Replica) onDiverged(index uint64) {
 	if s := &r.state; !s.restoring && s.since < index && index <= s.applied {
 		r.cfg.Log.Error("this replica's state differs from the majority's", "index", index)
 		r.cfg.Event("diverged")
-		r.restore(index, "its state had diverged from the majority's")
+		r.recovery.restore(index, "its state had diverged from the majority's")
 	}
 }
 
-// observations is a leader's summary of its replicas' standings.
+// observations is a leader's summary of its replicas' statuses.
 type observations struct {
-	r         *Replica
-	standings []*control.Standing
-	steady    leaderClock
-	wall      wallEstimate
-	traces    map[uint64][]uint64
+	r        *Replica
+	statuses []*control.ReplicaStatus
+	steady   leaderClock
+	wall     wallEstimate
+	hashes   map[uint64][]uint64
 
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration
 	requestedAt           [grid.MaxReplicas]time.Duration // when its present request to erase was first heard
@@ -129,7 +129,7 @@ type observations struct {
 	frozenAt   map[uint64]time.Duration   // when it first saw each move frozen
 	reported   map[grid.MoveID]int64
 	reportedAt time.Duration
-	reportedOn int  // how many replicas' standings that was
+	reportedOn int  // how many replicas' statuses that was
 	checking   bool // some replica has got on with verifying since the last report
 	stalled    task // a copy that the leader has, and with which no majority is getting on
 	stalledAt  time.Duration
@@ -142,25 +142,25 @@ type observations struct {
 func newObservations(r *Replica) observations {
 	n := r.cfg.Replicas
 	return observations{
-		r: r, standings: make([]*control.Standing, n), steady: newLeaderClock(r), traces: map[uint64][]uint64{}, outwaited: map[grid.MoveID]replicaSet{},
+		r: r, statuses: make([]*control.ReplicaStatus, n), steady: newLeaderClock(r), hashes: map[uint64][]uint64{}, outwaited: map[grid.MoveID]replicaSet{},
 		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(), credits: newCredits(r), unhinderedAt: r.world.Elapsed(),
 	}
 }
 
-func (f *observations) take(from int, s *control.Standing) {
-	if f.heardAt[from] = f.r.world.Elapsed(); !f.standings[from].GetChasing() {
+func (f *observations) take(from int, s *control.ReplicaStatus) {
+	if f.heardAt[from] = f.r.world.Elapsed(); !f.statuses[from].GetChasing() {
 		f.chasingSince[from] = f.heardAt[from]
 	}
-	if s.ImageRequest != 0 && s.ImageRequest != f.standings[from].GetImageRequest() {
+	if s.ImageRequest != 0 && s.ImageRequest != f.statuses[from].GetImageRequest() {
 		f.note().PinImage = true
 	}
-	if s.EraseRequest != f.standings[from].GetEraseRequest() {
+	if s.EraseRequest != f.statuses[from].GetEraseRequest() {
 		f.requestedAt[from] = f.heardAt[from]
 	}
-	if before := f.standings[from]; before != nil { // what a new leader hears first is no progress
+	if before := f.statuses[from]; before != nil { // what a new leader hears first is no progress
 		f.checking = f.checking || f.checkedBytes(s) != f.checkedBytes(before)
 	}
-	f.standings[from] = s
+	f.statuses[from] = s
 	f.takeClocks(from, s)
 	f.review()
 	f.adviseOnSpace(from, s)
@@ -168,15 +168,15 @@ func (f *observations) take(from int, s *control.Standing) {
 }
 
 // ofMajority returns the highest value that a majority of the replicas reach.
-func ofMajority[T cmp.Ordered](f *observations, value func(index int, s *control.Standing) T) (T, bool) {
+func ofMajority[T cmp.Ordered](f *observations, value func(index int, s *control.ReplicaStatus) T) (T, bool) {
 	values := make([]T, 0, grid.MaxReplicas)
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if s != nil {
 			values = append(values, value(i, s))
 		}
 	}
 	slices.Sort(values)
-	if i := len(values) - grid.Majority(len(f.standings)); i >= 0 {
+	if i := len(values) - grid.Majority(len(f.statuses)); i >= 0 {
 		return values[i], true
 	}
 	var none T
@@ -194,7 +194,7 @@ func (f *observations) proposed() { f.news = nil }
 
 // review looks for news.
 func (f *observations) review() {
-	if applied, ok := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Applied }); ok {
+	if applied, ok := ofMajority(f, func(_ int, s *control.ReplicaStatus) uint64 { return s.Applied }); ok {
 		f.majorityApplied = applied
 	}
 	f.reviewStable()
@@ -246,7 +246,7 @@ func (f *observations) review() {
 		if !f.registryOutlasts(own.Move, frozenAt) {
 			continue
 		}
-		shares := func(s *control.Standing) bool {
+		shares := func(s *control.ReplicaStatus) bool {
 			return slices.ContainsFunc(s.Frozen, func(other *control.Frozen) bool { return other.Move == own.Move && other.Digest == own.Digest })
 		}
 		if ok, _ := f.agree(before, task{move: grid.MoveID(own.Move), frozen: true}, nil, shares); ok {
@@ -254,7 +254,7 @@ func (f *observations) review() {
 		}
 	}
 	for _, index := range tasks.Reached {
-		has := func(s *control.Standing) bool { return s.Durable >= index }
+		has := func(s *control.ReplicaStatus) bool { return s.Durable >= index }
 		if index > f.r.node.Stable() || f.chased(has) {
 			break
 		}
@@ -296,8 +296,8 @@ func nextStage(c host.Copy) control.Ready_Stage {
 }
 
 // reached returns a test of whether a replica has got to a stage with a move's copy.
-func reached(move grid.MoveID, stage control.Ready_Stage) func(*control.Standing) bool {
-	return func(s *control.Standing) bool {
+func reached(move grid.MoveID, stage control.Ready_Stage) func(*control.ReplicaStatus) bool {
+	return func(s *control.ReplicaStatus) bool {
 		return slices.Contains([...][]uint64{s.Near, s.Copied, s.Verified, s.Staged}[stage], uint64(move))
 	}
 }
@@ -305,19 +305,19 @@ func reached(move grid.MoveID, stage control.Ready_Stage) func(*control.Standing
 // unverifiable reports whether the replicas whose copy is invalid leave no majority that could verify one.
 func (f *observations) unverifiable(move grid.MoveID) bool {
 	possible := 0
-	for _, s := range f.standings {
+	for _, s := range f.statuses {
 		if !slices.Contains(s.GetInvalid(), uint64(move)) {
 			possible++
 		}
 	}
-	return possible < grid.Majority(len(f.standings))
+	return possible < grid.Majority(len(f.statuses))
 }
 
 // chased reports whether a source is to keep its copy for a replica that is chasing the group. Each copy that
 // such a replica misses costs it a whole new state, during which it would miss the next.
-func (f *observations) chased(has func(*control.Standing) bool) bool {
+func (f *observations) chased(has func(*control.ReplicaStatus) bool) bool {
 	now := f.r.world.Elapsed()
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if s.GetChasing() && !has(s) && !f.r.limits.ChaseSilence.Reached(now-f.heardAt[i]) && !f.r.limits.ChaseGrace.Reached(now-f.chasingSince[i]) {
 			return true
 		}
@@ -339,7 +339,7 @@ func (f *observations) reportCopies() {
 	f.reported = map[grid.MoveID]int64{}
 	movingFrom := map[grid.GroupID]bool{}
 	for _, c := range copies {
-		f.reported[c.Move], _ = ofMajority(f, func(_ int, s *control.Standing) int64 {
+		f.reported[c.Move], _ = ofMajority(f, func(_ int, s *control.ReplicaStatus) int64 {
 			if slices.Contains(s.Copied, uint64(c.Move)) {
 				return c.Bytes
 			}
@@ -348,11 +348,11 @@ func (f *observations) reportCopies() {
 		movingFrom[c.Source] = movingFrom[c.Source] || f.reported[c.Move] != before[c.Move]
 	}
 	// What a leader hears first from a replica is no progress, though it may raise the majority's figure.
-	if heard := len(f.standings) - count(f.standings, nil); heard != f.reportedOn || heard < grid.Majority(len(f.standings)) {
+	if heard := len(f.statuses) - count(f.statuses, nil); heard != f.reportedOn || heard < grid.Majority(len(f.statuses)) {
 		f.reportedOn = heard
 		return
 	}
-	stalled, own := task{}, f.standings[f.r.cfg.Self.Index]
+	stalled, own := task{}, f.statuses[f.r.cfg.Self.Index]
 	for _, c := range copies {
 		next := task{move: c.Move, stage: nextStage(c)}
 		if movingFrom[c.Source] {
@@ -380,7 +380,7 @@ func (f *observations) otherCopier() (follower int, ok bool) {
 	}
 	var able []int
 	hearsAll := true
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if hearsAll = hearsAll && f.r.node.Live(i); s.GetSound() && f.maySucceed(i, reached(f.stalled.move, f.stalled.stage)) {
 			able = append(able, i)
 		}
@@ -392,7 +392,7 @@ func (f *observations) otherCopier() (follower int, ok bool) {
 }
 
 // copyingBytes returns how much a replica has of a copy that it is still fetching.
-func copyingBytes(s *control.Standing, move grid.MoveID) int64 {
+func copyingBytes(s *control.ReplicaStatus, move grid.MoveID) int64 {
 	for _, p := range s.GetCopying() {
 		if p.Move == uint64(move) {
 			return p.Bytes
@@ -414,7 +414,7 @@ func (f *observations) reportChecks() {
 
 // checkedBytes changes while a replica reads copies back or fetches them late. A late copy may never catch up with the
 // writes, so only its first rounds count.
-func (f *observations) checkedBytes(s *control.Standing) int64 {
+func (f *observations) checkedBytes(s *control.ReplicaStatus) int64 {
 	bytes := s.VerifiedBytes
 	for _, c := range f.r.state.tasks.Checks {
 		bytes += min(copyingBytes(s, c.Move), 2*c.Bytes)
@@ -422,34 +422,34 @@ func (f *observations) checkedBytes(s *control.Standing) int64 {
 	return bytes
 }
 
-// audit compares the traces that replicas had at one index, and tells any that is outvoted.
-func (f *observations) audit(from int, s *control.Standing) {
+// audit compares the hashes that replicas had at one index, and tells any that is outvoted.
+func (f *observations) audit(from int, s *control.ReplicaStatus) {
 	if s.Trace == 0 {
 		return
 	}
-	traces := f.traces[s.Applied]
-	if traces == nil {
-		if f.r.limits.KeptAudits.Reached(len(f.traces)) {
-			delete(f.traces, slices.Min(slices.Collect(maps.Keys(f.traces))))
+	hashes := f.hashes[s.Applied]
+	if hashes == nil {
+		if f.r.limits.KeptAudits.Reached(len(f.hashes)) {
+			delete(f.hashes, slices.Min(slices.Collect(maps.Keys(f.hashes))))
 		}
-		traces = make([]uint64, len(f.standings))
-		f.traces[s.Applied] = traces
+		hashes = make([]uint64, len(f.statuses))
+		f.hashes[s.Applied] = hashes
 	}
-	traces[from] = s.Trace
-	for i, own := range traces {
-		outvoted := slices.ContainsFunc(traces, func(other uint64) bool {
-			return own != 0 && other != 0 && other != own && count(traces, other) >= grid.Majority(len(traces))
+	hashes[from] = s.Trace
+	for i, own := range hashes {
+		outvoted := slices.ContainsFunc(hashes, func(other uint64) bool {
+			return own != 0 && other != 0 && other != own && count(hashes, other) >= grid.Majority(len(hashes))
 		})
 		if !outvoted {
 			continue
 		}
-		if traces[i] = 0; i == int(f.r.cfg.Self.Index) {
+		if hashes[i] = 0; i == int(f.r.cfg.Self.Index) {
 			f.r.control.Do(func() { f.r.onDiverged(s.Applied) })
 		} else {
-			f.r.sendStanding(i, &control.Standing{Applied: s.Applied, Diverged: true})
+			f.r.sendStatus(i, &control.ReplicaStatus{Applied: s.Applied, Diverged: true})
 		}
 	}
-	if own := traces[f.r.cfg.Self.Index]; own != 0 && count(traces, own)+count(traces, 0) < len(traces) {
+	if own := hashes[f.r.cfg.Self.Index]; own != 0 && count(hashes, own)+count(hashes, 0) < len(hashes) {
 		f.r.inquire() // if nobody comes to break the tie, that is reported
 	}
 }
@@ -465,10 +465,10 @@ func count[T comparable](values []T, v T) (n int) {
 
 // bestFollower prefers one that has caught up. But a leader with no state gives way to any that has one.
 func (f *observations) bestFollower() (best int, ok bool) {
-	if best, ok = f.furthest((*control.Standing).GetSound); ok || !f.r.state.restoring {
+	if best, ok = f.furthest((*control.ReplicaStatus).GetSound); ok || !f.r.state.restoring {
 		return best, ok
 	}
-	return f.furthest(func(s *control.Standing) bool { return s.GetApplied() > 0 })
+	return f.furthest(func(s *control.ReplicaStatus) bool { return s.GetApplied() > 0 })
 }
 
 // copyHolder returns a follower that has verified a copy which the leader lacks. That one should lead, or the group's
@@ -476,21 +476,21 @@ func (f *observations) bestFollower() (best int, ok bool) {
 func (f *observations) copyHolder() (holder int, ok bool) {
 	for _, c := range f.r.state.tasks.Checks {
 		if verified := reached(c.Move, control.Ready_VERIFIED); c.Lacking {
-			return f.furthest(func(s *control.Standing) bool { return s.GetSound() && verified(s) })
+			return f.furthest(func(s *control.ReplicaStatus) bool { return s.GetSound() && verified(s) })
 		}
 	}
 	return 0, false
 }
 
-func (f *observations) furthest(able func(*control.Standing) bool) (best int, ok bool) {
-	for i, s := range f.standings {
-		if f.maySucceed(i, able) && (!ok || s.Applied > f.standings[best].Applied) {
+func (f *observations) furthest(able func(*control.ReplicaStatus) bool) (best int, ok bool) {
+	for i, s := range f.statuses {
+		if f.maySucceed(i, able) && (!ok || s.Applied > f.statuses[best].Applied) {
 			best, ok = i, true
 		}
 	}
 	return best, ok
 }
 
-func (f *observations) maySucceed(index int, able func(*control.Standing) bool) bool {
-	return index != int(f.r.cfg.Self.Index) && able(f.standings[index]) && f.r.node.Live(index) && !f.slow(index)
+func (f *observations) maySucceed(index int, able func(*control.ReplicaStatus) bool) bool {
+	return index != int(f.r.cfg.Self.Index) && able(f.statuses[index]) && f.r.node.Live(index) && !f.slow(index)
 }

@@ -48,18 +48,18 @@ func (c *streamSender) doubtSelf(k *link) {
 		d.follower = (d.follower + 1) % c.r.cfg.Replicas
 	}
 	if d.follower != int(c.r.cfg.Self.Index) {
-		c.r.sendStanding(d.follower, &control.Standing{Reach: new(uint32(k.group))})
+		c.r.sendStatus(d.follower, &control.ReplicaStatus{Reach: new(uint32(k.group))})
 	}
 }
 
-func (r *Replica) heardAsFollower(group grid.GroupID, how *control.Standing) {
+func (r *Replica) heardAsFollower(group grid.GroupID, how *control.ReplicaStatus) {
 	if r.leader == nil && r.known.Known && group != r.cfg.Self.Group && group <= grid.Registry {
 		how.Reach = new(uint32(group))
-		r.sendStanding(int(r.known.Index), how)
+		r.sendStatus(int(r.known.Index), how)
 	}
 }
 
-func (r *Replica) onReach(from int, group grid.GroupID, how *control.Standing) {
+func (r *Replica) onReach(from int, group grid.GroupID, how *control.ReplicaStatus) {
 	l, now := r.leader, r.world.Elapsed()
 	if l == nil {
 		if r.known.Known && from == int(r.known.Index) {
@@ -69,7 +69,7 @@ func (r *Replica) onReach(from int, group grid.GroupID, how *control.Standing) {
 		}
 		return
 	}
-	if !l.streamSender.begun || group == r.cfg.Self.Group || !l.observations.standings[from].GetSound() {
+	if !l.streamSender.begun || group == r.cfg.Self.Group || !l.observations.statuses[from].GetSound() {
 		return
 	}
 	k := l.streamSender.link(group)

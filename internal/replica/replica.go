@@ -2,7 +2,7 @@
 //
 // It is written against a world.World, as functions that run on lanes:
 //
-//	control   consensus; for a leader, batching inputs (leader.go, observations.go) and carrying streams (streamsender.go)
+//	control   consensus; for a leader, batching inputs (inputs.go, proposer.go) and carrying streams (streamsender.go)
 //	log       flushes of the Raft log
 //	machine   applying entries (applier.go)
 //	and, in the background, checkpoints, compiling, and both directions of package transfer.
@@ -50,7 +50,7 @@ type Replica struct {
 	stop     sync.Once
 	stopped  atomic.Bool
 	health   atomic.Pointer[control.Health]
-	traces   recentTraces
+	hashes   recentHashes
 	stable   stableIndex
 
 	// These belong to the control lane.
@@ -64,16 +64,13 @@ type Replica struct {
 	relievedAt [grid.MaxReplicas]time.Duration // when it last asked each to lead, for being slow or for lack of links to disks with space
 	steady     followerClock
 	wall       *world.WallClock
-	stoodAt    time.Duration // when it last told the leader its standing
+	statusAt   time.Duration // when it last told the leader its status
 	preparing  bool
 	disk       diskState
 	probes     diskProbes
 	delays     delays
-	lastRepair string
-	restoredAt time.Duration
-	chasing    bool // it has had to be restored twice running, and hasn't caught up since
+	recovery   recovery
 	leaving    bool
-	reranFrom  uint64 // what was verified at its last rerun
 	lastAtTick uint64 // the log's last index
 	ticks      int
 
@@ -90,25 +87,25 @@ type state struct {
 	restoring  bool
 	since      uint64 // the index of the state that was last fetched from a peer
 	feeder
-	applied    uint64 // the last entry that is both run and committed
-	appliedAt  time.Duration
-	wallOffset time.Duration // the group's wall time less its steady time, as of that entry
-	trace      uint64
-	checkpoint uint64
-	halted     *halted     // nil unless it has stopped for the next build
-	awaited    grid.MoveID // the move whose copy the next entry is waiting for, or 0
-	unread     uint64      // see progress
-	tasks      host.Tasks
-	tasksAt    time.Duration // when they changed
-	modules    moduleReport
-	copies     []transfer.Status
-	inquiry    inquiry
-	agreement  witnessing
-	unstable   uint64 // an index that was verified by unstableAt: see fetchIfLogIsKept
-	unstableAt time.Duration
-	doneAt     map[task]time.Duration // see noteDone
+	applied      uint64 // the last entry that is both run and committed
+	appliedAt    time.Duration
+	wallOffset   time.Duration // the group's wall time less its steady time, as of that entry
+	hash         uint64
+	checkpoint   uint64
+	halted       *halted     // nil unless it has stopped for the next build
+	awaited      grid.MoveID // the move whose copy the next entry is waiting for, or 0
+	unread       uint64      // see progress
+	tasks        host.Tasks
+	tasksAt      time.Duration // when they changed
+	modules      moduleReport
+	copies       []transfer.Status
+	inquiry      inquiry
+	verification verification
+	unstable     uint64 // an index that was verified by unstableAt: see fetchIfLogIsKept
+	unstableAt   time.Duration
+	doneAt       map[task]time.Duration // see noteDone
 
-	imageRequest uint64 // see control.Standing
+	imageRequest uint64 // see control.ReplicaStatus
 	erased       bool   // it is restoring, but waits for disk space before it fetches anything
 }
 
@@ -130,10 +127,10 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	cfg.Limits = cfg.Limits.OrDefault()
 	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: &heldLane{lane: w.NewLane("control", world.Brief)}}
 	r.task = w.NewLane("chore", world.Background)
-	r.traces.ring, r.traces.kept = make([]uint64, r.limits.KeptTraces.Get()), &r.limits.KeptTraces
+	r.hashes.ring, r.hashes.kept = make([]uint64, r.limits.KeptHashes.Get()), &r.limits.KeptHashes
 	r.build, r.switchover = cfg.build(), switchover{r: r, agent: cfg.Upgrade}
 	r.delays = delays{world: w, self: cfg.Self, replicas: cfg.Replicas, window: &r.limits.DelayWindow}
-	r.gateways = map[uint16]gateway{}
+	r.gateways, r.recovery = map[uint16]gateway{}, recovery{r: r}
 	r.steady.world, r.wall = w, world.NewWallClock(w, &cfg.Limits.Clock)
 	if err := r.openState(); err != nil {
 		return nil, err
@@ -153,7 +150,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: r.pull,
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes, Strain: r.server.Strain, Verifier: r.verifier,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Cached: r.provideMemory,
-		NeedImage: r.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event,
+		NeedImage: r.recovery.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event,
 		Refused: func(peer int, alone bool, why error) {
 			if alone {
 				cfg.Log.Error("a peer's state is wrong, and another's will be fetched", "peer", peer, "error", why)
@@ -234,13 +231,13 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 	}
 	switch l := r.leader; {
 	case kind == grid.FrameConsensus && fromPeer:
-		if r.node.Receive(int(from.Index), content); r.state.agreement.uncounted {
-			r.countWitnesses()
+		if r.node.Receive(int(from.Index), content); r.state.verification.uncounted {
+			r.countHashes()
 		}
-	case kind == grid.FrameStanding && fromPeer:
-		r.onStanding(int(from.Index), content)
-	case kind == grid.FrameTrace && fromPeer:
-		r.onTrace(from.Index, content)
+	case kind == grid.FrameStatus && fromPeer:
+		r.onStatus(int(from.Index), content)
+	case kind == grid.FrameHash && fromPeer:
+		r.onHashFrame(from.Index, content)
 	case kind == grid.FrameAsk:
 		r.onAsk(from, content)
 	case kind == grid.FrameLeader:
@@ -248,11 +245,11 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 			l.streamSender.onHint(from.NodeID, content)
 		}
 		if hint, err := grid.DecodeLeadership(content); err == nil && hint.Known {
-			r.heardAsFollower(from.Group, &control.Standing{Answered: true, NotByLeader: hint.Index != from.Index})
+			r.heardAsFollower(from.Group, &control.ReplicaStatus{Answered: true, NotByLeader: hint.Index != from.Index})
 		}
 	case kind == grid.FrameProbe || l == nil:
 		r.tellLeadership(from)
-		r.heardAsFollower(from.Group, &control.Standing{})
+		r.heardAsFollower(from.Group, &control.ReplicaStatus{})
 	case kind == grid.FrameSlices && !fromPeer:
 		l.streamSender.onSlices(from.NodeID, content)
 	case kind == grid.FrameCalls && fromGateway:
@@ -284,7 +281,7 @@ func (r *Replica) settle() {
 	r.followLeadership()
 	r.switchover.review()
 	r.feed()
-	if r.leader != nil && r.leader.propose() {
+	if r.leader != nil && r.leader.proposer.propose() {
 		r.node.Drive()
 		r.feed()
 	}
@@ -320,7 +317,7 @@ func (r *Replica) followLeadership() {
 	if r.node.Leading() {
 		r.takeOffice()
 	}
-	r.stand()
+	r.sendOwnStatus()
 	r.publishHealth()
 }
 
@@ -331,52 +328,10 @@ func (r *Replica) takeOffice() {
 	r.announceToGateways()
 }
 
-// restore drops this replica's state, and fetches a peer's as of an index or later. The log goes on. The state must
-// be faulty, or older than the stable index: see consensus/stable.go.
-func (r *Replica) restore(atLeast uint64, why string) {
-	atLeast = max(atLeast, r.cfg.Upgrade.View().Since)
-	r.cfg.Log.Warn("rebuilding the state from a peer", "why", why, "index", atLeast)
-	r.cfg.Event("catch-up begun")
-	r.lastRepair = why
-	r.chasing = r.restoredAt != 0 && !r.limits.ChaseWindow.Reached(r.world.Elapsed()-r.restoredAt)
-	// An older state would leave more of the log to replay, with more moves whose copies are gone. But one
-	// that is half fetched is worth finishing. No peer need have a verified state beyond the stable index.
-	fresh := max(atLeast, r.node.Stable())
-	base, _ := r.log.Base()
-	missed := transfer.Wait{Move: r.state.awaited, Index: max(r.state.applied, base)}
-	r.leaveState()
-	r.reopenState("catch-up done", func(done func()) {
-		r.puller.Restore(atLeast, fresh, missed, func() {
-			r.discardDamaged()
-			done()
-		})
-	})
-}
-
-// reopenState stops the machine while the store is changed beneath it: see applier.reopen.
-func (r *Replica) reopenState(event string, change func(done func())) {
-	generation := r.state.generation + 1
-	r.state.agreement.refuseHeld(func(time.Duration) bool { return true })
-	r.state = state{generation: generation, restoring: true}
-	r.server.Confirm(0)
-	r.applier.lane.Do(func() { r.applier.reopen(generation, event, change) })
-}
-
 // needCheckpoint is for another replica, or an export. It may be called from any lane.
 func (r *Replica) needCheckpoint(index uint64) {
 	r.applier.askForCheckpoint(index)
-	r.control.Do(func() { r.state.agreement.needed = max(r.state.agreement.needed, index) })
-}
-
-// needImage asks the leader to have the followers pin an image, or stops asking. It may be called from any lane.
-func (r *Replica) needImage(needed bool) {
-	r.control.Do(func() {
-		if r.state.imageRequest = 0; needed {
-			r.state.imageRequest = r.world.Random() | 1
-			r.stand()
-			r.settle()
-		}
-	})
+	r.control.Do(func() { r.state.verification.needed = max(r.state.verification.needed, index) })
 }
 
 // onProgress takes the machine lane's report.
@@ -386,7 +341,7 @@ func (r *Replica) onProgress(p progress) {
 		return
 	}
 	if s.restoring {
-		s.restoring, s.since, r.restoredAt = false, p.index, r.world.Elapsed()
+		s.restoring, s.since = false, p.index
 		s.fed, s.committed = p.index, p.index
 	}
 	news := p.tasks != nil || s.awaited != p.awaited || s.checkpoint != p.checkpoint || s.unread != p.unread
@@ -400,28 +355,25 @@ func (r *Replica) onProgress(p progress) {
 	}
 	if r.leader != nil && p.leader == r.leader {
 		r.leader.onOutput(p.index, p.output)
-		r.leader.budget.busy = p.busy
-		r.leader.replayCost += p.replay
-		r.leader.storeBehind = p.storeBehind
-		r.leader.overtime = append(r.leader.overtime, p.overtime...)
+		r.leader.proposer.onProgress(&p)
 	}
 	if p.index > s.executed || len(s.results) == 0 {
 		s.results = append(s.results, p.result)
 	}
 	if p.index > s.executed {
 		s.executed = p.index
-		r.tellHash(p.mark)
+		r.tellHash(p.entryHash)
 	}
 	if r.takeResults(); news {
-		r.stand()
+		r.sendOwnStatus()
 	}
 	r.settle()
 }
 
 // setEager hurries the followers while they are awaited. A busy group's are never far behind, and hurrying them would
-// double its packets in mid-move, so there it takes a frozen service that waits for them, or witnesses that are late.
+// double its packets in mid-move, so there it takes a frozen service that waits for them, or hashes that are late.
 func (r *Replica) setEager(awaited bool) {
-	r.node.SetEager(r.cfg.Self.Group == grid.Registry || awaited && !r.node.Busy() || len(r.state.tasks.Frozen) > 0 || r.state.agreement.stalled() || r.leader != nil && r.leader.halted)
+	r.node.SetEager(r.cfg.Self.Group == grid.Registry || awaited && !r.node.Busy() || len(r.state.tasks.Frozen) > 0 || r.state.verification.stalled() || r.leader != nil && r.leader.proposer.halted)
 }
 
 // entersTerm reports whether the machine has just applied its first entry of the present term.
@@ -441,7 +393,7 @@ func (r *Replica) noteFitness() {
 	}
 	r.node.SetState(applied, r.fit())
 	if r.node.Trusted() && r.fit() && r.state.applied+r.limits.FeedEntries.Get() >= r.node.Commit() {
-		r.chasing = false
+		r.recovery.chasing = false
 	}
 	if before || !r.node.Trusted() {
 		return
@@ -449,7 +401,7 @@ func (r *Replica) noteFitness() {
 	r.cfg.Log.Info("caught up", "index", r.state.applied)
 	r.space.Release()
 	r.task.Do(func() { r.discardDamaged(); r.discardUnreadable() })
-	r.stand()
+	r.sendOwnStatus()
 	r.publishHealth()
 }
 
@@ -466,7 +418,7 @@ func (r *Replica) tick() {
 	r.noteFitness()
 	awaited := len(r.state.tasks.Reached)+len(r.state.tasks.Checks) > 0 || r.world.Elapsed()-r.state.tasksAt < r.tickInterval()
 	r.tickGateways()
-	r.seekWitnesses()
+	r.seekHashes()
 	r.limitWaitForCommit()
 	r.fetchIfLogIsKept()
 	r.setEager(awaited)
@@ -475,10 +427,10 @@ func (r *Replica) tick() {
 	if r.leader != nil {
 		r.leader.tick()
 	}
-	if r.standingInterval().Reached(r.world.Elapsed() - r.stoodAt) {
-		r.stand()
+	if r.statusInterval().Reached(r.world.Elapsed() - r.statusAt) {
+		r.sendOwnStatus()
 	}
-	r.askWitnesses()
+	r.askPeers()
 	r.probes.tick()
 	if !r.limits.IdleBytes.Exceeded(r.log.Bytes(r.lastAtTick)) {
 		r.space.Idle()

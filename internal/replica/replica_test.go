@@ -94,14 +94,14 @@ func FuzzSlices(f *testing.F) {
 	fuzzFrames(f, grid.FrameSlices, 1, wire.Bytes(wire.Bytes(header(0, 0, 1), slice), slice), wire.Bytes(header(9, 5, 7), slice))
 }
 
-func FuzzStanding(f *testing.F) {
-	fuzzFrames(f, grid.FrameStanding, 0,
-		control.Append(nil, &control.Standing{Applied: 2, Trace: 7, Sound: true, Clock: -1, Copied: []uint64{1}, Copying: []*control.Progress{{}}}),
-		control.Append(nil, &control.Standing{Applied: 2, Diverged: true}))
+func FuzzStatus(f *testing.F) {
+	fuzzFrames(f, grid.FrameStatus, 0,
+		control.Append(nil, &control.ReplicaStatus{Applied: 2, Trace: 7, Sound: true, Clock: -1, Copied: []uint64{1}, Copying: []*control.Progress{{}}}),
+		control.Append(nil, &control.ReplicaStatus{Applied: 2, Diverged: true}))
 }
 
 func FuzzTraces(f *testing.F) {
-	fuzzFrames(f, grid.FrameTrace, 0, traceFrame{asks: true, index: 2}.frame()[1:], traceFrame{hasState: true, index: 2, trace: 7}.frame()[1:])
+	fuzzFrames(f, grid.FrameHash, 0, hashFrame{asks: true, index: 2}.frame()[1:], hashFrame{hasState: true, index: 2, hash: 7}.frame()[1:])
 }
 
 func FuzzQuestions(f *testing.F) {

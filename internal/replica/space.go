@@ -142,10 +142,10 @@ func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
 	}
 	// The log's last entries are freed only once another follows them, and a group that refuses slices may have no other cause for one.
 	if base, _ := r.log.Base(); r.leader != nil && r.leader.streamSender.refusing() && r.state.checkpoint == r.log.Last() && r.log.Bytes(base) > usage.Batch() {
-		r.leader.wake = 0
+		r.leader.proposer.wake = 0
 	}
 	if differs(r.disk.credit, r.disk.reported) {
-		r.stand()
+		r.sendOwnStatus()
 	}
 	r.settle()
 }
@@ -187,13 +187,13 @@ func (r *Replica) logBacklog() int64 {
 }
 
 // awaitedBacklog is logBacklog, less what only a further entry can free. An index is stable only once a later entry says that it is
-// verified, so that entry must not wait for it. Likewise a laggard's checkpoint may have no witnesses but the next entries, since
-// peers forget their traces. It takes those only as fast as it applies them.
+// verified, so that entry must not wait for it. Likewise a laggard's checkpoint may be verified only by the next entries, since
+// peers forget their hashes. It takes those only as fast as it applies them.
 func (r *Replica) awaitedBacklog() int64 {
-	if g := &r.state.agreement; g.cut != 0 && g.stalled() && r.leader == nil && r.log.Last() <= r.state.applied {
+	if g := &r.state.verification; g.cut != 0 && g.stalled() && r.leader == nil && r.log.Last() <= r.state.applied {
 		return 0
 	}
-	if r.state.erased || r.state.restoring || r.node.Stable() < r.state.agreement.logged {
+	if r.state.erased || r.state.restoring || r.node.Stable() < r.state.verification.logged {
 		return r.logBacklog()
 	}
 	return r.log.Bytes(r.state.checkpoint) - r.log.Bytes(r.node.Commit())

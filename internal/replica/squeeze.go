@@ -71,7 +71,7 @@ func (r *Replica) tellSqueeze() *control.Squeeze {
 // second. A catch-up that would need the log to all but stop gets no help: its disk is too small.
 func (f *observations) logRate() (slowest float64) {
 	r := f.r
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if q := s.GetSqueeze(); q != nil && !r.limits.SpaceTimeout.Reached(r.world.Elapsed()-f.heardAt[i]) {
 			rate := float64(q.RoomBytes+r.keptLogBytes()) / 2 / (q.Seconds + 1)
 			if rate >= float64(r.space.Usage().Batch()/slowestLogShare) && (slowest == 0 || rate < slowest) {

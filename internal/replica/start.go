@@ -56,9 +56,9 @@ func (r *Replica) start(index uint64) (err error) {
 	r.publishHealth()
 	r.control.Do(func() {
 		if _, unfinished := r.store.Restoring(); index == 0 && unfinished {
-			r.restore(machine.FirstIndex, "a catch-up was interrupted")
+			r.recovery.restore(machine.FirstIndex, "a catch-up was interrupted")
 		} else if index == 0 {
-			r.restore(machine.FirstIndex, missedSwitch)
+			r.recovery.restore(machine.FirstIndex, missedSwitch)
 		}
 		r.tick()
 	})

@@ -276,7 +276,7 @@ func (c *streamSender) onSlices(from grid.NodeID, content []byte) {
 	c.takeSlices(k, h, &r)
 	c.takeAhead(k, h.Ahead)
 	// A poll is answered with a request if there is any room, so that busier links can't starve this one.
-	switch full := c.r.limits.MaxQueuedBytes.Reached(c.l.queuedBytes); {
+	switch full := c.r.limits.MaxQueuedBytes.Reached(c.l.queue.bytes); {
 	case k.missed && c.mayTake(k) && c.l.caughtUp() && (c.l.hasSpareRoom() || h.Poll && !full):
 		c.askAgain(k)
 	case h.Poll || repeated || newLeader:
@@ -318,7 +318,7 @@ func (c *streamSender) takeSlices(k *link, h stream.Header, r *wire.Reader) {
 			k.queued, k.missed, k.untold = number, false, k.untold+len(data)
 			c.r.disk.taken[0] += int64(len(data))
 			c.recordSlices(timeline.Received, k, number)
-			c.l.urgent = c.l.urgent || h.Urgent
+			c.l.proposer.urgent = c.l.proposer.urgent || h.Urgent
 		default:
 			c.r.cfg.Event("no room for a slice")
 			k.missed, c.missing = true, true

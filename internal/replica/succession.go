@@ -56,7 +56,7 @@ func (l *leader) fasterSuccessor() (successor int, ok bool) {
 
 	// A slow network shows in the commits. Its own measure would keep the pings going for ever.
 	mostToGain, _ := in.Own.Excess(handover.Delay{handover.Network: in.Own[handover.Network], handover.Apply: s.bestQueue.Mean(window).Total()})
-	if r.limits.SlowBy.Reached(mostToGain) || r.limits.SlowBy.Reached(l.pacer.Waited(now)) {
+	if r.limits.SlowBy.Reached(mostToGain) || r.limits.SlowBy.Reached(l.proposer.pacer.Waited(now)) {
 		s.troubledAt = now
 	}
 	if r.delays.fresh(s.troubledAt) {
@@ -76,15 +76,15 @@ func (l *leader) fasterSuccessor() (successor int, ok bool) {
 
 // predecessorsDelay also takes over that replica's backoff, when it first hears of it.
 func (l *leader) predecessorsDelay() handover.Delay {
-	s, standings := &l.succession, l.observations.standings
+	s, statuses := &l.succession, l.observations.statuses
 	if s.predecessor == nil {
-		i := slices.IndexFunc(standings, func(s *control.Standing) bool { return s.GetBackoff() > 0 })
+		i := slices.IndexFunc(statuses, func(s *control.ReplicaStatus) bool { return s.GetBackoff() > 0 })
 		if i < 0 {
 			return handover.Delay{}
 		}
-		s.predecessor, s.controller.Backoff = &i, int(standings[i].Backoff)
+		s.predecessor, s.controller.Backoff = &i, int(statuses[i].Backoff)
 	}
-	return delayOf(standings[*s.predecessor].Delay)
+	return delayOf(statuses[*s.predecessor].Delay)
 }
 
 // measureQueues takes calls to have waited for as long as the leader has been busy. A follower that has finished the same
@@ -98,7 +98,7 @@ func (l *leader) measureQueues() {
 			s.idleAt[i], overtaken = now, applying
 		}
 	}
-	if !applying && !l.backlogged {
+	if !applying && !l.proposer.backlogged {
 		s.idleAt[self] = now
 	}
 	// A queue that moves counts for one window at most, and one that doesn't for all of its wait.
@@ -119,7 +119,7 @@ func (l *leader) measureQueues() {
 }
 
 func (l *leader) appliedBy(index int) uint64 {
-	return max(l.r.state.agreement.peers[index].executed(), l.observations.standings[index].GetApplied())
+	return max(l.r.state.verification.peers[index].executed(), l.observations.statuses[index].GetApplied())
 }
 
 // candidates returns the followers that could lead at once, and reach a majority. Those that have applied most come first.
@@ -143,7 +143,7 @@ func (l *leader) candidates(ownQueue time.Duration) (followers []handover.Follow
 }
 
 // keepsUp reports whether a replica could serve at once if it were to lead, and would not hand back for lack of a copy.
-func (f *observations) keepsUp(s *control.Standing) bool {
+func (f *observations) keepsUp(s *control.ReplicaStatus) bool {
 	for _, c := range f.r.state.tasks.Checks {
 		if c.Verified && !slices.Contains(s.GetVerified(), uint64(c.Move)) {
 			return false
@@ -159,11 +159,11 @@ func (l *leader) findSlowReplicas() {
 	var usual handover.Delay
 	known := false
 	for _, c := range []handover.Cause{handover.CPU, handover.Disk} {
-		usual[c], known = ofMajority(f, func(_ int, s *control.Standing) time.Duration { return -delayOf(s.Delay)[c] })
+		usual[c], known = ofMajority(f, func(_ int, s *control.ReplicaStatus) time.Duration { return -delayOf(s.Delay)[c] })
 		usual[c] = -usual[c]
 	}
-	for i, standing := range f.standings {
-		own, slow := delayOf(standing.GetDelay()), &l.succession.slow[i]
+	for i, status := range f.statuses {
+		own, slow := delayOf(status.GetDelay()), &l.succession.slow[i]
 		if excess, cause := own.Excess(usual); known && l.r.limits.SlowBy.Reached(excess/2) {
 			*slow = slowness{cmp.Or(slow.since, l.r.world.Elapsed()), cause, own[cause]}
 		} else {

@@ -16,7 +16,7 @@ import (
 //  4. When a majority has that checkpoint, it lets its node start the next build.
 //
 // Its peers may have left by then. The halt that they publish says all that they would have: that the entry is committed, and
-// its trace. So a replica whose log has the entry finishes alone. Any other leaves too, and the next build fetches it a state.
+// its hash. So a replica whose log has the entry finishes alone. Any other leaves too, and the next build fetches it a state.
 type switchover struct {
 	r     *Replica
 	agent *upgrade.Agent
@@ -30,7 +30,7 @@ type switchover struct {
 
 // A halted state has applied a halt entry.
 type halted struct {
-	mark
+	entryHash
 	committedBy uint64 // a term
 	order       *upgrade.Order
 }
@@ -39,7 +39,7 @@ func haltOf(m *machine.Machine) *halted {
 	if m == nil || m.Halted() == nil {
 		return nil
 	}
-	return &halted{mark{m.Index(), m.Trace()}, m.Term, m.Halted()}
+	return &halted{entryHash{m.Index(), m.Trace()}, m.Term, m.Halted()}
 }
 
 // review takes the steps that have become possible.
@@ -55,7 +55,7 @@ func (w *switchover) review() {
 	w.turnTo(v.Order.Id)
 	w.prepare()
 	if v.Halt != nil && !r.state.restoring {
-		r.learn(mark{v.Halt.Index, v.Halt.Hash})
+		r.learn(entryHash{v.Halt.Index, v.Halt.Hash})
 		r.release()
 	}
 	h := r.state.halted
@@ -63,7 +63,7 @@ func (w *switchover) review() {
 		w.report(upgrade.Stage_LOGGED, nil)
 	}
 	if h != nil && r.state.checkpoint == h.index && w.reported < upgrade.Stage_STOPPED {
-		w.report(upgrade.Stage_STOPPED, &upgrade.Halt{Index: h.index, Term: r.committedTerm(h.index), Hash: h.trace, CommittedBy: h.committedBy})
+		w.report(upgrade.Stage_STOPPED, &upgrade.Halt{Index: h.index, Term: r.committedTerm(h.index), Hash: h.hash, CommittedBy: h.committedBy})
 	}
 	if !w.released && v.Halt.Final(r.cfg.Replicas) && w.mayLeave(v) {
 		w.released = true
@@ -89,7 +89,7 @@ func (w *switchover) report(stage upgrade.Stage, halt *upgrade.Halt) {
 func (w *switchover) arrive(halt uint64) {
 	r := w.r
 	switch {
-	case r.state.checkpoint > halt || r.disk.starved && r.state.agreement.verified.index > halt:
+	case r.state.checkpoint > halt || r.disk.starved && r.state.verification.verified.index > halt:
 		w.report(upgrade.Stage_SERVING, nil)
 	case r.state.applied > halt:
 		r.applier.needCheckpoint(halt + 1) // which asks the peers to verify it, if no entry comes that says so
@@ -170,7 +170,7 @@ func (w *switchover) onHalted(h *halted) {
 	if r.state.halted = h; w.agent != nil {
 		w.agent.Follow(h.order)
 	}
-	r.tellPeers(traceFrame{hasState: true, index: h.index, trace: h.trace, durable: r.durable()}) // no later entry will say that it is verified
+	r.tellPeers(hashFrame{hasState: true, index: h.index, hash: h.hash, durable: r.durable()}) // no later entry will say that it is verified
 }
 
 // noteRollout follows each entry, and the opening of a state, on the machine lane.

@@ -24,11 +24,11 @@ import (
 
 // A result is what the control lane keeps of an entry that has been run.
 type result struct {
-	mark
+	entryHash
 	now        grid.Time
 	wallOffset time.Duration
-	verified   mark   // the last that the log or the disk has said so of
-	logged     uint64 // the last index that the log has
+	verified   entryHash // the last that the log or the disk has said so of
+	logged     uint64    // the last index that the log has
 }
 
 // A feeder follows the entries that the control lane has given to the machine lane, until they are committed and run.
@@ -63,7 +63,7 @@ func (r *Replica) feed() {
 	}
 	if term, _ := r.log.Term(s.fed); s.fed > s.committed && term != s.fedTerm {
 		r.cfg.Event("rolled back")
-		r.replayFromCheckpoint("a new leader has replaced an entry that it had run", rerun{})
+		r.recovery.replayFromCheckpoint("a new leader has replaced an entry that it had run", rerun{})
 		return
 	}
 	commit, term := r.switchover.committed()
@@ -80,7 +80,7 @@ func (r *Replica) feed() {
 		return
 	}
 	if r.missedCopy() {
-		r.restore(s.applied+1, "it had missed the copy of a service that has moved in")
+		r.recovery.restore(s.applied+1, "it had missed the copy of a service that has moved in")
 		return
 	}
 	if r.disk.starvedLong && r.spaceAdvice().GetFallBehind() {
@@ -135,14 +135,14 @@ func (r *Replica) takeResults() {
 	s.results = slices.Delete(s.results, 0, n)
 	r.cfg.Observer.Committed(s.applied)
 	r.noteFitness()
-	if r.countWitnesses(); news {
-		r.stand()
+	if r.countHashes(); news {
+		r.sendOwnStatus()
 	}
 }
 
 // onApplied reports whether the leader should hear of the entry.
 func (r *Replica) onApplied(e result) (news bool) {
-	s, g := &r.state, &r.state.agreement
+	s, g := &r.state, &r.state.verification
 	term, _ := r.log.Term(e.index)
 	r.steady.follow(e.now, term)
 	news = r.audited(e.index) || r.entersTerm(e.index)
@@ -152,14 +152,14 @@ func (r *Replica) onApplied(e result) (news bool) {
 	if e.index != s.applied {
 		s.appliedAt = r.world.Elapsed()
 	}
-	s.applied, s.trace, s.wallOffset, g.logged = e.index, e.trace, e.wallOffset, max(g.logged, e.logged)
+	s.applied, s.hash, s.wallOffset, g.logged = e.index, e.hash, e.wallOffset, max(g.logged, e.logged)
 	g.advance(e.verified)
 	return news
 }
 
 // tellHash gives the leader the hash of the state after an entry that has just been run.
-func (r *Replica) tellHash(m mark) {
-	h := consensus.StateHash{Index: m.index, Hash: m.trace}
+func (r *Replica) tellHash(m entryHash) {
+	h := consensus.StateHash{Index: m.index, Hash: m.hash}
 	if m.index > r.state.committed {
 		h.Term, _ = r.log.Term(m.index)
 	}
@@ -182,14 +182,14 @@ func (r *Replica) limitWaitForCommit() {
 		s.waitedTicks = 0
 	}
 	waited := time.Duration(s.waitedTicks) * r.tickInterval()
-	if !r.limits.WitnessTimeout.Reached(waited) {
+	if !r.limits.HashTimeout.Reached(waited) {
 		return
 	}
-	if s.checkpoint < s.agreement.needed {
+	if s.checkpoint < s.verification.needed {
 		r.inquire()
 	}
-	if s.checkpoint < min(s.agreement.needed, r.urgentlyNeeded()) || r.cfg.Limits.Consensus.SlowCommit.Reached(waited) {
-		r.rerun("its state is needed, and the last entry that it has run is not being committed")
+	if s.checkpoint < min(s.verification.needed, r.urgentlyNeeded()) || r.cfg.Limits.Consensus.SlowCommit.Reached(waited) {
+		r.recovery.rerun("its state is needed, and the last entry that it has run is not being committed")
 		r.state.cautiousUpTo = r.log.Last()
 	}
 }

@@ -37,7 +37,7 @@ func (l *leader) recordProgress(last, commit uint64) {
 		l.times.committed = commit
 		l.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Committed, Entry: commit})
 	}
-	l.times.wait.Set(l.r.cfg.Timeline, l.obstacle(last, commit))
+	l.times.wait.Set(l.r.cfg.Timeline, l.proposer.obstacle(last, commit))
 }
 
 // recordProduced notes that an entry has added the last few slices of a link.

@@ -60,16 +60,16 @@ func (m clockMedians) middle(kept time.Duration) time.Duration {
 
 func (w *wallEstimate) noteLogged(offset time.Duration) { w.logged, w.kept = offset, offset }
 
-// takeClocks takes the times in a replica's standing, which has just come.
-func (f *observations) takeClocks(from int, s *control.Standing) {
+// takeClocks takes the times in a replica's status, which has just come.
+func (f *observations) takeClocks(from int, s *control.ReplicaStatus) {
 	f.steady.take(s)
 	w := &f.wall
 	if w.logged == 0 && s.WallOffset != 0 && s.Applied >= w.keptIndex {
 		w.kept, w.keptIndex = time.Duration(s.WallOffset), s.Applied
 	}
 	w.readings[from] = time.Duration(s.Clock) - f.heardAt[from]
-	// That is early by however long the standing was on its way. The replica's steady time lags the leader's, so the difference of its
-	// two clocks is late, but by no delay of this standing's. The reading is the time between the two that is nearest to the kept one.
+	// That is early by however long the status was on its way. The replica's steady time lags the leader's, so the difference of its
+	// two clocks is late, but by no delay of this status's. The reading is the time between the two that is nearest to the kept one.
 	if w.kept != 0 && s.SteadyTime != 0 {
 		w.readings[from] = max(w.readings[from], min(w.kept, time.Duration(s.Clock-s.SteadyTime))+f.steady.offset)
 	}
@@ -80,12 +80,12 @@ func (f *observations) takeClocks(from int, s *control.Standing) {
 func (f *observations) readClocks() {
 	w, now, life := &f.wall, f.r.world.Elapsed(), &f.r.cfg.Limits.Clock.ReadingTTL
 	var replicas, gateways []time.Duration
-	for i, s := range f.standings {
+	for i, s := range f.statuses {
 		if s != nil && !life.Exceeded(now-f.heardAt[i]) {
 			replicas = append(replicas, w.readings[i])
 		}
 	}
-	if len(replicas) < grid.Majority(len(f.standings)) {
+	if len(replicas) < grid.Majority(len(f.statuses)) {
 		return
 	}
 	allGateways := 0
@@ -97,7 +97,7 @@ func (f *observations) readClocks() {
 		return append(readings, slices.Repeat([]time.Duration{w.kept + f.steady.offset}, n-len(readings))...)
 	}
 	w.heard, w.known, w.hearsGateways = mediansOf(replicas, gateways), true, len(gateways) > 0
-	w.all = mediansOf(padded(replicas, len(f.standings)), padded(gateways, allGateways))
+	w.all = mediansOf(padded(replicas, len(f.statuses)), padded(gateways, allGateways))
 }
 
 // median returns the earlier of two middle values, which does less harm.

@@ -15,7 +15,7 @@ func (l *leader) preferredSuccessor() (successor int, ok bool) {
 	}
 	for i := range r.cfg.Replicas {
 		i = (i + int(r.cfg.Self.Group)) % r.cfg.Replicas // which spreads the leaders over that zone's hosts
-		if f.maySucceed(i, func(s *control.Standing) bool { return s.GetPreferred() && f.keepsUp(s) }) {
+		if f.maySucceed(i, func(s *control.ReplicaStatus) bool { return s.GetPreferred() && f.keepsUp(s) }) {
 			return i, true
 		}
 	}

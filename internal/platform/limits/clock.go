@@ -14,6 +14,6 @@ type Clock struct {
 	// WallPrecision is how far the wall time in the log may be from the leader's before the next entry corrects it.
 	WallPrecision Duration `default:"1ms" draw:"1us..100ms"`
 	// ReadingTTL is how long a leader counts another node's reading of its clock, since a dead node can't correct
-	// one. It must outlast Replica.StandingInterval, and should outlast Router.SurveyEvery.
+	// one. It must outlast Replica.StatusInterval, and should outlast Router.SurveyEvery.
 	ReadingTTL Duration `default:"3s" draw:"1500ms.."`
 }

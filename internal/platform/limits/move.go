@@ -73,7 +73,7 @@ type Transfer struct {
 	// RetryInterval is the time before a fetch that was refused is tried again.
 	RetryInterval Duration `default:"10ms" draw:"1ms.."`
 	// CheckpointTimeout is how long one replica is given to write the checkpoint that a page needs.
-	// It doubles as they all fail, and must then outlast Replica.WitnessTimeout, which may hold a state back.
+	// It doubles as they all fail, and must then outlast Replica.HashTimeout, which may hold a state back.
 	CheckpointTimeout Duration `default:"3s" draw:"1500ms.."`
 	// SharedImageTimeout is how long a catch-up waits for the followers to pin an image together, which takes a
 	// commit. After that, one peer's own checkpoint will do.

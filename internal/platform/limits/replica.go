@@ -18,8 +18,8 @@ type Replica struct {
 	MaxUnapplied Entries `default:"2" draw:"1..16"`
 	// MaxFollowerLag is how far a majority may be known to trail in applying, which is a successor's first delay.
 	MaxFollowerLag Entries `default:"1024" draw:"1.."`
-	// MaxUnverified is how many entries may wait for a majority's traces, with all that they have produced. It must be
-	// less than KeptTraces.
+	// MaxUnverified is how many entries may wait for a majority's hashes, with all that they have produced. It must be
+	// less than KeptHashes.
 	MaxUnverified Entries `default:"15" draw:"3.."`
 	// MinGap is the least time between entries while inputs overlap.
 	MinGap Duration `default:"500us" draw:"1us..5ms"`
@@ -131,7 +131,7 @@ type Replica struct {
 	// SpaceTimeout is how long a replica that is short of disk space waits for trouble to pass by itself: before it
 	// gives up its state, before it unpins an image that nobody is reading, and as a leader before it has writes
 	// rejected for the sake of a full replica, because one with space has gone silent. A request to erase a state lasts
-	// as long, so it must outlast StandingInterval.
+	// as long, so it must outlast StatusInterval.
 	SpaceTimeout Duration `default:"5s" draw:"2s.."`
 
 	// Sending streams.
@@ -156,10 +156,10 @@ type Replica struct {
 
 	// Replicas' reports to their leader.
 
-	// StandingInterval is the time between a replica's reports.
-	StandingInterval Duration `default:"1s" draw:"20ms.."`
-	// BusyStandingInterval is the same while the group waits for a copy, a compilation or an index.
-	BusyStandingInterval Duration `default:"100ms" draw:"20ms..500ms"`
+	// StatusInterval is the time between a replica's reports.
+	StatusInterval Duration `default:"1s" draw:"20ms.."`
+	// BusyStatusInterval is the same while the group waits for a copy, a compilation or an index.
+	BusyStatusInterval Duration `default:"100ms" draw:"20ms..500ms"`
 	// ProgressInterval is the time between the log's records of how far copies have got.
 	ProgressInterval Duration `default:"400ms" draw:"10ms.."`
 	// ShortGrace is how long a majority that has a copy or a module waits for live replicas that the group can spare.
@@ -178,16 +178,16 @@ type Replica struct {
 
 	// Comparing states.
 
-	// KeptAudits is at how many indices a leader keeps its replicas' traces.
+	// KeptAudits is at how many indices a leader keeps its replicas' hashes.
 	KeptAudits Count `default:"64" draw:"1.."`
-	// KeptTraces is how many of its own traces a replica keeps in memory. They must span the entries by which
+	// KeptHashes is how many of its own hashes a replica keeps in memory. They must span the entries by which
 	// the replicas of a busy group differ.
-	KeptTraces Entries `default:"4096" draw:"16.."`
-	// WitnessTimeout is the silence after which a peer is taken to be out of touch. It must be long beside any delay
+	KeptHashes Entries `default:"4096" draw:"16.."`
+	// HashTimeout is the silence after which a peer is taken to be out of touch. It must be long beside any delay
 	// of a healthy network.
-	WitnessTimeout Duration `default:"2s" draw:"1s..4s"`
-	// InquiryTTL is how long a replica goes on asking for its peers' traces after it last had cause to. It must
-	// outlast WitnessTimeout.
+	HashTimeout Duration `default:"2s" draw:"1s..4s"`
+	// InquiryTTL is how long a replica goes on asking for its peers' hashes after it last had cause to. It must
+	// outlast HashTimeout.
 	InquiryTTL Duration `default:"10s" draw:"5s.."`
 
 	// Backups.

@@ -2806,7 +2806,7 @@ type Observations struct {
 	StoreBehind bool `protobuf:"varint,14,opt,name=store_behind,json=storeBehind,proto3" json:"store_behind,omitempty"`
 	// The last index at which a majority is known to have had the same trace, and that trace.
 	VerifiedIndex uint64 `protobuf:"varint,15,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
-	VerifiedTrace uint64 `protobuf:"fixed64,16,opt,name=verified_trace,json=verifiedTrace,proto3" json:"verified_trace,omitempty"`
+	VerifiedHash  uint64 `protobuf:"fixed64,16,opt,name=verified_hash,json=verifiedHash,proto3" json:"verified_hash,omitempty"`
 	// The leader has lately heard from no gateway, so no client can call.
 	NoGateway     bool `protobuf:"varint,71,opt,name=no_gateway,json=noGateway,proto3" json:"no_gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3004,9 +3004,9 @@ func (x *Observations) GetVerifiedIndex() uint64 {
 	return 0
 }
 
-func (x *Observations) GetVerifiedTrace() uint64 {
+func (x *Observations) GetVerifiedHash() uint64 {
 	if x != nil {
-		return x.VerifiedTrace
+		return x.VerifiedHash
 	}
 	return 0
 }
@@ -3157,8 +3157,8 @@ func (x *DiskCredit) GetCompaction() int64 {
 	return 0
 }
 
-// A Standing is what a replica tells its leader, which sums them up in Observations.
-type Standing struct {
+// A ReplicaStatus is what a replica tells its leader, which sums them up in Observations.
+type ReplicaStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
 	Preferred     bool                   `protobuf:"varint,361,opt,name=preferred,proto3" json:"preferred,omitempty"` // it is in the zone that leaders prefer, and asks for the lead
@@ -3212,20 +3212,20 @@ type Standing struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Standing) Reset() {
-	*x = Standing{}
+func (x *ReplicaStatus) Reset() {
+	*x = ReplicaStatus{}
 	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Standing) String() string {
+func (x *ReplicaStatus) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Standing) ProtoMessage() {}
+func (*ReplicaStatus) ProtoMessage() {}
 
-func (x *Standing) ProtoReflect() protoreflect.Message {
+func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -3237,271 +3237,271 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
-func (*Standing) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
+func (*ReplicaStatus) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
 }
 
-func (x *Standing) GetZone() string {
+func (x *ReplicaStatus) GetZone() string {
 	if x != nil {
 		return x.Zone
 	}
 	return ""
 }
 
-func (x *Standing) GetPreferred() bool {
+func (x *ReplicaStatus) GetPreferred() bool {
 	if x != nil {
 		return x.Preferred
 	}
 	return false
 }
 
-func (x *Standing) GetApplied() uint64 {
+func (x *ReplicaStatus) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
 	}
 	return 0
 }
 
-func (x *Standing) GetTrace() uint64 {
+func (x *ReplicaStatus) GetTrace() uint64 {
 	if x != nil {
 		return x.Trace
 	}
 	return 0
 }
 
-func (x *Standing) GetDurable() uint64 {
+func (x *ReplicaStatus) GetDurable() uint64 {
 	if x != nil {
 		return x.Durable
 	}
 	return 0
 }
 
-func (x *Standing) GetSound() bool {
+func (x *ReplicaStatus) GetSound() bool {
 	if x != nil {
 		return x.Sound
 	}
 	return false
 }
 
-func (x *Standing) GetCompiled() [][]byte {
+func (x *ReplicaStatus) GetCompiled() [][]byte {
 	if x != nil {
 		return x.Compiled
 	}
 	return nil
 }
 
-func (x *Standing) GetUncompiled() [][]byte {
+func (x *ReplicaStatus) GetUncompiled() [][]byte {
 	if x != nil {
 		return x.Uncompiled
 	}
 	return nil
 }
 
-func (x *Standing) GetCopied() []uint64 {
+func (x *ReplicaStatus) GetCopied() []uint64 {
 	if x != nil {
 		return x.Copied
 	}
 	return nil
 }
 
-func (x *Standing) GetCopying() []*Progress {
+func (x *ReplicaStatus) GetCopying() []*Progress {
 	if x != nil {
 		return x.Copying
 	}
 	return nil
 }
 
-func (x *Standing) GetNear() []uint64 {
+func (x *ReplicaStatus) GetNear() []uint64 {
 	if x != nil {
 		return x.Near
 	}
 	return nil
 }
 
-func (x *Standing) GetVerified() []uint64 {
+func (x *ReplicaStatus) GetVerified() []uint64 {
 	if x != nil {
 		return x.Verified
 	}
 	return nil
 }
 
-func (x *Standing) GetStaged() []uint64 {
+func (x *ReplicaStatus) GetStaged() []uint64 {
 	if x != nil {
 		return x.Staged
 	}
 	return nil
 }
 
-func (x *Standing) GetInvalid() []uint64 {
+func (x *ReplicaStatus) GetInvalid() []uint64 {
 	if x != nil {
 		return x.Invalid
 	}
 	return nil
 }
 
-func (x *Standing) GetLacking() []uint64 {
+func (x *ReplicaStatus) GetLacking() []uint64 {
 	if x != nil {
 		return x.Lacking
 	}
 	return nil
 }
 
-func (x *Standing) GetFrozen() []*Frozen {
+func (x *ReplicaStatus) GetFrozen() []*Frozen {
 	if x != nil {
 		return x.Frozen
 	}
 	return nil
 }
 
-func (x *Standing) GetVerifiedBytes() int64 {
+func (x *ReplicaStatus) GetVerifiedBytes() int64 {
 	if x != nil {
 		return x.VerifiedBytes
 	}
 	return 0
 }
 
-func (x *Standing) GetDisk() *DiskCredit {
+func (x *ReplicaStatus) GetDisk() *DiskCredit {
 	if x != nil {
 		return x.Disk
 	}
 	return nil
 }
 
-func (x *Standing) GetClock() int64 {
+func (x *ReplicaStatus) GetClock() int64 {
 	if x != nil {
 		return x.Clock
 	}
 	return 0
 }
 
-func (x *Standing) GetSteadyTime() int64 {
+func (x *ReplicaStatus) GetSteadyTime() int64 {
 	if x != nil {
 		return x.SteadyTime
 	}
 	return 0
 }
 
-func (x *Standing) GetSteadyTerm() uint64 {
+func (x *ReplicaStatus) GetSteadyTerm() uint64 {
 	if x != nil {
 		return x.SteadyTerm
 	}
 	return 0
 }
 
-func (x *Standing) GetLastStamp() int64 {
+func (x *ReplicaStatus) GetLastStamp() int64 {
 	if x != nil {
 		return x.LastStamp
 	}
 	return 0
 }
 
-func (x *Standing) GetWallOffset() int64 {
+func (x *ReplicaStatus) GetWallOffset() int64 {
 	if x != nil {
 		return x.WallOffset
 	}
 	return 0
 }
 
-func (x *Standing) GetDiverged() bool {
+func (x *ReplicaStatus) GetDiverged() bool {
 	if x != nil {
 		return x.Diverged
 	}
 	return false
 }
 
-func (x *Standing) GetChasing() bool {
+func (x *ReplicaStatus) GetChasing() bool {
 	if x != nil {
 		return x.Chasing
 	}
 	return false
 }
 
-func (x *Standing) GetDelay() *Delay {
+func (x *ReplicaStatus) GetDelay() *Delay {
 	if x != nil {
 		return x.Delay
 	}
 	return nil
 }
 
-func (x *Standing) GetBackoff() uint32 {
+func (x *ReplicaStatus) GetBackoff() uint32 {
 	if x != nil {
 		return x.Backoff
 	}
 	return 0
 }
 
-func (x *Standing) GetPing() *Ping {
+func (x *ReplicaStatus) GetPing() *Ping {
 	if x != nil {
 		return x.Ping
 	}
 	return nil
 }
 
-func (x *Standing) GetReach() uint32 {
+func (x *ReplicaStatus) GetReach() uint32 {
 	if x != nil && x.Reach != nil {
 		return *x.Reach
 	}
 	return 0
 }
 
-func (x *Standing) GetAnswered() bool {
+func (x *ReplicaStatus) GetAnswered() bool {
 	if x != nil {
 		return x.Answered
 	}
 	return false
 }
 
-func (x *Standing) GetNotByLeader() bool {
+func (x *ReplicaStatus) GetNotByLeader() bool {
 	if x != nil {
 		return x.NotByLeader
 	}
 	return false
 }
 
-func (x *Standing) GetImageRequest() uint64 {
+func (x *ReplicaStatus) GetImageRequest() uint64 {
 	if x != nil {
 		return x.ImageRequest
 	}
 	return 0
 }
 
-func (x *Standing) GetStarved() bool {
+func (x *ReplicaStatus) GetStarved() bool {
 	if x != nil {
 		return x.Starved
 	}
 	return false
 }
 
-func (x *Standing) GetSpaceAdvice() *SpaceAdvice {
+func (x *ReplicaStatus) GetSpaceAdvice() *SpaceAdvice {
 	if x != nil {
 		return x.SpaceAdvice
 	}
 	return nil
 }
 
-func (x *Standing) GetEraseRequest() uint64 {
+func (x *ReplicaStatus) GetEraseRequest() uint64 {
 	if x != nil {
 		return x.EraseRequest
 	}
 	return 0
 }
 
-func (x *Standing) GetMayErase() uint64 {
+func (x *ReplicaStatus) GetMayErase() uint64 {
 	if x != nil {
 		return x.MayErase
 	}
 	return 0
 }
 
-func (x *Standing) GetSqueeze() *Squeeze {
+func (x *ReplicaStatus) GetSqueeze() *Squeeze {
 	if x != nil {
 		return x.Squeeze
 	}
 	return nil
 }
 
-func (x *Standing) GetCanvass() *Canvass {
+func (x *ReplicaStatus) GetCanvass() *Canvass {
 	if x != nil {
 		return x.Canvass
 	}
@@ -6378,7 +6378,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\xff\x06\n" +
+	"\x06STAGED\x10\xac\x02\"\xfd\x06\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -6406,8 +6406,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\tpin_image\x18< \x01(\bR\bpinImage\x126\n" +
 	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertime\x12!\n" +
 	"\fstore_behind\x18\x0e \x01(\bR\vstoreBehind\x12%\n" +
-	"\x0everified_index\x18\x0f \x01(\x04R\rverifiedIndex\x12%\n" +
-	"\x0everified_trace\x18\x10 \x01(\x06R\rverifiedTrace\x12\x1d\n" +
+	"\x0everified_index\x18\x0f \x01(\x04R\rverifiedIndex\x12#\n" +
+	"\rverified_hash\x18\x10 \x01(\x06R\fverifiedHash\x12\x1d\n" +
 	"\n" +
 	"no_gateway\x18G \x01(\bR\tnoGatewayB\a\n" +
 	"\x05_wallJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
@@ -6424,9 +6424,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\x97\n" +
+	"compaction\"\x9c\n" +
 	"\n" +
-	"\bStanding\x12\x13\n" +
+	"\rReplicaStatus\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x1d\n" +
 	"\tpreferred\x18\xe9\x02 \x01(\bR\tpreferred\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
@@ -6795,7 +6795,7 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*Observations)(nil),        // 36: meridian.control.Observations
 	(*Overtime)(nil),            // 37: meridian.control.Overtime
 	(*DiskCredit)(nil),          // 38: meridian.control.DiskCredit
-	(*Standing)(nil),            // 39: meridian.control.Standing
+	(*ReplicaStatus)(nil),       // 39: meridian.control.ReplicaStatus
 	(*Canvass)(nil),             // 40: meridian.control.Canvass
 	(*Delay)(nil),               // 41: meridian.control.Delay
 	(*Ping)(nil),                // 42: meridian.control.Ping
@@ -6868,14 +6868,14 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	28, // 34: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
 	38, // 35: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
 	37, // 36: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	35, // 37: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	28, // 38: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
-	38, // 39: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	41, // 40: meridian.control.Standing.delay:type_name -> meridian.control.Delay
-	42, // 41: meridian.control.Standing.ping:type_name -> meridian.control.Ping
-	45, // 42: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	44, // 43: meridian.control.Standing.squeeze:type_name -> meridian.control.Squeeze
-	40, // 44: meridian.control.Standing.canvass:type_name -> meridian.control.Canvass
+	35, // 37: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	28, // 38: meridian.control.ReplicaStatus.frozen:type_name -> meridian.control.Frozen
+	38, // 39: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	41, // 40: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	42, // 41: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	45, // 42: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	44, // 43: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	40, // 44: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
 	3,  // 45: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
 	41, // 46: meridian.control.Ping.answer:type_name -> meridian.control.Delay
 	53, // 47: meridian.control.Question.resolve:type_name -> meridian.control.Addresses

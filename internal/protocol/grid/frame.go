@@ -51,10 +51,10 @@ const (
 const (
 	FrameSlices    FrameKind = iota + 16 // leader to leader: part of a stream
 	FrameConsensus                       // inside a group
-	FrameStanding                        // inside a group: what a replica has done
+	FrameStatus                          // inside a group: what a replica has done
 	FrameFetch                           // asks for pages of a copy
 	FramePage                            // answers a FrameFetch
-	FrameTrace                           // inside a group: asks for a peer's trace, or gives it
+	FrameHash                            // inside a group: asks for a peer's state hash, or gives it
 )
 
 // FrameUpgrade holds an upgrade.Exchange. It passes between any two nodes, whatever their formats, so its number is frozen.

@@ -85,7 +85,7 @@ type Node struct {
 
 // A peer is another replica as we last heard of it.
 type peer struct {
-	standing
+	lifeStatus
 	heardAt time.Duration
 	bornAt  time.Duration // when we first heard of this life, if it was recovering
 

@@ -50,7 +50,7 @@ func FuzzEnvelope(f *testing.F) {
 			Index: new(uint64(70)), Term: new(uint64(2)), ConfState: &pb.ConfState{Voters: []uint64{1, 2, 3}},
 		}}},
 	} {
-		e := envelope{standing: standing{life: 7, recovering: true}, toLife: 9, floor: 5, message: m}
+		e := envelope{lifeStatus: lifeStatus{life: 7, recovering: true}, toLife: 9, floor: 5, message: m}
 		f.Add(e.frame()[1:])
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {

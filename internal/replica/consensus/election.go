@@ -42,7 +42,7 @@ type round struct {
 
 type grant struct {
 	message *pb.Message
-	voter   standing
+	voter   lifeStatus
 }
 
 func (n *Node) heardLeader() {
@@ -129,7 +129,7 @@ func (n *Node) maybeCampaign() {
 		return
 	}
 	var alone quorum
-	if alone.add(n.trust.standing); n.Replicas == 1 && !n.enough(alone, false) {
+	if alone.add(n.trust.lifeStatus); n.Replicas == 1 && !n.enough(alone, false) {
 		return // raft would elect it with no vote for us to count
 	}
 	_ = n.raft.Campaign()
@@ -172,7 +172,7 @@ func (n *Node) onVote(from int, m *pb.Message) {
 		v.vetoed = true
 		n.step(m)
 	case ok && current == (round{m.GetType(), m.GetTerm()}):
-		v.grants[from] = grant{m, n.peers[from].standing}
+		v.grants[from] = grant{m, n.peers[from].lifeStatus}
 		n.countVotes()
 	}
 }
@@ -193,7 +193,7 @@ func (n *Node) countVotes() {
 		return
 	}
 	var voters quorum
-	voters.add(n.trust.standing)
+	voters.add(n.trust.lifeStatus)
 	since := v.ledAt
 	for i, g := range v.grants {
 		if g.message != nil {

@@ -57,7 +57,7 @@ func (v *voter) hear(e envelope) {
 
 func (v *voter) ask(fromLife, toLife uint64) {
 	request := &pb.Message{Type: pb.MsgVote.Enum(), Term: new(uint64(2)), Index: new(uint64(1)), LogTerm: new(uint64(1))}
-	v.hear(envelope{standing: standing{life: fromLife}, toLife: toLife, message: request})
+	v.hear(envelope{lifeStatus: lifeStatus{life: fromLife}, toLife: toLife, message: request})
 }
 
 // expectVotes lets the disk finish, and checks how many votes have been sent in all.
@@ -90,17 +90,17 @@ func TestAVoteIsNotRepeated(t *testing.T) {
 func TestAVoteIsNotSentToALaterLifeOfTheCandidate(t *testing.T) {
 	v := newVoter(t)
 	v.ask(7, v.trust.life)
-	v.hear(envelope{standing: standing{life: 9, recovering: true}}) // before the vote has been flushed
+	v.hear(envelope{lifeStatus: lifeStatus{life: 9, recovering: true}}) // before the vote has been flushed
 	v.expectVotes(t, 0)
 }
 
 func TestAPeerIsSeenToBecomeSteadyAndNeverToGoBack(t *testing.T) {
 	v := newVoter(t)
-	restarted := standing{life: 7, recovering: true}
-	for _, s := range []standing{restarted, restarted.onceAdmitted(), restarted} {
-		v.hear(envelope{standing: s})
+	restarted := lifeStatus{life: 7, recovering: true}
+	for _, s := range []lifeStatus{restarted, restarted.onceAdmitted(), restarted} {
+		v.hear(envelope{lifeStatus: s})
 	}
-	if got := v.peers[1].standing; got != (standing{life: 7, recovering: true, steady: true}) {
+	if got := v.peers[1].lifeStatus; got != (lifeStatus{life: 7, recovering: true, steady: true}) {
 		t.Fatalf("the peer is taken to be %+v", got)
 	}
 }
@@ -110,9 +110,9 @@ func TestAnAdmissionOutlastsTheLossOfAStateThatHadNotCaughtUp(t *testing.T) {
 	life := v.trust.life
 	v.Distrust()
 	heartbeat := &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(uint64(1))}
-	v.hear(envelope{standing: standings[counted], toLife: life, admitted: true, message: heartbeat})
+	v.hear(envelope{lifeStatus: standings[counted], toLife: life, admitted: true, message: heartbeat})
 	if !v.trust.counts() || v.Trusted() {
-		t.Fatalf("a replica that is admitted and has no state is %+v", v.trust.standing)
+		t.Fatalf("a replica that is admitted and has no state is %+v", v.trust.lifeStatus)
 	}
 }
 
@@ -124,13 +124,13 @@ func TestAnOperatorsWordIsOnlyForTheLivesThatItNames(t *testing.T) {
 	if !v.Vouch([]uint64{7, v.Life()}) || !v.trust.vouched {
 		t.Fatal("a replica has not taken the word for its own life")
 	}
-	for _, s := range []standing{{life: 7, recovering: true}, {life: 7, recovering: true, vouched: true}, {life: 7, recovering: true}} {
-		v.hear(envelope{standing: s})
+	for _, s := range []lifeStatus{{life: 7, recovering: true}, {life: 7, recovering: true, vouched: true}, {life: 7, recovering: true}} {
+		v.hear(envelope{lifeStatus: s})
 	}
 	if !v.peers[1].vouched {
 		t.Fatal("a peer is not seen to be vouched for")
 	}
-	if v.hear(envelope{standing: standing{life: 9, recovering: true}}); v.peers[1].vouched {
+	if v.hear(envelope{lifeStatus: lifeStatus{life: 9, recovering: true}}); v.peers[1].vouched {
 		t.Fatal("a peer's next life is taken to be vouched for")
 	}
 }

@@ -10,7 +10,7 @@ import (
 // An envelope is a raft message, with what recovery needs to know of both ends. It is encoded by hand so
 // that a follower's entries can alias the frame that brought them.
 type envelope struct {
-	standing
+	lifeStatus
 	toLife   uint64      // the receiver's, as the sender knows it, or 0
 	stable   uint64      // see stable.go
 	admitted bool        // from a leader: that life's fence is proven
@@ -62,8 +62,8 @@ type fields struct {
 func decodeEnvelope(content []byte) (envelope, error) {
 	r := wire.Read(content)
 	e := envelope{
-		standing: standing{life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), steady: r.Bool(), vouched: r.Bool()},
-		toLife:   r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(), awaited: r.Uint(),
+		lifeStatus: lifeStatus{life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), steady: r.Bool(), vouched: r.Bool()},
+		toLife:     r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(), awaited: r.Uint(),
 	}
 	for n := r.Uint(); n > 0 && r.Err() == nil; n-- {
 		e.hashes = append(e.hashes, StateHash{r.Uint(), r.Fixed(), r.Uint()})

@@ -37,7 +37,7 @@ func fromLeader(t pb.MessageType) bool {
 
 func (n *Node) transmit(to int, m *pb.Message) {
 	p := &n.peers[to]
-	e := envelope{standing: n.trust.standing, toLife: p.life, stable: n.Stable(), message: m}
+	e := envelope{lifeStatus: n.trust.lifeStatus, toLife: p.life, stable: n.Stable(), message: m}
 	if n.Leading() {
 		e.floor, e.admitted = n.floor, p.admissible(n.trust.proven, n.trust.match[to])
 		if m.GetType() == pb.MsgApp {
@@ -79,10 +79,10 @@ func (n *Node) Receive(from int, content []byte) {
 		return
 	}
 	n.LearnStable(e.stable)
-	n.meet(from, e.standing)
+	n.meet(from, e.lifeStatus)
 	n.takeHashes(from, &e)
 	m, p := e.message, &n.peers[from]
-	if m == nil || e.precedes(p.standing) { // admission doesn't vouch for what a life said before it
+	if m == nil || e.precedes(p.lifeStatus) { // admission doesn't vouch for what a life said before it
 		return
 	}
 	if !n.trust.accepts(m.GetType(), e.toLife) {
@@ -145,7 +145,7 @@ func (n *Node) entriesThatFit(entries []*pb.Entry) int {
 }
 
 // accepts reports whether a replica may act on a message that was addressed to toLife.
-func (s standing) accepts(kind pb.MessageType, toLife uint64) bool {
+func (s lifeStatus) accepts(kind pb.MessageType, toLife uint64) bool {
 	switch kind {
 	case pb.MsgPreVote: // it binds nobody, and its answer tells the candidate of our life
 		return true

@@ -24,7 +24,7 @@ func TestAFullLogAnswersOneAppendInEachTick(t *testing.T) {
 		t.Helper()
 		replies = 0
 		for previous := uint64(1); previous <= window; previous++ {
-			v.hear(envelope{standing: standings[counted], toLife: v.trust.life, message: &pb.Message{
+			v.hear(envelope{lifeStatus: standings[counted], toLife: v.trust.life, message: &pb.Message{
 				Type: pb.MsgApp.Enum(), Term: new(uint64(1)), Index: new(previous), LogTerm: new(uint64(1)),
 				Entries: []*pb.Entry{{Term: new(uint64(1)), Index: new(previous + 1), Data: []byte("x")}},
 			}})

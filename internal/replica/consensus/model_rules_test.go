@@ -10,13 +10,13 @@ type enoughRule func(q quorum, replicas, oldDisks int, waited bool) bool
 
 // rules are the decisions that the model takes from the real code, unless a test has replaced one.
 type rules struct {
-	add                        func(quorum, standing) quorum
+	add                        func(quorum, lifeStatus) quorum
 	enoughVotes, enoughHolders enoughRule
-	accepts                    func(s standing, kind pb.MessageType, toLife uint64) bool
-	precedes                   func(s, known standing) bool
+	accepts                    func(s lifeStatus, kind pb.MessageType, toLife uint64) bool
+	precedes                   func(s, known lifeStatus) bool
 	holds                      func(p *peer, fence, match uint64) bool
 	admissible                 func(p *peer, proven, match uint64) bool
-	commitsWith                func(*trust, standing) bool
+	commitsWith                func(*trust, lifeStatus) bool
 
 	// The real code has these eight rules in the order of its statements, so the model restates them.
 	// election_test.go holds a real node to the first two.
@@ -33,9 +33,9 @@ type rules struct {
 
 func realRules() rules {
 	return rules{
-		add:         func(q quorum, s standing) quorum { q.add(s); return q },
+		add:         func(q quorum, s lifeStatus) quorum { q.add(s); return q },
 		enoughVotes: quorum.enough, enoughHolders: quorum.enough,
-		accepts: standing.accepts, precedes: standing.precedes,
+		accepts: lifeStatus.accepts, precedes: lifeStatus.precedes,
 		holds: (*peer).holds, admissible: (*peer).admissible, commitsWith: (*trust).commitsWith,
 	}
 }
@@ -64,7 +64,7 @@ var pastBugs = []mutant{
 	{"no power cut is needed, in a group of 7", of(7, budget{campaigns: 1, badDisks: 2}), needsNoPowerCut},
 	{"a rebuild counts as a restart, in a group of 5", of(5, budget{campaigns: 1, badDisks: 2, rebuilds: 1}), ignoresSteady},
 	{"what a life said while recovering counts once it is admitted", of(5, budget{campaigns: 1, appends: 1, badDisks: 1}), func(r *rules) {
-		r.precedes = func(_, _ standing) bool { return false }
+		r.precedes = func(_, _ lifeStatus) bool { return false }
 	}},
 	{"a vote goes to a later life than the one that asked", of(5, budget{campaigns: 2, badDisks: 1}), func(r *rules) { r.misaddressesVotes = true }},
 	{"a restart forgets that the disk was empty", of(5, budget{campaigns: 1, badDisks: 2, powerCuts: 1}), func(r *rules) {
@@ -89,14 +89,14 @@ func needsNoPowerCut(r *rules) {
 
 // ignoresSteady takes a replica that only lacks a state for one that has restarted.
 func ignoresSteady(r *rules) {
-	r.add = func(q quorum, s standing) quorum { s.steady = false; q.add(s); return q }
+	r.add = func(q quorum, s lifeStatus) quorum { s.steady = false; q.add(s); return q }
 }
 
 // deepBugs are more of those, which take millions of states to find.
 var deepBugs = []mutant{
 	{"a rebuild counts as a restart, in a group of 7", of(7, budget{campaigns: 1, badDisks: 3, rebuilds: 1}), ignoresSteady},
 	{"a recovering life votes on a request that is older than it", of(5, budget{campaigns: 2, restarts: 1, badDisks: 2}), func(r *rules) {
-		r.accepts = func(standing, pb.MessageType, uint64) bool { return true }
+		r.accepts = func(lifeStatus, pb.MessageType, uint64) bool { return true }
 	}},
 	{"a recovering life holds a fence that is older than it", of(5, budget{campaigns: 1, appends: 1, restarts: 1, badDisks: 2}), func(r *rules) {
 		r.holds = func(_ *peer, fence, match uint64) bool { return match >= fence }
@@ -126,14 +126,14 @@ var missingClauses = []mutant{
 		r.setEnough(func(q quorum, replicas, oldDisks int, _ bool) bool { return q.enough(replicas, oldDisks, true) })
 	}},
 	{"a blank disk is as good as any", of(5, budget{campaigns: 1, badDisks: 2, powerCuts: 1}), func(r *rules) {
-		r.add = func(q quorum, s standing) quorum { s.blank = false; q.add(s); return q }
+		r.add = func(q quorum, s lifeStatus) quorum { s.blank = false; q.add(s); return q }
 	}},
 	{"a vote is repeated", of(3, budget{campaigns: 2, badDisks: 1}), func(r *rules) { r.repeatsVotes = true }},
 	{"a recovering peer is not a learner", of(3, budget{campaigns: 1, appends: 1, badDisks: 1}), func(r *rules) {
-		r.commitsWith = func(t *trust, _ standing) bool { return t.commitsWith(standings[counted]) }
+		r.commitsWith = func(t *trust, _ lifeStatus) bool { return t.commitsWith(standings[counted]) }
 	}},
 	{"a recovering leader commits before its fence is proven", of(5, budget{campaigns: 2, badDisks: 1}), func(r *rules) {
-		r.commitsWith = func(_ *trust, s standing) bool { return new(trust).commitsWith(s) }
+		r.commitsWith = func(_ *trust, s lifeStatus) bool { return new(trust).commitsWith(s) }
 	}},
 	{"a recovering holder need not have the fence", of(3, budget{campaigns: 2, appends: 1, badDisks: 1, powerCuts: 1}), func(r *rules) {
 		r.holds = func(p *peer, fence, match uint64) bool {
@@ -147,7 +147,7 @@ var missingClauses = []mutant{
 		r.admissible = func(p *peer, proven, match uint64) bool { return p.fence == 0 || p.admissible(proven, match) }
 	}},
 	{"what a life said before it was steady counts once it is", of(5, budget{campaigns: 2, badDisks: 1}), func(r *rules) {
-		r.precedes = func(s, known standing) bool { return s.precedes(known) && !known.recovering }
+		r.precedes = func(s, known lifeStatus) bool { return s.precedes(known) && !known.recovering }
 	}},
 	{"a life that wasn't steady is remembered", of(3, budget{campaigns: 1, badDisks: 1, reopens: 1}), func(r *rules) { r.remembersAnyLife = true }},
 	{"the next build trusts a life that wasn't steady", of(3, budget{campaigns: 1, badDisks: 1, switches: 1}), func(r *rules) { r.remembersAnyLife = true }},

@@ -63,7 +63,7 @@ var classNames = [classes]string{"counted", "rebuilding", "restarted", "vouched 
 // The model has no use for the names of lives, except to tell the real rules whether two are the same.
 const presentLife, otherLife = 1, 2
 
-var standings = [classes]standing{
+var standings = [classes]lifeStatus{
 	counted:    {life: presentLife, steady: true},
 	rebuilding: {life: presentLife, recovering: true, steady: true},
 	restarted:  {life: presentLife, recovering: true},
@@ -101,7 +101,7 @@ type modelReplica struct {
 
 	// What only the model knows:
 	fault    fault        // kept until the life is admitted, and for longer only if a goal asks about it
-	answers  [classes]set // the votes and acknowledgements of all its lives, by its standing at the time
+	answers  [classes]set // the votes and acknowledgements of all its lives, by its status at the time
 	early    set          // the answers that this life has given while recovering
 	newer    set          // what has been made since this life began, while it is recovering
 	launched set          // its own campaigns, in any life

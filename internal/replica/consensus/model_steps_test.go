@@ -264,7 +264,7 @@ func (w *groupState) leads(c campaignID) bool {
 
 // asPeer returns what a leader knows of this replica, at best.
 func (r *modelReplica) asPeer(leader campaign) peer {
-	return peer{standing: standings[r.class], fence: (r.newer & leader.entries).first()}
+	return peer{lifeStatus: standings[r.class], fence: (r.newer & leader.entries).first()}
 }
 
 // becomeAdmitted has a life act on its admission. It may count in full at once, or first be steady without a state.

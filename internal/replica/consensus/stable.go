@@ -5,7 +5,7 @@ package consensus
 // which states a group can do without. The stable index does. It is an index that a majority of the replicas have
 // applied, and have in their logs on disk, so that each of them could reach it again from its own disk. What an entry
 // has needed from outside the log counts only once it has been read from that disk after the entry. And an entry counts only
-// once a later one says that it is verified (replica/agreement.go). While a move rests on those that hold its copy, only they
+// once a later one says that it is verified (replica/verification.go). While a move rests on those that hold its copy, only they
 // count (replica/holders.go).
 //
 // Three rules make sure that the state survives the loss of any minority:

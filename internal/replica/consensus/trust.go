@@ -60,8 +60,8 @@ import (
 // The rejected design gave each life a fresh Raft id, swapped in by joint consensus. It needs the same
 // argument for a cold start, and adds membership changes that can themselves be forgotten.
 
-// A standing is what a replica says of itself in every message.
-type standing struct {
+// A lifeStatus is what a replica says of itself in every message.
+type lifeStatus struct {
 	life       uint64
 	recovering bool
 	blank      bool // it knows that its disk was empty or damaged
@@ -70,21 +70,21 @@ type standing struct {
 }
 
 // counts reports whether the replica can be believed without any assumption about its disk.
-func (s standing) counts() bool { return !s.recovering || s.steady }
+func (s lifeStatus) counts() bool { return !s.recovering || s.steady }
 
-// onceAdmitted returns the standing of a life that has been admitted, while its state is still catching up.
-func (s standing) onceAdmitted() standing {
+// onceAdmitted returns the status of a life that has been admitted, while its state is still catching up.
+func (s lifeStatus) onceAdmitted() lifeStatus {
 	s.steady = s.steady || !s.blank
 	return s
 }
 
 // precedes reports whether s is from an earlier stage of the same life than known.
-func (s standing) precedes(known standing) bool {
+func (s lifeStatus) precedes(known lifeStatus) bool {
 	return s.life == known.life && (s.recovering && !known.recovering || !s.counts() && known.counts() || !s.vouched && known.vouched)
 }
 
 type trust struct {
-	standing
+	lifeStatus
 	admitted  bool
 	mustApply uint64 // the commit index when it was admitted, or 0 before that
 	healing   bool   // its log has been marked whole, and that is yet to be flushed
@@ -103,7 +103,7 @@ type quorum struct {
 	vouched                   int // of the restarted
 }
 
-func (q *quorum) add(s standing) {
+func (q *quorum) add(s lifeStatus) {
 	switch {
 	case s.counts():
 		q.counted++
@@ -175,9 +175,9 @@ func (n *Node) Distrust() {
 func (n *Node) becomeAdmitted() {
 	t := &n.trust
 	t.admitted = true
-	if s := t.onceAdmitted(); s != t.standing {
+	if s := t.onceAdmitted(); s != t.lifeStatus {
 		n.Event("log caught up")
-		t.standing = s
+		t.lifeStatus = s
 		n.greet()
 	}
 }
@@ -216,7 +216,7 @@ func (n *Node) SetState(applied uint64, fit bool) {
 }
 
 // meet notes what a peer says of itself. Messages may be reordered, but a life never goes back to an earlier stage.
-func (n *Node) meet(index int, s standing) {
+func (n *Node) meet(index int, s lifeStatus) {
 	p := &n.peers[index]
 	p.heardAt = n.World.Elapsed()
 	reborn := s.life != p.life
@@ -224,7 +224,7 @@ func (n *Node) meet(index int, s standing) {
 		return
 	}
 	first := p.life == 0
-	p.standing = s
+	p.lifeStatus = s
 	if first {
 		n.campaignIfAllMet()
 	}
@@ -261,7 +261,7 @@ func (n *Node) takeOffice() {
 
 // idFor returns the id under which raft should track a peer: a voter's or a learner's.
 func (n *Node) idFor(index int) uint64 {
-	if n.trust.commitsWith(n.peers[index].standing) {
+	if n.trust.commitsWith(n.peers[index].lifeStatus) {
 		return voterID(index)
 	}
 	return voterID(index) + learnerIDs
@@ -269,7 +269,7 @@ func (n *Node) idFor(index int) uint64 {
 
 // commitsWith reports whether a peer's acknowledgements may commit entries. None may while our own don't
 // count, since raft would add ours to them.
-func (t *trust) commitsWith(s standing) bool { return !s.recovering && t.proven >= t.fence }
+func (t *trust) commitsWith(s lifeStatus) bool { return !s.recovering && t.proven >= t.fence }
 
 // track has raft forget all that a peer has acknowledged, and start afresh with it. The change is this
 // leader's own and not in the log: the voters stay the same, so no quorum changes.
@@ -354,11 +354,11 @@ func (n *Node) prove(fence uint64, since time.Duration) {
 	}
 	var holders quorum
 	if t.match[n.Self.Index] >= fence {
-		holders.add(t.standing)
+		holders.add(t.lifeStatus)
 	}
 	for i, p := range n.others {
 		if p.holds(fence, t.match[i]) {
-			holders.add(p.standing)
+			holders.add(p.lifeStatus)
 		}
 	}
 	if n.enough(holders, n.vote.waited || n.Limits.Patience.Reached(n.World.Elapsed()-since)) {
@@ -380,13 +380,13 @@ func (p *peer) admissible(proven, match uint64) bool {
 // WaitingFor says in words why this replica isn't serving, or nothing if it is.
 func (n *Node) WaitingFor() string {
 	var present quorum
-	present.add(n.trust.standing)
+	present.add(n.trust.lifeStatus)
 	now := n.World.Elapsed()
 	for i, p := range n.others {
 		// One that doesn't take its fence, as with a full disk, is no more help than one that is away.
 		stuck := n.Leading() && !p.counts() && n.trust.match[i] < p.fence && now-p.fencedAt > n.Limits.Patience.Get()
 		if p.life != 0 && now-p.heardAt < 4*n.Limits.ElectionTimeout.Get() && !stuck {
-			present.add(p.standing)
+			present.add(p.lifeStatus)
 		}
 	}
 	majority, disks := grid.Majority(n.Replicas), present.counted+present.restarted

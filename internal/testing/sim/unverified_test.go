@@ -18,7 +18,7 @@ func withSmallReserve() setup {
 	shape := calm(1, 3)
 	shape.limits = func(l *limits.Set) {
 		l.Replica.ReserveBytes.Set(1 << 20)
-		l.Replica.KeptTraces.Set(16)
+		l.Replica.KeptHashes.Set(16)
 		l.Consensus.MaxMessageBytes.Set(8 << 10) // in proportion to the reserve
 		l.Consensus.MaxInflightBytes.Set(16 << 10)
 	}
@@ -78,7 +78,7 @@ func TestAGroupWithFullLogsGoesOnUnderALeaderThatHasReplayedNothing(t *testing.T
 		leader := g.leader()
 		followers := except(g.members, leader)
 		s.Forge = func(from, _ grid.NodeID, frame []byte) []byte { // so that no disk knows of a stable index
-			if from.Group == g.id && grid.FrameKind(frame[0]) == grid.FrameStanding {
+			if from.Group == g.id && grid.FrameKind(frame[0]) == grid.FrameStatus {
 				return nil
 			}
 			return frame

@@ -155,7 +155,7 @@ var mutants = []mutant{
 		"min(r.state.applied, r.node.Stable())",
 	}}},
 	{"leader-needs-no-witnesses", []edit{{
-		"internal/replica/agreement.go",
+		"internal/replica/verification.go",
 		"agreed[len(agreed)-majority]",
 		"agreed[len(agreed)-1]",
 	}}},

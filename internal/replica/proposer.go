@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/pacing"
+	"meridian/internal/tracing/timeline"
+)
+
+// A proposer decides when its leader makes an entry, and puts that together.
+type proposer struct {
+	l *leader
+	r *Replica
+
+	said          uint64    // the last index that an entry of ours has called verified
+	halted        bool      // the log has a halt entry, so no other may be proposed
+	wake          grid.Time // when the machine wants an entry
+	backlogged    bool      // the machine has calls waiting
+	urgent        bool      // some input is a request, or a move's message, and gets no gap
+	pacer         pacing.Pacer
+	proposedBytes int
+	timerAt       time.Duration
+
+	budget      budget
+	replayCost  time.Duration       // of the entries that we have applied, and that is not yet in the log
+	overtime    []*control.Overtime // likewise
+	storeBehind bool
+}
+
+// propose makes an entry if one is due and there is room for it, and reports whether it did.
+func (p *proposer) propose() bool {
+	r := p.r
+	if p.halted {
+		return false
+	} else if p.halted = r.switchover.proposeHalt(); p.halted {
+		return true
+	}
+	now, last, commit := r.world.Elapsed(), r.log.Last(), r.node.Commit()
+	p.pacer.Committed(now, commit)
+	p.l.recordProgress(last, commit)
+	batch := p.l.queue.next()
+	if !p.l.knowsTime() || p.obstacle(last, commit) != 0 || r.logFull(len(batch)) || p.l.wouldBlock(len(batch)) || p.l.observations.creditInDoubt {
+		return false
+	}
+	at, due := p.due(now, last)
+	if !due {
+		return false
+	}
+	hurried := p.urgent || p.l.observations.news != nil || len(p.l.queue.batches) > 1 || p.backlogged
+	at = max(at, p.pacer.ProposedAt()+p.pacer.Gap(now, hurried, last > commit))
+	if rate := p.l.observations.logRate(); rate > 0 {
+		at = max(at, p.pacer.ProposedAt()+time.Duration(float64(p.proposedBytes)/rate*float64(time.Second)))
+	}
+	if at > now {
+		p.wakeAt(at)
+		return false
+	}
+	stamp, observations := p.l.stamp(p.gatherObservations())
+	if !r.node.Propose(r.build.Entry(stamp, observations, p.l.streamSender.acks(), batch)) {
+		return false // leadership is being handed over
+	}
+	if observations.GetWall() != 0 {
+		p.l.observations.wall.noteLogged(p.l.wallOffset())
+	}
+	if observations.GetReplayMicros() > 0 {
+		p.replayCost = 0
+	}
+	p.overtime, p.said = nil, observations.VerifiedIndex
+	p.l.observations.proposed()
+	p.l.streamSender.acksProposed()
+	p.l.recordProposal(last+1, len(batch))
+	p.l.queue.pop(r.limits.EntryBytes.Get())
+	p.l.streamSender.askForMissed()
+	p.pacer.Proposed(now, last+1)
+	p.proposedBytes, p.urgent = len(batch), false
+	return true
+}
+
+// obstacle says what another entry has to wait for, or returns 0 if the log and the machines are near enough
+// to the last one.
+func (p *proposer) obstacle(last, commit uint64) timeline.Kind {
+	// Followers report at each audited index, so they may have applied up to the next without our knowing.
+	followed := p.l.observations.majorityApplied + p.r.cfg.Limits.Machine.AuditEntries.Get()
+	unverified := last - min(last, p.r.state.verification.verified.index)
+	switch {
+	case p.r.limits.MaxUncommitted.Reached(p.pacer.Overdue(last - commit)):
+		return timeline.AwaitCommit
+	case p.r.limits.MaxUnapplied.Reached(p.r.state.runnable(commit)):
+		return timeline.AwaitApply
+	case p.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, followed)),
+		p.r.limits.MaxUnverified.Reached(p.pacer.Overdue(unverified)), unverified+1 >= p.r.limits.KeptHashes.Get():
+		return timeline.AwaitFollowers
+	}
+	return 0
+}
+
+// due says when the next entry is wanted, if at all.
+func (p *proposer) due(now time.Duration, last uint64) (at time.Duration, due bool) {
+	if p.l.queue.bytes > 0 || p.l.reads.needEntry(last) || p.l.observations.news != nil || p.owesWord() || p.r.cfg.Limits.Clock.MaxDrift.Exceeded(p.l.wallChange()) {
+		return now, true
+	}
+	at, due = p.l.streamSender.acksDue, len(p.l.streamSender.unlogged) > 0
+	if p.wake == grid.Never {
+		return at, due
+	}
+	// The wish for an entry is stale while one is on its way, unless the machine has a backlog: then the
+	// next entry should be ready by the time it has finished this one.
+	wait := p.wake.Sub(p.l.observations.steady.now())
+	if last > p.r.state.executed && (wait > 0 || last > p.r.state.executed+p.r.state.runnable(p.r.node.Commit())) {
+		return at, due
+	}
+	if wakeAt := now + min(max(wait, 0), time.Hour); !due || wakeAt < at {
+		at = wakeAt
+	}
+	return at, true
+}
+
+// owesWord reports whether a takeover can't become stable until an entry says that it is verified.
+func (p *proposer) owesWord() bool {
+	g := &p.r.state.verification
+	return slices.ContainsFunc(p.r.state.tasks.Reached, func(index uint64) bool { return p.said < index && index <= g.verified.index })
+}
+
+// wakeAt has the replica settle at a time that its tick would miss.
+func (p *proposer) wakeAt(at time.Duration) {
+	now := p.r.world.Elapsed()
+	if at-now > p.r.tickInterval() || p.timerAt > now && p.timerAt <= at {
+		return
+	}
+	p.timerAt = at
+	p.r.control.After(at-now, p.r.settle)
+}
+
+// replaySteps is in about how many steps the log counts up to ReplayTime. Most entries then need no figure.
+const replaySteps = 64
+
+func (p *proposer) gatherObservations() *control.Observations {
+	f := p.l.observations.news
+	if f == nil {
+		f = new(control.Observations)
+	}
+	verified := p.r.state.verification.verified
+	f.VerifiedIndex, f.VerifiedHash = verified.index, verified.hash
+	if reach := p.r.state.tasks.Reach; len(reach) > 0 {
+		f.Reachable, f.RoundTripMicros = p.l.streamSender.reachable(reach), uint32(p.r.longestRoundTrip(reach).Microseconds())
+	}
+	if p.budget.work > p.r.cfg.Limits.Host.DefaultWork.Get() {
+		f.WorkMicros = uint32(p.budget.work.Microseconds())
+	}
+	if tasks := &p.r.state.tasks; len(tasks.Offers)+len(tasks.Copies) > 0 || tasks.Moving {
+		f.Strain = p.l.waits.Strain()
+	}
+	if p.storeBehind {
+		f.StoreBehind = true
+	}
+	f.Cut = p.l.streamSender.cut
+	f.NoGateway = !p.r.hearsGateway()
+	if len(p.overtime) > 0 {
+		f.Overtime = p.overtime
+	}
+	if p.replayCost >= p.r.limits.ReplayTime.Get()/replaySteps {
+		f.ReplayMicros = uint32(min(p.replayCost, time.Hour).Microseconds())
+	}
+	return f
+}
+
+// onProgress takes the machine lane's report.
+func (p *proposer) onProgress(report *progress) {
+	p.budget.busy, p.storeBehind = report.busy, report.storeBehind
+	p.replayCost, p.overtime = p.replayCost+report.replay, append(p.overtime, report.overtime...)
+	if out := report.output; out != nil {
+		p.wake, p.backlogged = out.Wake, out.Wake <= out.Now
+		p.budget.entries++
+		p.budget.spent = p.budget.spent || p.backlogged
+	}
+}
+
+func (p *proposer) tick() {
+	now := p.r.world.Elapsed()
+	p.pacer.Observe(p.r.node.MajorityRoundTrip(), p.budget.busyShare(now))
+	p.budget.adjust(now, p.pacer.CommitTime(), p.r.cfg.Limits)
+}
