@@ -49,3 +49,19 @@ A lost call to a service that has moved there could then run, for the first time
 
 A lock that expires lets a paused backup go on after its chunks have gone. Here a backup uses only its parent's chunks and its own, and writes a mark before it checks
 that the parent is still there. The tests run a prune between every two steps of a backup, and the reverse. They found that a list could come back empty beside another prune.
+
+## Reviving one group
+
+The group can't come back under its old number: its peers would drop the reused numbers of its streams. So it is retired as dead, and each service gets another owner with a higher epoch.
+
+| how the state gets there | |
+|---|---|
+| Found a new group on the old one's checkpoint | Fast, but it needs machines just then, and a service that had moved in since is in another group's checkpoint |
+| A move whose source is the backup | Every replica would need access to the place |
+| **Through the service's mailbox, as an import** | Chosen. It is replicated, resumes and moves like any state, and is only as fast as the log |
+
+The calls that the service was waiting for become outcomes that await their handlers, with the status `Lost`. Restoring them as unanswered calls would have its next call name one that may never run.
+
+Sessions are not restored, so an era of the lost service could pass for a recent one, and a resend would run twice. The revived service's clock therefore begins beyond any that the lost one can have shown.
+
+One wrong guess: the operator's first call to a revived service was taken to be safe from doubt. The gateway may send it to the lost group first, and then can't renew its era. So the command repeats its steps.

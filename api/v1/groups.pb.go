@@ -1462,6 +1462,7 @@ type Group struct {
 	Services      uint32                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"`
 	Draining      bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
 	Retired       bool                   `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	Backup        string                 `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"` // from which its services were revived, if they were
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1522,6 +1523,13 @@ func (x *Group) GetRetired() bool {
 		return x.Retired
 	}
 	return false
+}
+
+func (x *Group) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
 }
 
 type Replica struct {
@@ -1826,7 +1834,9 @@ type RetireGroupRequest struct {
 	Dead bool `protobuf:"varint,40,opt,name=dead,proto3" json:"dead,omitempty"`
 	// The caller's word that no machine of this group, of another that is gone, or of a replaced gateway will ever run again. Without it, dead
 	// is refused if too few groups are left to keep a gateway from believing those. If it is false, calls can be answered from stale copies.
-	Erased        bool `protobuf:"varint,41,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased bool `protobuf:"varint,41,opt,name=erased,proto3" json:"erased,omitempty"`
+	// With dead: the group may own services, which are to be revived from this backup. Other groups get them, empty: see `meridian revive`.
+	Backup        string `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1880,6 +1890,13 @@ func (x *RetireGroupRequest) GetErased() bool {
 		return x.Erased
 	}
 	return false
+}
+
+func (x *RetireGroupRequest) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
 }
 
 type RetireGroupResponse struct {
@@ -2353,12 +2370,13 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x11DirectoryResponse\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x120\n" +
 	"\breplicas\x18\x02 \x03(\v2\x14.meridian.v1.ReplicaR\breplicas\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"o\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x88\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x18\n" +
-	"\aretired\x18\x04 \x01(\bR\aretired\"o\n" +
+	"\aretired\x18\x04 \x01(\bR\aretired\x12\x17\n" +
+	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\"o\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
@@ -2380,11 +2398,12 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x12\n" +
 	"\x04safe\x18\x03 \x01(\bR\x04safe\x12\x1f\n" +
 	"\vwaiting_for\x18\x04 \x03(\tR\n" +
-	"waitingFor\"V\n" +
+	"waitingFor\"o\n" +
 	"\x12RetireGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18( \x01(\bR\x04dead\x12\x16\n" +
-	"\x06erased\x18) \x01(\bR\x06erased\"\x15\n" +
+	"\x06erased\x18) \x01(\bR\x06erased\x12\x17\n" +
+	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\"\x15\n" +
 	"\x13RetireGroupResponse\"\x88\x01\n" +
 	"\x11SetReplicaRequest\x12.\n" +
 	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\x12+\n" +

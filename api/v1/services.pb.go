@@ -950,10 +950,11 @@ type ListServicesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Search        string                 `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"` // only addresses that contain this
 	Group         *uint32                `protobuf:"varint,2,opt,name=group,proto3,oneof" json:"group,omitempty"`
-	Pinned        bool                   `protobuf:"varint,3,opt,name=pinned,proto3" json:"pinned,omitempty"`      // only pinned services
-	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`        // the default is 1,000 and the most is 50,000
-	After         string                 `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`         // the previous page's next
-	Addresses     []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"` // only these
+	Pinned        bool                   `protobuf:"varint,3,opt,name=pinned,proto3" json:"pinned,omitempty"`                                      // only pinned services
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`                                        // the default is 1,000 and the most is 50,000
+	After         string                 `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`                                         // the previous page's next
+	Addresses     []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`                                 // only these
+	RevivedFrom   *uint32                `protobuf:"varint,340,opt,name=revived_from,json=revivedFrom,proto3,oneof" json:"revived_from,omitempty"` // only those that were last revived from this lost group
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1029,13 @@ func (x *ListServicesRequest) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *ListServicesRequest) GetRevivedFrom() uint32 {
+	if x != nil && x.RevivedFrom != nil {
+		return *x.RevivedFrom
+	}
+	return 0
 }
 
 type ListServicesResponse struct {
@@ -1455,6 +1463,7 @@ type ImportRequest struct {
 	Page    []byte                 `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
 	// Opens the service to calls, if all its pairs add up to this. ALREADY_EXISTS says that it was open, and has changed since.
 	Digest        *uint64 `protobuf:"fixed64,3,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
+	Revival       bool    `protobuf:"varint,340,opt,name=revival,proto3" json:"revival,omitempty"` // the page has a revived service's timers and calls, from a backup. Role: operate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1508,6 +1517,13 @@ func (x *ImportRequest) GetDigest() uint64 {
 		return *x.Digest
 	}
 	return 0
+}
+
+func (x *ImportRequest) GetRevival() bool {
+	if x != nil {
+		return x.Revival
+	}
+	return false
 }
 
 type ImportResponse struct {
@@ -1622,15 +1638,17 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\rDeleteRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"*\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xb4\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xee\x01\n" +
 	"\x13ListServicesRequest\x12\x16\n" +
 	"\x06search\x18\x01 \x01(\tR\x06search\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x16\n" +
 	"\x06pinned\x18\x03 \x01(\bR\x06pinned\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12\x1c\n" +
-	"\taddresses\x18\x06 \x03(\tR\taddressesB\b\n" +
-	"\x06_group\"\x8c\x01\n" +
+	"\taddresses\x18\x06 \x03(\tR\taddresses\x12'\n" +
+	"\frevived_from\x18\xd4\x02 \x01(\rH\x01R\vrevivedFrom\x88\x01\x01B\b\n" +
+	"\x06_groupB\x0f\n" +
+	"\r_revived_from\"\x8c\x01\n" +
 	"\x14ListServicesResponse\x120\n" +
 	"\bservices\x18\x01 \x03(\v2\x14.meridian.v1.ServiceR\bservices\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x14\n" +
@@ -1659,11 +1677,12 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\x03R\x04keys\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x122\n" +
-	"\bleft_out\x18\x04 \x01(\v2\x17.meridian.v1.UnfinishedR\aleftOut\"e\n" +
+	"\bleft_out\x18\x04 \x01(\v2\x17.meridian.v1.UnfinishedR\aleftOut\"\x80\x01\n" +
 	"\rImportRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x12\x1b\n" +
-	"\x06digest\x18\x03 \x01(\x06H\x00R\x06digest\x88\x01\x01B\t\n" +
+	"\x06digest\x18\x03 \x01(\x06H\x00R\x06digest\x88\x01\x01\x12\x19\n" +
+	"\arevival\x18\xd4\x02 \x01(\bR\arevivalB\t\n" +
 	"\a_digest\"\x10\n" +
 	"\x0eImportResponseB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
 

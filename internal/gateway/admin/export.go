@@ -11,6 +11,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/router"
+	"meridian/internal/identity/token"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -161,6 +162,8 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 	switch {
 	case in.Address == "" || len(in.Address) > grid.MaxAddressBytes:
 		return nil, invalid("an address has from 1 to %d bytes", grid.MaxAddressBytes)
+	case in.Revival && !Caller(ctx).Role.Allows(token.Operate):
+		return nil, errorf(connect.CodePermissionDenied, "only an operator may revive a service")
 	case len(in.Page) > maxImportPageBytes:
 		return nil, invalid("a page has at most %d bytes", maxImportPageBytes)
 	case len(in.Page) > 0 && in.Digest != nil: // no one error would be true of both
@@ -170,7 +173,11 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 		return nil, err
 	}
 	if len(in.Page) > 0 {
-		if err := s.call(ctx, in.Address, grid.MethodImport, in.Page); err != nil {
+		method := grid.MethodImport
+		if in.Revival {
+			method = grid.MethodRevive
+		}
+		if err := s.call(ctx, in.Address, method, in.Page); err != nil {
 			return nil, err
 		}
 	}

@@ -259,7 +259,7 @@ func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.Retir
 // is told that a service is gone while the group could still answer for it. At that the other groups close their streams to it.
 func (s *Server) retireDead(ctx context.Context, q *apiv1.RetireGroupRequest) error {
 	id := q.Group
-	condemn := &request.Command{Kind: &request.Command_CondemnGroup{CondemnGroup: id}}
+	condemn := &request.Command{RevivalBackup: q.Backup, Kind: &request.Command_CondemnGroup{CondemnGroup: id}}
 	if _, err := checked[apiv1.RetireGroupResponse](ctx, s, condemn, s.checkDead(ctx, q)); err != nil {
 		return err
 	}
@@ -424,8 +424,8 @@ func (s *Server) checkDead(ctx context.Context, q *apiv1.RetireGroupRequest) err
 	switch {
 	case i < 0:
 		return nil // the registry says why
-	case survey.Groups[i].Services > 0:
-		return errorf(connect.CodeFailedPrecondition, "group %d still owns %d services: bring it back, or delete them", id, survey.Groups[i].Services)
+	case survey.Groups[i].Services > 0 && q.Backup == "":
+		return errorf(connect.CodeFailedPrecondition, "group %d still owns %d services: bring it back, revive them from a backup, or delete them", id, survey.Groups[i].Services)
 	case !s.staysDown(ctx, survey.Groups[i]):
 		return errorf(connect.CodeFailedPrecondition, "group %d is not down: run meridian drain %[1]d, and retire it without --dead", id)
 	}

@@ -918,6 +918,7 @@ type Row struct {
 	Deleted       bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Importing     bool                   `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"` // a new service takes no calls but $import until $open
 	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"`           // the move that this row commits
+	Revivals      uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"` // how often it has been revived from a backup
 	Access        *Access                `protobuf:"bytes,20,opt,name=access,proto3" json:"access,omitempty"`       // unset if it has no tenant, and is open to none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1005,6 +1006,13 @@ func (x *Row) GetImporting() bool {
 func (x *Row) GetMove() uint64 {
 	if x != nil {
 		return x.Move
+	}
+	return 0
+}
+
+func (x *Row) GetRevivals() uint32 {
+	if x != nil {
+		return x.Revivals
 	}
 	return 0
 }
@@ -6230,7 +6238,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04kind\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
-	"\x04rows\x18\x02 \x03(\v2\x15.meridian.control.RowR\x04rows\"\xfb\x01\n" +
+	"\x04rows\x18\x02 \x03(\v2\x15.meridian.control.RowR\x04rows\"\x98\x02\n" +
 	"\x03Row\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -6239,7 +6247,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06module\x18\x05 \x01(\fR\x06module\x12\x18\n" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x1c\n" +
 	"\timporting\x18\a \x01(\bR\timporting\x12\x12\n" +
-	"\x04move\x18\b \x01(\x04R\x04move\x120\n" +
+	"\x04move\x18\b \x01(\x04R\x04move\x12\x1b\n" +
+	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x120\n" +
 	"\x06access\x18\x14 \x01(\v2\x18.meridian.control.AccessR\x06access\"Y\n" +
 	"\x06Access\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1e\n" +

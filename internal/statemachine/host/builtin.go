@@ -27,6 +27,8 @@ func (w *shard) programFor(t *handler) sandbox.Program {
 		return failing{errDeleted}
 	case t.source == fromClients && (string(method) == grid.MethodImport || string(method) == grid.MethodOpen):
 		return importer{s}
+	case s.importing && s.revived():
+		return failing{errWaiting}
 	case s.importing:
 		return failing{errImporting}
 	}
@@ -48,7 +50,7 @@ func (s importer) Run(h sandbox.Host, m *sandbox.Message, _ int64) (used int64, 
 	if string(m.Method) == grid.MethodOpen {
 		return 0, s.open(m.Body)
 	}
-	if used = int64(len(m.Body)) * budgets.WriteByteWork; !s.importing {
+	if used = int64(len(m.Body)) * budgets.WriteByteWork; !s.importing || s.loaded {
 		return used, errBadImport
 	}
 	err = store.EachPair(m.Body, func(key, value []byte) error {
@@ -65,6 +67,8 @@ func (s importer) open(digest []byte) error {
 	switch {
 	case len(digest) != 8:
 		return errBadImport
+	case s.importing && s.revived():
+		return errWaiting
 	case binary.LittleEndian.Uint64(digest) == s.data.Digest:
 		s.importing = false // or it was already: an import may be repeated if its answer was lost
 		return nil

@@ -44,7 +44,7 @@ func (w *shard) onMessage(s *service, message []byte) int64 {
 
 func (w *shard) onCall(s *service, m *grid.Message, message []byte) int64 {
 	switch order := s.incoming.Order(m); {
-	case order == calls.Skipped:
+	case order == calls.Skipped || m.Number < w.host.rows[m.From].firstNumber() && m.Number <= s.incoming.LastRun(m.From):
 		w.env.Note("late call dropped")
 		w.discard(message)
 		return 0
@@ -52,7 +52,9 @@ func (w *shard) onCall(s *service, m *grid.Message, message []byte) int64 {
 		w.env.Note("early call")
 		w.ledger.Charge(budgets.RecordWork, len(message)*budgets.ReadByteWork)
 		s.mail.KeepEarly(m.From, m.After, message)
-		w.doubtCalls(s, m.From)
+		if m.After < w.host.rows[m.From].lostBelow() {
+			w.doubtCalls(s, m.From)
+		}
 		return 0
 	case isStub(m) && w.unspill(m) == nil:
 		return 0

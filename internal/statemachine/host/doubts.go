@@ -3,7 +3,6 @@ package host
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"meridian/internal/protocol/control"
@@ -51,7 +50,7 @@ func (w *shard) onLost(s *service, m *grid.Message) int64 {
 	epoch := w.host.rows[s.id].Epoch
 	if m.Kind == grid.KindLost && m.Number == 0 && m.CallersEpoch == epoch { // after a move they have come again, and been doubted again
 		w.env.Note("calls of a lost service dropped")
-		w.discard(s.mail.TakeEarly(m.From, math.MaxUint64)...)
+		w.discard(s.mail.TakeEarly(m.From, w.host.rows[m.From].lostBelow())...)
 	}
 	if p != nil && p.Handler > 0 && !s.deleted && (m.Kind != grid.KindLost || m.CallersEpoch != epoch) {
 		w.env.Note("lost outcome doubted")
@@ -64,7 +63,7 @@ func (w *shard) onLost(s *service, m *grid.Message) int64 {
 // doubtCalls is for a caller with an early call.
 func (w *shard) doubtCalls(s *service, from grid.ServiceID) {
 	d := inDoubtCall{s.id, from, 0, w.host.rows[s.id].Epoch}
-	if w.host.rows[from].lost && !slices.Contains(w.doubts, d) && !slices.Contains(w.host.doubts.all, d) {
+	if w.host.rows[from].lostBelow() > 0 && !slices.Contains(w.doubts, d) && !slices.Contains(w.host.doubts.all, d) {
 		w.doubts = append(w.doubts, d)
 	}
 }

@@ -57,6 +57,9 @@ func (w *shard) runCall(t *handler, deadline grid.Time) int64 {
 		w.conclude(t.service, &t.asker, grid.Rejected, []byte(grid.ReasonDeadline))
 		return 0
 	}
+	if t.source == fromClients && !t.service.deleted && w.stepsRevival(t) {
+		return 0
+	}
 	return w.run(t).Fuel
 }
 

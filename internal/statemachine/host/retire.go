@@ -146,7 +146,7 @@ func (w *shard) onInquiry(s *service, m *grid.Message) {
 		w.ledger.Charge(budgets.OutcomeWork, 0)
 		switch number := r.Uint(); {
 		case deferred[number] || !unsettled[number]:
-		case number > lastRun && !s.standIn:
+		case number > lastRun && !s.standIn && !s.revived():
 			w.conclude(s, &tickets.Asker{Service: m.From, Number: number}, grid.Rejected, []byte(reasonNeverRan))
 		default:
 			w.sendOutcome(s, m.From, number, grid.Lost, []byte(reasonOutcomeLost))

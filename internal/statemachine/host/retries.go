@@ -37,7 +37,7 @@ func (h *Host) hastenIfFreed(before diskspace.Usage) {
 
 // nextRetry returns when the first of the service's outcomes is to be tried again, by its calendar.
 func (s *service) nextRetry() grid.Time {
-	if s.account.Held(budgets.Retries) == 0 {
+	if s.account.Held(budgets.Retries) == 0 || s.importing {
 		return grid.Never
 	}
 	_, at := s.retries.Next()
@@ -87,7 +87,7 @@ func (w *shard) hearAgain(s *service) int64 {
 func (h *Host) describeFailures() (lines []string) {
 	failing := 0
 	for s := range h.services {
-		if n := s.retries.Len() + s.timers.Failed(); n == 0 || s.deleted {
+		if n := s.retries.Len() + s.timers.Failed(); n == 0 || s.deleted || s.importing {
 			continue
 		} else if failing++; failing <= maxBlockedReported {
 			kind, handler, f := s.firstFailure()
@@ -98,7 +98,7 @@ func (h *Host) describeFailures() (lines []string) {
 	if failing > len(lines) {
 		lines = append(lines, fmt.Sprintf("%d more services have handlers that fail", failing-len(lines)))
 	}
-	return lines
+	return append(lines, h.describeRevivals()...)
 }
 
 func (s *service) firstFailure() (kind string, handler []byte, f *timers.Failure) {

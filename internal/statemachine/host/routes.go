@@ -14,7 +14,8 @@ import (
 type row struct {
 	grid.Route // Epoch is 0 until the registry has told us
 	deleted    bool
-	lost       bool // it was deleted on a group that was then retired as dead, perhaps with some of its calls
+	lost       bool   // it was deleted on a group that was then retired as dead, perhaps with some of its calls
+	revivals   uint32 // see revival.go
 	address    string
 	access     *access
 	service    *service // if this group is the owner
@@ -156,6 +157,7 @@ func (h *Host) onRow(change *control.Row) {
 	h.observeRow(id, route)
 	h.countLiving(id, -1)
 	r := h.setRow(id, route, change.Address, change.Deleted)
+	r.revivals = change.Revivals
 	h.saveRow(id, r)
 	h.changeAccess(id, change.Access)
 	switch mine := r.Owner == h.env.Group; {
@@ -165,6 +167,8 @@ func (h *Host) onRow(change *control.Row) {
 		h.create(id, change)
 	case mine && r.service == nil && r.deleted && change.Move == 0:
 		h.recreateDeleted(id, r.Epoch)
+	case mine && r.service == nil && change.Move == 0:
+		h.revive(id, change)
 	case mine && r.service == nil:
 		h.takeOver(grid.MoveID(change.Move))
 	}
@@ -221,7 +225,7 @@ func (h *Host) setRow(id grid.ServiceID, route grid.Route, address string, delet
 
 func (h *Host) saveRow(id grid.ServiceID, r *row) {
 	h.key = binary.BigEndian.AppendUint32(h.key[:0], uint32(id))
-	h.value = append(wire.Bool(wire.Bool(wire.Uint(wire.Uint(h.value[:0], r.Owner), r.Epoch), r.deleted), r.lost), r.address...)
+	h.value = append(appendFlagged(wire.Bool(wire.Uint(wire.Uint(h.value[:0], r.Owner), r.Epoch), r.deleted), r.lost, uint64(r.revivals)), r.address...)
 	h.env.Store.Set(tableSpace, h.key, h.value)
 }
 
@@ -232,8 +236,10 @@ func (h *Host) loadRows() {
 			return true
 		}
 		r := wire.Read(value)
-		route, deleted, lost := grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, r.Bool(), r.Bool()
-		h.setRow(grid.ServiceID(binary.BigEndian.Uint32(key)), route, string(r.Rest()), deleted).lost = lost
+		route, deleted := grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, r.Bool()
+		lost, revivals := readFlagged(&r)
+		loaded := h.setRow(grid.ServiceID(binary.BigEndian.Uint32(key)), route, string(r.Rest()), deleted)
+		loaded.lost, loaded.revivals = lost, uint32(revivals)
 		return true
 	})
 }
@@ -261,4 +267,17 @@ func (h *Host) services(yield func(*service) bool) {
 			i, _ = slices.BinarySearch(h.own, id+1)
 		}
 	}
+}
+
+// appendFlagged encodes a flag and a number as one field, which for the number 0 is a wire.Bool.
+func appendFlagged(b []byte, flag bool, number uint64) []byte {
+	if flag {
+		return wire.Uint(b, number<<1|1)
+	}
+	return wire.Uint(b, number<<1)
+}
+
+func readFlagged(r *wire.Reader) (flag bool, number uint64) {
+	both := r.Uint()
+	return both&1 != 0, both >> 1
 }

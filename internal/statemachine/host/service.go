@@ -84,6 +84,7 @@ type head struct {
 	data       store.Sum // of its own keys
 	largest    int       // of the values that it has ever stored: a replaced one may still lie in a table
 	importing  bool
+	loaded     bool // it is still importing, but is revived, and has all of its state: see revival.go
 	deleted    bool
 	buried     bool  // it is deleted, and its old space has been freed
 	stripped   bool  // it is deleted, and all but its records and copies of outcomes has been freed: see deletion.go
@@ -109,7 +110,11 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.LargeBytes), d.buried)
 	b = wire.Uint(d.Overdue.Append(d.Watermarks.Append(wire.Bool(wire.Bool(b, d.standIn), d.stripped))), d.retainedBytes)
 	b = d.drawn.append(b)
-	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.SavedBytes), d.largest), d.importing), d.deleted)
+	var loaded uint64
+	if d.loaded {
+		loaded = 1
+	}
+	b = wire.Bool(appendFlagged(wire.Uint(wire.Uint(appendSum(b, d.data), d.SavedBytes), d.largest), d.importing, loaded), d.deleted)
 	return d.Expired.Append(b)
 }
 
@@ -120,7 +125,9 @@ func readHead(r *wire.Reader) (d head) {
 	d.stoodStill, d.countedTo, d.LargeBytes, d.buried = time.Duration(r.Uint()), grid.Time(r.Uint()), int64(r.Uint()), r.Bool()
 	d.standIn, d.stripped, d.Watermarks, d.Overdue, d.retainedBytes = r.Bool(), r.Bool(), sessions.ReadHistory(r), sessions.ReadHistory(r), int64(r.Uint())
 	d.drawn = readSeeds(r)
-	d.data, d.SavedBytes, d.largest, d.importing, d.deleted = readSum(r), int64(r.Uint()), int(r.Uint()), r.Bool(), r.Bool()
+	d.data, d.SavedBytes, d.largest = readSum(r), int64(r.Uint()), int(r.Uint())
+	importing, loaded := readFlagged(r)
+	d.importing, d.loaded, d.deleted = importing, loaded != 0, r.Bool()
 	d.Expired = sessions.ReadExpiredCalls(r)
 	return d
 }

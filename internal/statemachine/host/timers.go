@@ -19,7 +19,7 @@ import (
 
 // nextTimer returns when the service's first timer is due, by its calendar.
 func (s *service) nextTimer() grid.Time {
-	if s.account.Held(budgets.Timers) == 0 {
+	if s.account.Held(budgets.Timers) == 0 || s.importing {
 		return grid.Never
 	}
 	_, at := s.timers.Next()

@@ -281,7 +281,7 @@ func (r *Registry) deletedOn(group uint32) (deleted []*record.Service) {
 func (r *Registry) directory() *apiv1.DirectoryResponse {
 	d := &apiv1.DirectoryResponse{Replicas: r.state.Replicas, Version: r.state.DirectoryVersion}
 	for _, g := range r.state.Groups {
-		d.Groups = append(d.Groups, &apiv1.Group{Group: g.Id, Services: g.Services, Draining: g.Draining, Retired: g.Retired})
+		d.Groups = append(d.Groups, &apiv1.Group{Group: g.Id, Services: g.Services, Draining: g.Draining, Retired: g.Retired, Backup: g.Backup})
 	}
 	return d
 }

@@ -85,6 +85,9 @@ func (r *Registry) listServices(q *apiv1.ListServicesRequest, in scope) *apiv1.L
 		if s.Deleted || !in.has(s.Tenant) || q.Pinned && !s.Pinned || q.Group != nil && q.GetGroup() != s.Owner || !strings.Contains(address, q.Search) {
 			return true
 		}
+		if q.RevivedFrom != nil && (s.Revivals == 0 || s.RevivedFrom != q.GetRevivedFrom()) {
+			return true
+		}
 		response.Total++
 		switch {
 		case address <= q.After:

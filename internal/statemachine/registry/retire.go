@@ -27,6 +27,9 @@ func (r *Registry) condemn(c *request.Command, id uint32) error {
 	if _, err := r.heirOf(g); err != nil {
 		return err
 	}
+	if _, err := r.planRevivals(g, c.RevivalBackup); err != nil {
+		return err
+	}
 	for _, m := range r.movesOfGroup(id) {
 		if moves.Undecided(m) {
 			r.moves.Abort(m, "group %d was retired", id)
@@ -68,7 +71,7 @@ func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error
 	}
 	notice := &control.Retire{Group: g.Id, Dead: q.Dead}
 	if q.Dead {
-		notice.LostServices, err = r.abandon(g)
+		notice.LostServices, err = r.abandon(g, q.Backup)
 	} else {
 		err = r.checkDrained(c, g)
 	}
@@ -86,7 +89,9 @@ func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error
 		}
 	}
 	r.state.DirectoryVersion++
-	if q.Dead {
+	if g.Backup != "" {
+		r.audit(c, 0, "revive-group", "%d from backup %s", g.Id, g.Backup)
+	} else if q.Dead {
 		r.audit(c, 0, "retire-dead-group", "%d", g.Id)
 	} else {
 		r.audit(c, 0, "retire-group", "%d", g.Id)
@@ -133,9 +138,13 @@ func (r *Registry) movesOfGroup(id uint32) []*record.Move {
 // abandon does without a dead group what draining it would have done. It ends the group's moves, and gives its
 // deleted services another owner, which starts them afresh. It returns their ids, in order. After an error
 // nothing has changed.
-func (r *Registry) abandon(g *record.Group) (lost []uint32, err error) {
+func (r *Registry) abandon(g *record.Group, backup string) (lost []uint32, err error) {
 	deleted := r.deletedOn(g.Id)
 	heir, err := r.heirOf(g)
+	if err != nil {
+		return nil, err
+	}
+	revivals, err := r.readyRevivals(g, backup)
 	if err != nil {
 		return nil, err
 	}
@@ -147,6 +156,8 @@ func (r *Registry) abandon(g *record.Group) (lost []uint32, err error) {
 			r.moves.Release(m)
 		}
 	}
+	g.Backup = backup
+	r.revive(g, revivals)
 	if len(deleted) > 0 {
 		r.state.Version++
 	}
@@ -163,8 +174,6 @@ func (r *Registry) abandon(g *record.Group) (lost []uint32, err error) {
 func (r *Registry) heirOf(g *record.Group) (*record.Group, error) {
 	heirs := slices.DeleteFunc(r.openGroups(), func(heir *record.Group) bool { return heir == g })
 	switch {
-	case g.Services > 0:
-		return nil, conflict("group %d still owns %d services: bring it back, or delete them", g.Id, g.Services)
 	case len(heirs) > 0:
 		return heirs[0], nil
 	case len(r.deletedOn(g.Id)) > 0:

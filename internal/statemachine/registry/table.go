@@ -18,7 +18,7 @@ type change struct {
 }
 
 func rowOf(s *record.Service) *control.Row {
-	return &control.Row{Service: s.Id, Address: s.Address, Owner: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted, Access: accessOf(s)}
+	return &control.Row{Service: s.Id, Address: s.Address, Owner: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted, Access: accessOf(s), Revivals: s.Revivals}
 }
 
 // publish makes a changed service part of the current version, and returns the row that will be sent.
@@ -87,7 +87,7 @@ func (r *Registry) tellRows(group uint32, rows []*control.Row, urgent bool) {
 	for chunk := range slices.Chunk(rows, max(1, r.limits.RowsPerMessage.Clamp(len(rows)))) {
 		for i, row := range chunk {
 			if row.Owner != group { // the hash would be most of the row
-				chunk[i] = &control.Row{Service: row.Service, Address: row.Address, Owner: row.Owner, Epoch: row.Epoch, Deleted: row.Deleted, Move: row.Move, Access: row.Access}
+				chunk[i] = &control.Row{Service: row.Service, Address: row.Address, Owner: row.Owner, Epoch: row.Epoch, Deleted: row.Deleted, Move: row.Move, Access: row.Access, Revivals: row.Revivals}
 			}
 		}
 		m := &control.Message{Kind: &control.Message_Rows{Rows: &control.Rows{Version: r.state.Version, Rows: chunk}}}

@@ -246,3 +246,45 @@ func (u user) keepBackups(place string) {
 	r.mentions("add-group", "3")
 	r.run("down")
 }
+
+func TestALostGroupsServicesAreRevived(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.must(os.CopyFS(filepath.Join(u.home, "alarms"), os.DirFS("testdata/alarms")))
+	u.run("up --detach --groups 3 --replicas 3 --port 0")
+	u.openBanks(3)
+	u.run("tenant create acme")
+	u.run("deploy alarms --address acme:alarms --group 2")
+	for _, part := range "abcdefgh" {
+		u.run("call visits fill %c", part)
+	}
+	u.run("call visits add 5")
+	u.run("call acme:alarms set 100")
+	u.run("backup backups")
+	u.run("move visits --to 2") // the backup has it on another group
+	u.run("call visits add 1")
+	u.run("deploy hoard --address newer --group 2")
+	u.pipe("call north deposit -", "ana 7")
+
+	u.fails("revive 2 backups --yes", "is not down")
+	u.fault("kill", "2")
+	u.fails("revive 2 backups", "owns 4 services", "is lost", "begin empty: newer", "nothing was changed", "--yes")
+	u.fails("revive 2 --resume", "no service was revived")
+	u.mentions("revive 2 backups --yes", "Revived 4 services")
+	u.fails("call visits get", "has not been resumed")
+	u.shows("status", "meridian revive --resume")
+	u.run("backup backups")
+	u.mentions("revive 2 --resume --address visits", "Resumed 1 service")
+	u.prints("call visits add 10", "15")
+	u.fails("call south total", "has not been resumed")
+	u.mentions("revive 2 backups --yes --resume", "Resumed 4 services") // a repeat loads nothing again
+
+	u.prints("call visits get", "15")
+	u.prints("call visits count h", "64")
+	u.prints("call newer add 1", "1")
+	u.prints("call north total", fmt.Sprint(openingBalance+7))
+	u.contains(u.pipe("call south transfer -", "ana 1 north ana"), "sent")
+	u.contains(u.pipe("call north transfer -", "ana 1 south ana"), "sent")
+	u.shows("call acme:alarms report", "100 fired, 0 again")
+	u.waitUntil("the grid is healthy", u.healthy)
+}

@@ -9,24 +9,13 @@ import (
 
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/sandbox"
-	"meridian/internal/sandbox/guestbuild"
 	"meridian/internal/testing/sim/simdisk"
 )
 
 // bankScenario has the example's bank on groups 0 and 1. Ann has 100 at the first, and has sent it all to an account that the
 // second doesn't have. The plot begins when the second has rejected that, and lets the first hear so. She must get it back.
 func bankScenario(t *testing.T, shape setup, plot func(s *simulation, east *service, hearReject func())) {
-	code, err := guestbuild.Dir(t.Context(), "../../../examples/bank")
-	if err != nil {
-		t.Fatal(err)
-	}
-	engine, err := sandbox.NewEngine("")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { engine.Close() })
-
+	code, engine := bankCode(t)
 	scenario(t, shape, func(s *simulation) {
 		s.load = engine.Load
 		banks := s.create(code, 0, 1)

@@ -61,5 +61,10 @@ func (rs *Retries) BodyBytes() int64 { return rs.bodyBytes }
 // Restore takes a pair with record.TagRetry. An empty sum means that the key is gone.
 func (rs *Retries) Restore(key, value []byte, sum store.Sum) {
 	k, v := wire.Read(key[1:]), wire.Read(value)
-	rs.restore(RetryID(k.Uint()), Retry{Status: grid.Status(v.Uint()), BodyBytes: int(v.Uint()), Failure: readFailure(&v), Pending: calls.ReadPending(&v)}, sum)
+	rs.restore(RetryID(k.Uint()), ReadRetry(&v), sum)
+}
+
+// ReadRetry reads what AppendValue wrote.
+func ReadRetry(r *wire.Reader) Retry {
+	return Retry{Status: grid.Status(r.Uint()), BodyBytes: int(r.Uint()), Failure: readFailure(r), Pending: calls.ReadPending(r)}
 }

@@ -73,11 +73,16 @@ func (t *Table) HasTimeout(id tickets.ID) bool { return t.Find(Name{Ticket: id})
 
 // Restore takes a pair with record.TagTimer or record.TagTimeout. An empty sum means that the key is gone.
 func (t *Table) Restore(key, value []byte, sum store.Sum) {
+	name, timer := ReadTimer(key, value)
+	t.restore(name, timer, sum)
+}
+
+// ReadTimer decodes such a pair.
+func ReadTimer(key, value []byte) (Name, Timer) {
 	k, v := wire.Read(key[1:]), wire.Read(value)
 	name := Name{Text: string(key[1:])}
 	if key[0] == record.TagTimeout {
 		name = Name{Ticket: tickets.ID(k.Uint())}
 	}
-	timer := Timer{Failure: readFailure(&v), Serves: tickets.ID(v.Uint()), At: grid.Time(v.Uint()), Method: slices.Clone(v.Bytes()), Body: slices.Clone(v.Rest())}
-	t.restore(name, timer, sum)
+	return name, Timer{Failure: readFailure(&v), Serves: tickets.ID(v.Uint()), At: grid.Time(v.Uint()), Method: slices.Clone(v.Bytes()), Body: slices.Clone(v.Rest())}
 }

@@ -288,6 +288,7 @@ func (x *State) GetDiskCompaction() int64 {
 
 type Group struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
+	Backup           string                 `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"` // see v1.Group
 	Id               uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Services         uint32                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"` // not counting deleted ones
 	Draining         bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -335,6 +336,13 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
 	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Group) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
 }
 
 func (x *Group) GetId() uint32 {
@@ -582,6 +590,8 @@ func (x *Module) GetTenants() []string {
 
 type Service struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revivals      uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"`
+	RevivedFrom   uint32                 `protobuf:"varint,341,opt,name=revived_from,json=revivedFrom,proto3" json:"revived_from,omitempty"` // the group that was lost the last time
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Owner         uint32                 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -632,6 +642,20 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
 	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Service) GetRevivals() uint32 {
+	if x != nil {
+		return x.Revivals
+	}
+	return 0
+}
+
+func (x *Service) GetRevivedFrom() uint32 {
+	if x != nil {
+		return x.RevivedFrom
+	}
+	return 0
 }
 
 func (x *Service) GetId() uint32 {
@@ -1654,8 +1678,9 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +
 	"\fdisk_reserve\x18+ \x01(\x03R\vdiskReserve\x12'\n" +
-	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\xea\x03\n" +
-	"\x05Group\x12\x0e\n" +
+	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\x83\x04\n" +
+	"\x05Group\x12\x17\n" +
+	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x18\n" +
@@ -1684,8 +1709,10 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\x85\x04\n" +
-	"\aService\x12\x0e\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\xc6\x04\n" +
+	"\aService\x12\x1b\n" +
+	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
+	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\rR\x05owner\x12\x14\n" +

@@ -1,0 +1,137 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/backup/place"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/storage/store"
+)
+
+// A Service is where a backup has one service's pairs. The zero Service has none.
+type Service struct {
+	space  store.SpaceID
+	epoch  uint32
+	chunks []chunk
+	reader *chunkReader
+}
+
+// A Catalog finds services in a backup, whichever group had them then.
+type Catalog map[serviceName]Service
+
+// A serviceName has both of a service's names. A restored grid gives out numbers that its lost future has given to other addresses.
+type serviceName struct {
+	id      uint32
+	address string
+}
+
+// ReadCatalog reads a backup's indices.
+func ReadCatalog(ctx context.Context, p place.Place, m *Manifest) (Catalog, error) {
+	catalog, reader := Catalog{}, &chunkReader{place: p}
+	arriving, left := map[uint64]serviceName{}, map[uint64]Service{} // by move
+	for _, g := range m.Groups {
+		x, err := readIndex(ctx, p, g)
+		if err != nil {
+			return nil, err
+		}
+		chunks := map[store.SpaceID][]chunk{}
+		for _, c := range x.Chunks {
+			for _, t := range c.Sums {
+				chunks[t.Space] = append(chunks[t.Space], c)
+			}
+		}
+		for _, s := range x.Spaces {
+			switch name, found := (serviceName{s.Service, s.Address}), (Service{s.Space, s.Epoch, chunks[s.Space], reader}); {
+			case s.Service == 0:
+				left[s.Move] = found
+			case s.Move != 0:
+				arriving[s.Move] = name
+			case s.Epoch > catalog[name].epoch:
+				catalog[name] = found
+			}
+		}
+	}
+	for move, name := range arriving {
+		if final, committed := left[move]; committed {
+			catalog[name] = final
+		}
+	}
+	return catalog, nil
+}
+
+// Find reports false for a service that is newer than the backup.
+func (c Catalog) Find(s *apiv1.Service) (Service, bool) {
+	found, ok := c[serviceName{s.Id, s.Address}]
+	return found, ok
+}
+
+// Sort puts services in the order in which they are quickest to read.
+func (c Catalog) Sort(services []*apiv1.Service) {
+	slices.SortStableFunc(services, func(a, b *apiv1.Service) int {
+		return cmp.Compare(c[serviceName{a.Id, a.Address}].space, c[serviceName{b.Id, b.Address}].space)
+	})
+}
+
+// pageBytes is where a page is closed, so that it fits the call that carries it.
+const pageBytes = 512 << 10
+
+// Send reads a service, and has send make the calls that load it into its revived self: see host/revival.go. The loading of one that had
+// only part of its state never ends.
+func (s Service) Send(ctx context.Context, send func(method string, page []byte) error) (*host.Estate, error) {
+	estate, pages := new(host.Estate), map[string][]byte{}
+	flush := func(method string) (err error) {
+		if len(pages[method]) > 0 {
+			err = send(method, pages[method])
+		}
+		pages[method] = nil
+		return err
+	}
+	for _, c := range s.chunks {
+		pairs, err := s.reader.read(ctx, c.Object)
+		if err != nil {
+			return nil, err
+		}
+		if err := store.EachOfSpace(pairs, s.space, func(key, value []byte) (err error) {
+			method := estate.Sort(key, value)
+			if method == "" {
+				return nil
+			} else if len(pages[method])+len(key)+len(value) > pageBytes {
+				err = flush(method)
+			}
+			pages[method] = store.AppendPair(pages[method], key, value)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if err := cmp.Or(flush(grid.MethodImport), flush(grid.MethodRevive)); err != nil || estate.Partial() {
+		return estate, err
+	}
+	return estate, send(grid.MethodRevive, estate.LastPage())
+}
+
+// A chunkReader keeps the last few chunks, since hundreds of small services may share one.
+type chunkReader struct {
+	place  place.Place
+	mu     sync.Mutex
+	recent map[object]func() ([]byte, error)
+}
+
+func (r *chunkReader) read(ctx context.Context, o object) ([]byte, error) {
+	const most = 32
+	r.mu.Lock()
+	if r.recent == nil || len(r.recent) > most {
+		r.recent = map[object]func() ([]byte, error){}
+	}
+	if r.recent[o] == nil {
+		r.recent[o] = sync.OnceValues(func() ([]byte, error) { return o.read(ctx, r.place) })
+	}
+	read := r.recent[o]
+	r.mu.Unlock()
+	return read()
+}

@@ -1,0 +1,259 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "meridian/api/v1"
+	"meridian/client"
+	"meridian/internal/backup"
+	"meridian/internal/backup/place"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/formats"
+)
+
+// A revival is one run of the revive command. Any run may be repeated, and goes on where the last has stopped.
+type revival struct {
+	*remote
+	group        uint32
+	id           string
+	sure, erased bool
+}
+
+func reviveCommand() *cobra.Command {
+	var v revival
+	var resume bool
+	var addresses []string
+	cmd := &cobra.Command{
+		Use:   "revive GROUP PLACE",
+		Short: "Bring a lost group's services back from a backup, at their own addresses",
+		Long: `Revive retires a group that is down for good, and gives its services to the other groups,
+with the state that they had in a backup. All that they have done since is lost, while the
+rest of the grid keeps what it has done. Without --yes, it only says what would be lost.
+
+Each call in doubt, to or from them, ends as "lost". Their timers may repeat what they did
+after the backup, so the services reject calls and run nothing until you give --resume.
+If the command is cut short, run it again. If the group can be brought back, do that instead.`,
+		Example: `  meridian revive 2 /backups/grid
+  meridian revive 2 /backups/grid --yes
+  meridian revive 2 --resume --address cart-7`,
+		Args:              arguments("GROUP", "[PLACE]"),
+		ValidArgsFunction: completeFirst(completeGroups),
+		RunE: online(func(ctx context.Context, r *remote, args []string) (err error) {
+			v.remote = r
+			if v.group, err = parseGroup(args[0]); err != nil {
+				return err
+			} else if !resume && (len(args) < 2 || len(addresses) > 0) {
+				return misuse(r.cmd, errors.New("give a PLACE, or --resume. Only that takes --address"))
+			}
+			if len(args) > 1 {
+				err = v.revive(ctx, args[1], resume)
+			}
+			if err != nil || !resume {
+				return err
+			}
+			return v.resume(ctx, addresses)
+		}),
+	}
+	f := cmd.Flags()
+	addBackupIDFlag(cmd, &v.id)
+	// Gains a lost group's services back at their addresses. Off, since it gives up for good all that the group has confirmed since the
+	// backup. Give it only if a majority of the group's disks is gone. See journal/backups.md.
+	f.BoolVar(&v.sure, "yes", false, "the group is gone for good, and I accept the loss")
+	f.BoolVar(&v.erased, "erased", false, "as for retire: no machine that is gone will ever run again")
+	f.BoolVar(&resume, "resume", false, "let the revived services run")
+	f.StringSliceVar(&addresses, "address", nil, "with --resume: only these, separated by commas")
+	return cmd
+}
+
+func (v *revival) revive(ctx context.Context, name string, resuming bool) error {
+	from, err := place.Open(name)
+	if err != nil {
+		return err
+	}
+	group, m, err := v.findBackup(ctx, from)
+	if err != nil {
+		return adviseOnDamage(err)
+	}
+	catalog, err := backup.ReadCatalog(ctx, from, m)
+	if err == nil && !group.Retired {
+		err = v.confirm(ctx, m, catalog)
+	}
+	if err != nil {
+		return adviseOnDamage(err)
+	}
+	v.note("Retiring group %d, which takes about 16 s.", v.group)
+	if _, err := ask(ctx, v.remote, v.api.RetireGroup, &apiv1.RetireGroupRequest{Group: v.group, Dead: true, Erased: v.erased, Backup: m.ID}); err != nil {
+		return err
+	}
+	services, err := v.list(ctx, &apiv1.ListServicesRequest{RevivedFrom: &v.group})
+	if err != nil {
+		return err
+	}
+	catalog.Sort(services)
+	if err := eachService(services, func(s *apiv1.Service) error { return v.load(ctx, s, catalog) }); err != nil {
+		return advise(err, "Run this again to go on.")
+	} else if resuming {
+		return nil
+	}
+	return report(v.cmd, map[string]any{"revived": len(services), "backup": m.ID},
+		"Revived %s from backup %s. They wait for \"meridian revive %d --resume\".", counted(len(services), "service"), m.ID, v.group)
+}
+
+// findBackup keeps to the backup with which the revival has begun.
+func (v *revival) findBackup(ctx context.Context, from place.Place) (*apiv1.Group, *backup.Manifest, error) {
+	listed, err := ask(ctx, v.remote, v.api.Directory, new(apiv1.DirectoryRequest))
+	if err != nil {
+		return nil, nil, err
+	}
+	i := slices.IndexFunc(listed.Groups, func(g *apiv1.Group) bool { return g.Group == v.group })
+	if i < 0 {
+		return nil, nil, fmt.Errorf("there is no group %d", v.group)
+	}
+	group := listed.Groups[i]
+	if group.Retired && group.Backup == "" {
+		return nil, nil, fmt.Errorf("group %d was retired with no services to revive", v.group)
+	}
+	m, err := backup.Find(ctx, from, cmp.Or(group.Backup, v.id))
+	if err != nil {
+		return nil, nil, err
+	}
+	own, err := ask(ctx, v.remote, v.api.Backup, new(apiv1.BackupRequest))
+	switch {
+	case err != nil:
+	case !backup.Matches(m.ID, v.id):
+		err = fmt.Errorf("the revival of group %d has begun with backup %s, and can't change to another", v.group, m.ID)
+	case m.Grid != own.Status.GetGrid():
+		err = fmt.Errorf("%v holds the backups of another grid", from)
+	case own.Formats != formats.Current.String():
+		err = fmt.Errorf("the grid has the formats %s, and this build %v: use the grid's build", own.Formats, formats.Current)
+	case m.Formats != own.Formats:
+		err = advise(fmt.Errorf("backup %s has the formats %s, and the grid %s", m.ID, m.Formats, own.Formats),
+			"To convert it, restore it into an empty folder, and back that grid up to a new place.")
+	}
+	return group, m, err
+}
+
+// confirm reads all that the revival will need, and says what will be lost.
+func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backup.Catalog) error {
+	services, err := v.list(ctx, &apiv1.ListServicesRequest{Group: &v.group})
+	if err != nil {
+		return err
+	}
+	catalog.Sort(services)
+	var mu sync.Mutex
+	var timers, calls, replies int
+	var absent, partial []string
+	if err := eachService(services, func(s *apiv1.Service) error {
+		saved, found := catalog.Find(s)
+		estate, err := saved.Send(ctx, func(string, []byte) error { return nil })
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if timers, calls, replies = timers+estate.Timers, calls+estate.Calls, replies+estate.Replies; !found {
+			absent = append(absent, s.Address)
+		} else if estate.Partial() {
+			partial = append(partial, s.Address)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	v.note("Group %d owns %s. They go back to backup %s, which began at %s, %s ago.",
+		v.group, counted(len(services), "service"), m.ID, timeText(m.Began), durationText(time.Since(m.Began)))
+	v.note("  Every call that they have confirmed since then is lost. Other services keep what they have done.")
+	v.note("  Calls that they were waiting for then end as lost: %d. So do all that wait for them now.", calls)
+	v.note("  Timers that may have fired since, and will fire again: %d. Deferred replies that will reach nobody: %d.", timers, replies)
+	if slices.Sort(absent); len(absent) > 0 {
+		v.note("  These are newer than the backup, and begin empty: %s.", strings.Join(absent, ", "))
+	}
+	if slices.Sort(partial); len(partial) > 0 {
+		v.note("  These were still being imported, and can't be resumed: %s.", strings.Join(partial, ", "))
+	}
+	if !v.sure {
+		return advise(errors.New("nothing was changed"), "If group %d can be brought back, do that instead. Otherwise add --yes.", v.group)
+	}
+	return nil
+}
+
+func (v *revival) list(ctx context.Context, q *apiv1.ListServicesRequest) (services []*apiv1.Service, err error) {
+	for {
+		page, err := ask(ctx, v.remote, v.api.ListServices, q)
+		if err != nil {
+			return nil, err
+		}
+		if services, q.After = append(services, page.Services...), page.Next; q.After == "" {
+			return services, nil
+		}
+	}
+}
+
+// eachService goes on after a failure, so that one service doesn't hold up the others, and returns the first.
+func eachService(services []*apiv1.Service, do func(*apiv1.Service) error) error {
+	var all errgroup.Group
+	all.SetLimit(8)
+	for _, s := range services {
+		all.Go(func() error {
+			if err := do(s); err != nil {
+				return fmt.Errorf("%s: %w", s.Address, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// step makes a call that may be repeated. The first may go to the lost group, and then has no known outcome.
+func (v *revival) step(ctx context.Context, s *apiv1.Service, method string) (state string, err error) {
+	for tries := 1; ; tries++ {
+		reply, err := v.client.Call(ctx, s.Address, method, nil)
+		if !errors.Is(err, client.ErrOutcomeUnknown) || tries == 3 {
+			return string(reply.Body), err
+		}
+	}
+}
+
+func (v *revival) load(ctx context.Context, s *apiv1.Service, catalog backup.Catalog) error {
+	if state, err := v.step(ctx, s, grid.MethodRevive); err != nil || state != grid.RevivalLoading {
+		return err
+	}
+	saved, _ := catalog.Find(s)
+	_, err := saved.Send(ctx, func(method string, page []byte) error {
+		_, err := ask(ctx, v.remote, v.api.Import, &apiv1.ImportRequest{Address: s.Address, Page: page, Revival: method == grid.MethodRevive})
+		return err
+	})
+	return err
+}
+
+func (v *revival) resume(ctx context.Context, addresses []string) error {
+	services, err := v.list(ctx, &apiv1.ListServicesRequest{RevivedFrom: &v.group, Addresses: addresses})
+	if err != nil {
+		return err
+	}
+	for _, address := range addresses {
+		if !slices.ContainsFunc(services, func(s *apiv1.Service) bool { return s.Address == address }) {
+			return fmt.Errorf("nothing was resumed: %q was not revived from group %d", address, v.group)
+		}
+	}
+	if len(services) == 0 {
+		return fmt.Errorf("no service was revived from group %d", v.group)
+	}
+	if err := eachService(services, func(s *apiv1.Service) error {
+		_, err := v.step(ctx, s, grid.MethodResume)
+		return err
+	}); err != nil {
+		return err
+	}
+	return report(v.cmd, map[string]int{"resumed": len(services)}, "Resumed %s.", counted(len(services), "service"))
+}

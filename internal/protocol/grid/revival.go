@@ -1,0 +1,16 @@
+package grid
+
+// The methods with which an operator revives a service from a backup. Each replies with the state of the revival.
+const (
+	// MethodRevive takes a page of the lost service's records, which may be empty.
+	MethodRevive = "$revive"
+	// MethodResume lets a service run once it has been loaded.
+	MethodResume = "$resume"
+)
+
+// The states of a revival, in order.
+const (
+	RevivalLoading = "loading"
+	RevivalWaiting = "waiting"
+	RevivalOver    = "running"
+)

@@ -1,0 +1,207 @@
+package host
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/calls"
+	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/host/sessions"
+	"meridian/internal/statemachine/host/tickets"
+	"meridian/internal/statemachine/host/timers"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/store"
+)
+
+// A service whose group is lost can be revived on another, at its own address, from a backup. The rest of the grid has gone on
+// since, so the service must not repeat what its lost incarnation did, nor deny it:
+//
+//   - Its calls, tickets, seeds and eras are numbered from beyond any that the lost one can have used.
+//   - It takes every client's call from before the revival for one that may have run.
+//   - It answers an inquiry with Lost, and never with Rejected (retire.go). The calls that it had made end as Lost too.
+//   - Its callees drop the lost one's calls that come late, or wait for one that never will (doubts.go).
+//
+// It begins empty, like a service that is being imported. The operator sends its data as for an import, and its unfinished work
+// with grid.MethodRevive. That work may repeat effects, so nothing runs until grid.MethodResume.
+
+const (
+	errWaiting   sandbox.Reject = "the service is being revived from a backup, and has not been resumed"
+	errNotLoaded sandbox.Reject = "the service's state has not been loaded from the backup yet"
+)
+
+const (
+	// incarnationBits is how many low bits of a counter are left for one incarnation.
+	incarnationBits = 44
+	// incarnationGap is how far each incarnation's clock is ahead of the last one's. No group's time is wrong by as much.
+	incarnationGap = 90 * 24 * time.Hour
+)
+
+// firstNumber returns where the counters of the service's present incarnation began.
+func (r *row) firstNumber() uint64 { return uint64(r.revivals) << incarnationBits }
+
+// lostBelow returns the number below which the service's calls were made by an incarnation that will never ask about them again.
+func (r *row) lostBelow() uint64 {
+	if r.lost {
+		return math.MaxUint64
+	}
+	return r.firstNumber()
+}
+
+func (s *service) revived() bool { return s.shard.host.rows[s.id].revivals > 0 }
+
+func (h *Host) revive(id grid.ServiceID, change *control.Row) {
+	r := &h.rows[id]
+	s, first := h.newService(id, h.placeByModule(recreatedSpace(id, r.Epoch), change.Module)), r.firstNumber()
+	s.head = head{sweepAt: grid.Never, importing: true, lastCall: first, lastTicket: first, handled: first}
+	s.clock = max(h.env.Now, h.env.Wall()).Add(time.Duration(r.revivals) * incarnationGap)
+	s.Forgotten = sessions.StampsUpTo(h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get()))
+	s.resumeClock()
+	h.env.Note("service revived")
+	h.adopt(s)
+}
+
+// stepsRevival carries out a client's call if that is a step of a revival, and reports whether it was. Each may be repeated.
+func (w *shard) stepsRevival(t *handler) bool {
+	s, method := t.service, t.message.Method
+	var err error
+	switch {
+	case string(method) == grid.MethodRevive && s.importing && !s.loaded && s.revived():
+		w.ledger.Charge(0, len(t.message.Body)*budgets.WriteByteWork)
+		w.ledger.Written += int64(len(t.message.Body))
+		w.trace = machine.Mix(w.trace, xxh3.Hash(t.message.Body))
+		err = store.EachChange(t.message.Body, s.inherit)
+	case string(method) == grid.MethodResume && s.loaded:
+		s.importing, s.loaded = false, false
+	case string(method) == grid.MethodResume && s.importing:
+		err = errNotLoaded
+	case string(method) != grid.MethodRevive && string(method) != grid.MethodResume:
+		return false
+	}
+	w.verdict = executor.Decided
+	switch {
+	case err != nil:
+		w.conclude(s, &t.asker, grid.Rejected, []byte(err.Error()))
+	case s.loaded:
+		w.conclude(s, &t.asker, grid.Replied, []byte(grid.RevivalWaiting))
+	case s.importing:
+		w.conclude(s, &t.asker, grid.Replied, []byte(grid.RevivalLoading))
+	default:
+		w.conclude(s, &t.asker, grid.Replied, []byte(grid.RevivalOver))
+	}
+	return true
+}
+
+// inherit takes one of the lost incarnation's records. Its head comes last.
+func (s *service) inherit(key, value []byte, _ bool) error {
+	if len(key) == 0 {
+		return errBadImport
+	}
+	w, k, v := s.shard, wire.Read(key[1:]), wire.Read(value)
+	w.ledger.Charge(budgets.RecordWork, 0)
+	switch key[0] {
+	case record.TagRetryBody:
+		s.inheritBody(key, value)
+	case record.TagRetry:
+		return s.inheritOutcome(timers.RetryID(k.Uint()), timers.ReadRetry(&v))
+	case record.TagPending:
+		id, lost := timers.RetryID(k.Uint()), timers.Retry{Pending: calls.ReadPending(&v), Status: grid.Lost, BodyBytes: len(reasonOutcomeLost)}
+		if lost.Handler > 0 {
+			s.inheritBody(id.BodyKey(), []byte(reasonOutcomeLost))
+			return s.inheritOutcome(id, lost)
+		}
+	case record.TagTimer, record.TagTimeout:
+		name, timer := timers.ReadTimer(key, value)
+		if s.tickets.Find(name.Ticket) == nil { // a ticket must know of its timeout when it is added
+			s.timers.Set(name, timer)
+		}
+	case record.TagTicket: // nobody waits for it any more, but the service may still reply
+		if id := tickets.ID(k.Uint()); s.tickets.Find(id) == nil {
+			s.addTicket(id, tickets.Asker{Number: uint64(id), Stamp: 1})
+		}
+	case record.TagUsage:
+		s.usage.calls, s.usage.fuel = v.Uint(), int64(v.Uint())
+	case record.TagHead:
+		if s.loaded = readHead(&v).data.Digest == s.data.Digest; !s.loaded {
+			return errImportHash
+		}
+	default:
+		return errBadImport
+	}
+	return nil
+}
+
+func (s *service) inheritBody(key, body []byte) {
+	if _, has := s.records.Get(key); !has {
+		s.records.Insert(key, body)
+	}
+}
+
+func (s *service) inheritOutcome(id timers.RetryID, r timers.Retry) error {
+	if r.Handler < 0 || int(r.Handler) > len(r.Note) || !s.shard.host.knows(r.Callee) {
+		return errBadImport
+	}
+	r.Failure = r.Failure.Again(errWaiting, s.calendar, s.chances-1, s.shard.limits) // it has had another chance since, so it is due
+	s.retries.Set(id, r)
+	return nil
+}
+
+// describeRevivals is for status.
+func (h *Host) describeRevivals() []string {
+	waiting := 0
+	for s := range h.services {
+		if s.importing && s.revived() && !s.deleted {
+			waiting++
+		}
+	}
+	if waiting == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%d revived services reject calls, and wait for meridian revive --resume", waiting)}
+}
+
+// An Estate picks from the pairs of a lost service's space those that it is revived with.
+type Estate struct {
+	Timers, Calls, Replies int // that it had set, was waiting for, and had put off
+	head                   []byte
+}
+
+// Sort takes the next pair, and says whether it is to be sent with grid.MethodImport or grid.MethodRevive, or for "" not at all.
+func (e *Estate) Sort(key, value []byte) (method string) {
+	switch key[0] {
+	case record.TagData:
+		return grid.MethodImport
+	case record.TagHead:
+		e.head = bytes.Clone(value)
+		return ""
+	case record.TagTimer:
+		e.Timers++
+	case record.TagPending:
+		e.Calls++
+	case record.TagTicket:
+		e.Replies++
+	case record.TagRetryBody, record.TagRetry, record.TagTimeout, record.TagUsage:
+	default:
+		return ""
+	}
+	return grid.MethodRevive
+}
+
+// LastPage returns the one for grid.MethodRevive that ends the loading, if the data matches. It does for a service with no pairs too.
+func (e *Estate) LastPage() []byte { return store.AppendPair(nil, headKey, e.head) }
+
+// Partial reports whether the service had only part of its state, because it was being imported or revived.
+func (e *Estate) Partial() bool {
+	r := wire.Read(e.head)
+	head := readHead(&r)
+	return head.importing && !head.loaded
+}
