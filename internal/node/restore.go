@@ -71,7 +71,10 @@ func cloneState(from, to string, share bool) error {
 	from, to = filepath.Join(from, replica.StateFolder), filepath.Join(to, replica.StateFolder)
 	partial := to + ".partial"
 	files, err := os.ReadDir(from)
-	if err = errors.Join(err, os.MkdirAll(partial, 0o700)); err != nil {
+	if err == nil {
+		err = os.MkdirAll(partial, 0o700)
+	}
+	if err != nil {
 		return err
 	}
 	for _, file := range files {

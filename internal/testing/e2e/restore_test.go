@@ -288,3 +288,38 @@ func TestALostGroupsServicesAreRevived(t *testing.T) {
 	u.shows("call acme:alarms report", "100 fired, 0 again")
 	u.waitUntil("the grid is healthy", u.healthy)
 }
+
+// The backup stays on the operator's machine, and each node gets only its own folder.
+func TestAGridIsRestoredOnNewMachines(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	reach, nodes := u.provisionOnLoopback(3)
+	u.run("deploy hoard --address visits%s", reach)
+	u.run("call visits fill a%s", reach)
+	u.run("backup backups%s", reach)
+	for _, node := range nodes {
+		u.kill(node)
+	}
+	for _, flags := range []string{"", " --data " + t.TempDir()} {
+		host := drawLoopback()
+		u.run("restore backups --dir plan-%s --hosts %[1]s --admin-host %[1]s%s", host, flags)
+		u.must(os.CopyFS(filepath.Join(u.home, host), os.DirFS(filepath.Join(u.home, "plan-"+host, "nodes"))))
+		folders, err := os.ReadDir(filepath.Join(u.home, host))
+		u.must(err)
+		for _, f := range folders {
+			folder := filepath.Join(host, f.Name())
+			if state := filepath.Join(u.home, folder, "restored"); flags != "" && !strings.HasPrefix(f.Name(), "gateway") {
+				u.must(os.Rename(state, state+"-late"))
+				u.fails("node --init "+folder, "restored state")
+				u.must(os.Rename(state+"-late", state))
+				u.run("node --init %s", folder)
+			}
+			u.startNode(folder)
+		}
+		reach := " --pass --dir plan-" + host
+		u.waitUntil("the grid is up", func() bool { _, _, err := u.try(nil, "status --check"+reach); return err == nil })
+		u.prints("call visits count a"+reach, "64")
+		u.run("backup backups%s", reach)
+		u.run("replace 0/1 --dir plan-%s", host)
+	}
+}
