@@ -155,6 +155,9 @@ func (m *member) start() {
 	m.life, m.replica, m.wasReady, m.applied, m.closedSound = life, r, false, 0, false
 	m.executed, m.tentative = 0, nil
 	life.AfterStep, m.held.diskRead = m.observe, false
+	if h := r.Holdings().Host; h != nil && m.s.origin != nil && len(m.group.committed.terms) == 0 {
+		m.group.committed.offered = h.Offered() // a restored group serves those before its first entry
+	}
 	life.Listen(process{r, m.agent})
 	m.awaitReady(life)
 }
