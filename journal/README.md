@@ -54,6 +54,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
 - [overload](overload.md): finishing old work first, and moving a backlog back to where it comes from.
 - [after-an-outage](after-an-outage.md): four reasons why calls stuck or crawled when a group came back.
+- [short-hot-path](short-hot-path.md): the host in parts, cheap copies of outcomes, and what is left of a call's bookkeeping.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
 - [charges](charges.md): charging each service for the time that it really takes, and a search for what escapes that.

@@ -347,7 +347,7 @@ func TestInstancesStayWithinTheirMemoryAndLargeOnesGoFirst(t *testing.T) {
 		held.add(p.bytes)
 		return p, nil
 	}
-	g.host.Use(Hands{Spread: func(n int, job func(int)) {
+	g.host.Use(Parallelism{Spread: func(n int, job func(int)) {
 		var all sync.WaitGroup
 		for i := range n {
 			all.Go(func() { job(i) })

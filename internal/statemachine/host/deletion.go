@@ -26,7 +26,7 @@ type deletion struct {
 	strips bool      // nothing is copied
 }
 
-// unkept is all that scanKept leaves out, but for the head. A deleted service runs no handler and shelves nothing, so it never uses these keys.
+// unkept is all that scanKept leaves out, but for the head. A deleted service runs no handler and keeps no history, so it never uses these keys.
 var unkept = []store.Range{
 	{From: []byte{record.TagRetryBody}, To: []byte{record.TagRetryBody + 1}},
 	{From: []byte{record.TagOverdue}, To: []byte{record.TagData + 1}},

@@ -1,16 +1,19 @@
 // Package host is the state machine of a group that runs services.
 //
-// A message for a service is routed (routes.go) into its mailbox. At the end of each entry the services
-// take turns (turns.go): a call from a service (calls.go) or a client (clients.go) is put in order, and
-// its handler runs as one transaction (handler.go). Services are divided among shards (shard.go), which may
-// take their turns side by side. Control messages don't wait for a turn, so an
-// overloaded group can still give a service away (departure.go) or take one in (arrival.go).
+// A call's common path is five files. A message is routed into its service's mailbox (routes.go). At the end of each entry the
+// services take turns (turns.go). A call from a service (calls.go) or a client (clients.go) is put in order, and its handler runs and
+// has its effects carried out (handler.go). Services are divided among shards (shard.go), which may take their turns side by side.
+//
+// The state is in the packages below this one, each of which keeps and encodes one part of a service: mailbox, calls, sessions,
+// tickets and timers. They write through package record, and are charged through package budgets. Package executor runs a handler.
+// None of them knows of routes or of other services.
+//
+// A move's messages don't wait for a turn, so an overloaded group can still give a service away (departure.go) or take one in
+// (arrival.go). All that belongs to a service is in one space of the store (service.go), and moves as one. Messages that have not run
+// are not part of it: they are in the group's custody, and follow by the streams.
 //
 // Memory is charged to the service that it is held for (memory.go), and a backlog is pushed back to where it comes
 // from (backlog.go). Tenants are kept apart (tenants.go), share the time (shares.go), and have quotas (quota.go).
-//
-// All that belongs to a service is in one space of the store (service.go), and moves as one. Messages that
-// have not run are not part of it: they are in the group's custody, and follow by the streams.
 package host
 
 import (
@@ -106,7 +109,7 @@ type Host struct {
 
 	// The rest is this replica's own, and has no effect on the above.
 	programs     programs
-	hands        Hands
+	parallelism  Parallelism
 	tasksChanged bool
 	tidied       int
 	meters       meters

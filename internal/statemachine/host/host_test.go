@@ -393,13 +393,13 @@ func TestLongHandlersGetNoMoreThanTheirShareFromAnotherShard(t *testing.T) {
 // Any order of the shards, and so any number of cores, must give the same state and the same output.
 func TestShardsSideBySideAgreeWithShardsInTurn(t *testing.T) {
 	const services = 40
-	run := func(hands Hands) string {
+	run := func(parallelism Parallelism) string {
 		g := newBench(t)
 		hash := sha256.Sum256([]byte("code"))
 		for id := range uint32(services) {
 			g.rows(&control.Row{Service: 4 + id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
 		}
-		g.host.Use(hands)
+		g.host.Use(parallelism)
 		for entry := range uint64(50) {
 			var calls [][]byte
 			for id := range uint64(services) {
@@ -410,14 +410,14 @@ func TestShardsSideBySideAgreeWithShardsInTurn(t *testing.T) {
 		}
 		return fmt.Sprint(g.machine.Trace(), len(g.sent), len(g.ran))
 	}
-	sideBySide := Hands{Spread: func(n int, job func(int)) {
+	sideBySide := Parallelism{Spread: func(n int, job func(int)) {
 		var all sync.WaitGroup
 		for i := range n {
 			all.Go(func() { job(i) })
 		}
 		all.Wait()
 	}}
-	if got, want := run(sideBySide), run(Hands{}); got != want {
+	if got, want := run(sideBySide), run(Parallelism{}); got != want {
 		t.Fatalf("side by side gives %s, and in turn %s", got, want)
 	}
 }

@@ -199,16 +199,16 @@ func (h *Host) sendOn(sent *outbox) {
 	}
 }
 
-// Hands says how a replica runs a round. The zero value runs the shards one after another.
-type Hands struct {
+// Parallelism says how a replica runs a round. The zero value runs the shards one after another.
+type Parallelism struct {
 	// Spread calls job with each number below n, maybe side by side, and returns when all have returned.
 	Spread func(n int, job func(i int))
 	// Above is the work, beside that of the busiest shard, for which it is worth waking other cores.
 	Above time.Duration
 }
 
-// Use sets the hands for the entries to come.
-func (h *Host) Use(hands Hands) { h.hands = hands }
+// Use sets the parallelism for the entries to come.
+func (h *Host) Use(parallelism Parallelism) { h.parallelism = parallelism }
 
 // Time has the shards time their steps with new stopwatches from now on, or with nil stop doing so.
 func (h *Host) Time(newStopwatch func() Stopwatch) {
@@ -238,10 +238,10 @@ func (h *Host) runRound(shards []*shard) {
 	for _, w := range shards {
 		all, most = all+w.expected(), max(most, w.expected())
 	}
-	if h.hands.Spread != nil && len(shards) > 1 && all-most >= h.hands.Above.Microseconds()*sandbox.FuelPerMicrosecond {
+	if h.parallelism.Spread != nil && len(shards) > 1 && all-most >= h.parallelism.Above.Microseconds()*sandbox.FuelPerMicrosecond {
 		longest := slices.Clone(shards)
 		slices.SortStableFunc(longest, func(a, b *shard) int { return cmp.Compare(b.expected(), a.expected()) })
-		h.hands.Spread(len(longest), func(i int) { workInOrder(longest[i : i+1]) })
+		h.parallelism.Spread(len(longest), func(i int) { workInOrder(longest[i : i+1]) })
 	} else {
 		workInOrder(shards)
 	}

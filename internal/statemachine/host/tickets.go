@@ -33,7 +33,7 @@ import (
 //     doesn't expire while such a call has yet to be heard of, or such a timer is overdue, and it gets that time back. A callee's
 //     ticket is younger than the one that waits for it, so no two wait for each other.
 //
-// Some of each short pause still counts. A ticket with a timeout of its own (timeouts.go) depends on none of this.
+// Some of each short pause still counts. A ticket with a timeout of its own (timers.go) depends on none of this.
 
 // replyClock is what tickets' deadlines are in.
 func (s *service) replyClock() grid.Time { return max(s.clock, s.countedTo).Add(-s.stoodStill) }

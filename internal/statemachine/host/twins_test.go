@@ -194,7 +194,7 @@ func (p *play) open(g *twins, r *twin) {
 	})
 	p.check(err)
 	if r.machine.Lead(r != &g.replicas[1]); r == &g.replicas[2] {
-		r.host.Use(Hands{Spread: func(n int, job func(int)) {
+		r.host.Use(Parallelism{Spread: func(n int, job func(int)) {
 			var all sync.WaitGroup
 			for i := range n {
 				all.Go(func() { job(i) })
