@@ -58,6 +58,7 @@ func TestTwinsAgreeOnServicesThatAreDeletedOnFullDisks(t *testing.T) {
 	for seed := range *twinSeeds {
 		t.Run(fmt.Sprint(*firstTwinSeed+seed), func(t *testing.T) {
 			p := newPlay(t, *firstTwinSeed+seed)
+			p.limits.Host.InlineOutcomesBytes.Set(1) // only copies with keys of their own need space
 			for step := range 1200 {
 				p.disturb()
 				row := p.rows[p.IntN(playServices)]

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/testing/sim/testservice"
@@ -92,6 +93,17 @@ func TestAnOutcomeIsNotLostInARetiredGroupThatComesBack(t *testing.T) {
 	}
 }
 
+// storingCopies gives every copy of an outcome a key of its own. Those in their callers' records never keep a delete waiting for space.
+func storingCopies(shape setup) setup {
+	others := shape.limits
+	shape.limits = func(l *limits.Set) {
+		if l.Host.InlineOutcomesBytes.Set(1); others != nil {
+			others(l)
+		}
+	}
+	return shape
+}
+
 // stripOn has a group hear of a delete while its disks are too full for the service's copies of outcomes.
 func (s *simulation) stripOn(g *group, hearOfDelete func()) {
 	free := s.leaveSpace(g.members, 0, 9)
@@ -105,7 +117,7 @@ func (s *simulation) stripOn(g *group, hearOfDelete func()) {
 // The dead group has never had a service or a message. The caller has moved, and the outcomes of its calls are safe in its
 // old owner, which has yet to forward them. The callee is deleted on full disks, and keeps its copies.
 func TestRetiringAnEmptyGroupLosesNoOutcomeThatIsBeingForwarded(t *testing.T) {
-	scenario(t, cramped(4, 3), func(s *simulation) {
+	scenario(t, storingCopies(cramped(4, 3)), func(s *simulation) {
 		services := s.deployOn(0, 2)
 		caller, callee := services[0], services[1]
 		s.killGroup(s.groups[3])
@@ -128,7 +140,7 @@ func TestRetiringAnEmptyGroupLosesNoOutcomeThatIsBeingForwarded(t *testing.T) {
 
 // As before, but the call is made after the retirement, so that no inquiry of that time names it.
 func TestALaterCallIsNotLeftWaitingByARetiredGroupThatComesBack(t *testing.T) {
-	swallowLaterOutcome(t, cramped(3, 3), true, true)
+	swallowLaterOutcome(t, storingCopies(cramped(3, 3)), true, true)
 }
 
 func TestAnOutcomeThatARetiredGroupSwallowedIsSentAgain(t *testing.T) {
