@@ -70,6 +70,9 @@ func TestTwinsAgreeOnServicesThatAreDeletedOnFullDisks(t *testing.T) {
 					p.entry(g)
 					row.Deleted = true
 					p.announce(row)
+					for end := p.now.Add(2 * grid.OutcomeTTL); !s.stripped && p.now < end; p.entry(g) { // its clients' large outcomes expire first
+						p.now = p.now.Add(10 * time.Second)
+					}
 				}
 				p.entry(p.groups[p.IntN(len(p.groups))])
 			}
