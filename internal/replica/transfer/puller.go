@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -77,6 +78,9 @@ func (p *Puller) Want(copies []host.Copy) {
 		if i := slices.IndexFunc(old, func(l *pull) bool { return l.Copy.Move == c.Move }); i >= 0 {
 			if old[i].Copy != c {
 				old[i].dueAt, old[i].pace = 0, 0
+			}
+			if c.Paused && c.Until == 0 && !old[i].lost { // more will be left by the time that it goes on
+				old[i].Near, old[i].leftBefore = false, math.MaxInt64
 			}
 			if old[i].Copy.Staged && !c.Staged {
 				p.finishStaged(old[i])

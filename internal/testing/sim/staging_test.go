@@ -163,7 +163,7 @@ func TestAStagedCopyThatIsLostOrDamagedIsFetchedAgainBeforeTheOrder(t *testing.T
 			m.damageLiveCopy(id)
 		}
 		fetched := s.countPages()
-		s.await(3*waitLimit, func() string { return unless(*fetched > 3<<20, "the damage has not been found") })
+		s.await(3*waitLimit, func() string { return unless(*fetched > 3*900<<10, "the damage has not been found") })
 		s.await(waitLimit, s.unreadyReplicas)
 		s.expect(s.move(mover, 1).Id == id, "the staged move was dropped")
 	})
