@@ -20,11 +20,11 @@ type pull struct {
 
 	// Of a move:
 	round      round
-	leftBefore int64 // to fetch when that began
-	held       bool  // its last page waits to land
-	shunned    bool  // the source's replicas have all refused it in turn
-	borrowing  bool  // it is asking its own peers, since the source is out of reach
-	lost       bool  // no replica has the changes since at.Since any more
+	leftBefore [2]int64 // to fetch when the round before that began, and when that did
+	held       bool     // its last page waits to land
+	shunned    bool     // the source's replicas have all refused it in turn
+	borrowing  bool     // it is asking its own peers, since the source is out of reach
+	lost       bool     // no replica has the changes since at.Since any more
 
 	staged
 	catchUp // of the whole store
@@ -45,7 +45,7 @@ type pull struct {
 
 func (l *pull) resume(at store.Progress) {
 	l.at, l.Status.Bytes, l.Done, l.Near = at, at.Bytes, at.Covers(l.Until), at.Done
-	l.round, l.leftBefore = round{}, math.MaxInt64
+	l.round, l.leftBefore = round{}, noRoundsYet
 }
 
 func (l *pull) close() {
@@ -55,9 +55,9 @@ func (l *pull) close() {
 	}
 }
 
-// active reports whether there is anything to fetch now. The last round has to wait for the mirror to start.
+// active reports whether there is anything to fetch now. A copy that can have no further round waits for the mirror to start.
 func (l *pull) active() bool {
-	awaitsMirror := l.Near && l.Until == 0 && (l.lost || l.at.Next == nil && l.at.Since != 0)
+	awaitsMirror := l.Near && l.Until == 0 && l.lost
 	return !l.Done && !l.held && !l.abandoned && !awaitsMirror && (!l.Paused || l.needed)
 }
 

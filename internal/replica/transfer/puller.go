@@ -80,7 +80,7 @@ func (p *Puller) Want(copies []host.Copy) {
 				old[i].dueAt, old[i].pace = 0, 0
 			}
 			if c.Paused && c.Until == 0 && !old[i].lost { // more will be left by the time that it goes on
-				old[i].Near, old[i].leftBefore = false, math.MaxInt64
+				old[i].Near, old[i].leftBefore = false, noRoundsYet
 			}
 			if old[i].Copy.Staged && !c.Staged {
 				p.finishStaged(old[i])
@@ -384,7 +384,7 @@ func (p *Puller) write(l *pull, got page) {
 	if !opened {
 		return
 	}
-	unchanged := l.Copy.Staged && l.at.Next == nil && got.Index == l.at.Since && got.Next == nil
+	unchanged := l.until() == math.MaxUint64 && l.at.Next == nil && got.Index == l.at.Since && got.Next == nil
 	if !unchanged {
 		if err := l.ingest.Hold(got.Page, l.until()); err != nil {
 			p.abandon(l, err)

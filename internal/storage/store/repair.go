@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -129,7 +131,47 @@ func (s *Store) checkTable(fsys vfs.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return errors.Join(checkBlocks(reader), reader.Close())
+}
+
+const checkedAtOnceBytes = 256 << 10
+
+// checkBlocks does what the reader's ValidateBlockChecksums does, with one read and no allocation for many blocks.
+func checkBlocks(reader *sstable.Reader) error {
+	l, err := reader.Layout()
+	if err != nil {
+		return err
+	}
+	blocks := make([]block.Handle, 0, len(l.Data)+len(l.Index)+8)
+	for _, b := range l.Data {
+		blocks = append(blocks, b.Handle)
+	}
+	for _, b := range l.Filter {
+		blocks = append(blocks, b.Handle)
+	}
+	blocks = append(append(blocks, l.Index...), l.TopIndex, l.RangeDel, l.RangeKey, l.Properties, l.MetaIndex)
+	file, checksum := reader.BlockReader().Readable(), reader.BlockReader().ChecksumType()
+	var buffer []byte
+	var start uint64
+	for _, b := range blocks {
+		end, size := b.Offset+b.Length+block.TrailerLen, uint64(file.Size())
+		if b.Length == 0 {
+			continue
+		} else if end > size || end < b.Offset {
+			return io.ErrUnexpectedEOF
+		}
+		if b.Offset < start || end > start+uint64(len(buffer)) {
+			n := int(max(end, min(b.Offset+checkedAtOnceBytes, size)) - b.Offset)
+			start, buffer = b.Offset, slices.Grow(buffer[:0], n)[:n]
+			if err := file.ReadAt(context.Background(), buffer, int64(start)); err != nil {
+				return err
+			}
+		}
+		if err := block.ValidateChecksum(checksum, buffer[b.Offset-start:end-start], b); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // openTable opens a table's file past Pebble and its block cache.
