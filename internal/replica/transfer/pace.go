@@ -46,8 +46,12 @@ func (p *Puller) paces(l *pull) iter.Seq2[*time.Duration, int64] {
 			yield(&l.pace, max(l.BytesPerSecond, p.hastened(l, l.BytesPerSecond)))
 			return
 		}
+		least := int64(0)
+		if l.Until != 0 { // its mirror costs the source's calls for as long as it lasts
+			least = firstRate * p.Limits.MinBytesPerSecond.Get()
+		}
 		follow := func(e *end) bool {
-			return yield(&e.pace, p.hastened(l, e.rate.BytesPerSecond(p.Limits, p.World.Elapsed())))
+			return yield(&e.pace, p.hastened(l, max(least, e.rate.BytesPerSecond(p.Limits, p.World.Elapsed()))))
 		}
 		if follow(p.end(p.Self.Group)) && !p.relieves(l) {
 			follow(p.end(l.Source))
