@@ -24,6 +24,7 @@ type pull struct {
 	held       bool     // its last page waits to land
 	shunned    bool     // the source's replicas have all refused it in turn
 	borrowing  bool     // it is asking its own peers, since the source is out of reach
+	askedPeers bool     // and has been through them all
 	lost       bool     // no replica has the changes since at.Since any more
 
 	staged

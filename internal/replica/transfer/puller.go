@@ -118,6 +118,8 @@ func (p *Puller) Need(move grid.MoveID) {
 	for _, l := range p.pulls {
 		if l.Copy.Move == move {
 			p.need(l)
+			l.Unavailable, l.askedPeers, l.turns = false, false, 0 // a peer may have taken the service over since
+			p.report()
 		}
 	}
 	p.run()
@@ -263,13 +265,17 @@ func (p *Puller) senders(l *pull) grid.GroupID {
 }
 
 // changeSenders is for a copy that is needed, and that the source doesn't give. A peer that has taken the service over
-// may have kept it. So from now on the two groups are asked by turns, and the copy is unavailable once both have been.
+// may have kept it. So from now on the two groups are asked by turns. The copy is unavailable once both have been, and
+// the source has then failed again: its first failure may have been that of a link which is back.
 func (p *Puller) changeSenders(l *pull) {
-	if l.borrowing && !l.Unavailable {
+	switch {
+	case l.borrowing:
+		l.askedPeers = true
+	case !l.askedPeers:
+		p.Event("copy unavailable") // from the source
+	case !l.Unavailable:
 		l.Unavailable = true
 		p.report()
-	} else if !l.Unavailable {
-		p.Event("copy unavailable") // from the source
 	}
 	l.borrowing, l.turns, l.unknownTo, l.forgottenBy = !l.borrowing, 0, 0, 0
 	p.turn(l)
