@@ -13,6 +13,8 @@ type Move struct {
 	// StartRecords is how many records one entry spends on starting mirrors, so that an order of hundreds of moves
 	// is spread over many entries.
 	StartRecords Count `default:"8192" draw:"1.."`
+	// NoteRecordsTime is how long a mirror that can't send yet only notes which of its service's records change. It bounds those notes.
+	NoteRecordsTime Duration `default:"3s" draw:"1ms.."`
 	// BatchBytes is the size at which a batch of a mirror's writes is closed.
 	BatchBytes Bytes `default:"48KiB" draw:"1B.."`
 	// WindowBytes is the backlog toward a destination at which its Changes are held back.
@@ -45,6 +47,8 @@ type Move struct {
 	FollowTime Duration `default:"2m" draw:"10ms.."`
 	// LingerTime is how long an old copy is kept for replicas that missed it.
 	LingerTime Duration `default:"35s" draw:"1ms.."`
+	// LingerBytes is how much of a service makes that time as long again.
+	LingerBytes DiskBytes `default:"1GiB" draw:"64MiB.."`
 }
 
 // Transfer holds the limits of copies between replicas.
@@ -57,7 +61,7 @@ type Transfer struct {
 	// RateInterval is the time over which a leader takes the mean of its entries' waits, and between two changes of the copies' rate.
 	RateInterval Duration `default:"100ms" draw:"1ms.."`
 	// UnnoticedWait is how much longer than usual that mean may be before copies slow down, if that is more than half the usual.
-	UnnoticedWait Duration `default:"3ms" draw:"1us.."`
+	UnnoticedWait Duration `default:"4ms" draw:"1us.."`
 	// MinBytesPerSecond is the rate below which a replica's copies are never slowed for the sake of calls.
 	MinBytesPerSecond DiskBytes `default:"32MiB" draw:"256KiB.."`
 	// MirrorLead is how long the rest of a copy may be expected to take when its mirror starts.

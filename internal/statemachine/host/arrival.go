@@ -30,6 +30,7 @@ type arrival struct {
 	state          movestate.Destination
 	inLog          bool   // the service is so small that all of it comes as Changes
 	through        uint64 // the source's index up to which its writes have come
+	recordsFrom    uint64 // see control.Changes
 	recordBytes    int    // that the service brings, once it is sealed
 
 	service *service // only its sum is the same on all replicas
@@ -169,6 +170,7 @@ func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 		return
 	}
 	a.service.sum, a.through = a.service.sum.Plus(store.Sum{Digest: m.Digest, Bytes: m.Bytes, Keys: m.Keys}), m.Through
+	a.recordsFrom = max(a.recordsFrom, m.RecordsFrom)
 	if m.Seal != nil {
 		h.seal(a, m.Seal, int(m.RecordBytes))
 	}

@@ -130,7 +130,7 @@ type Claim struct {
 // TakeClaims returns, once, the claim about each copy that the changes have caught up with.
 func (h *Host) TakeClaims() (claims []Claim) {
 	for move, a := range h.arrivals {
-		if c := &a.copy; c.state == copyUnverified && a.state.IsFollowing() && (a.through >= c.newest || a.state == movestate.Prepared) {
+		if c := &a.copy; c.state == copyUnverified && a.state.IsFollowing() && (a.through >= max(c.newest, a.recordsFrom) || a.state == movestate.Prepared) {
 			claims = append(claims, Claim{move, a.service.space, slices.Clone(c.batches), a.service.sum, c.whole, false})
 			c.state = copyVerifying
 		} else if c.remembered {

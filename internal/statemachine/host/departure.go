@@ -61,7 +61,10 @@ func (s *service) mirrored() *mirror {
 
 // tracked reports whether a record that is removed must leave a deletion even if this replica never stored it. Another
 // replica's checkpoint may have had it, and have been copied.
-func (s *service) tracked() bool { return s.leaving != nil && s.leaving.offer.InRounds }
+func (s *service) tracked() bool {
+	d := s.leaving
+	return d != nil && (d.offer.InRounds || d.mirror != nil && d.mirror.noted != nil)
+}
 
 func (s *service) slowed() bool {
 	d := s.leaving
@@ -109,6 +112,8 @@ func (h *Host) onReady(from grid.GroupID, m *control.Ready) {
 	case d.state <= movestate.Offering && m.Stage == control.Ready_NEAR:
 		h.step(d, movestate.Near)
 	case d.state == movestate.Mirroring && m.Stage == control.Ready_COPIED:
+		d.catchUpRecords()
+		h.sendBatch(d, encodeChanges(&control.Changes{Move: m.Move, Through: d.offer.Mirrored, RecordsFrom: d.mirror.recordsFrom}))
 		h.follow(d)
 	case (d.state == movestate.Draining || d.state == movestate.Following) && m.Stage == control.Ready_VERIFIED:
 		d.state.Enter(movestate.Verified)
@@ -153,6 +158,8 @@ func (h *Host) startMirror(d *departure) (records int) {
 		d.offer.Since, d.offer.Mirrored = h.env.Index, 0 // only a replica whose copy is damaged will ask for it
 		records += int(s.sum.Keys)
 		h.follow(d)
+	} else {
+		d.mirror.noted = map[string]struct{}{}
 	}
 	h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Mirror{Mirror: message}})
 	return records
@@ -261,8 +268,11 @@ func (h *Host) advanceDepartures(observations *control.Observations) grid.Time {
 		if mayFreeze {
 			d.service.updateTimes() // this entry may be its last here
 		}
-		// Records are otherwise written back at moments of each replica's choosing, which a mirror must not see.
-		d.service.save()
+		if d.mirror.noted == nil {
+			d.service.save()
+		} else if h.moves.NoteRecordsTime.Reached(h.env.Now.Sub(d.mirroredAt)) {
+			d.catchUpRecords()
+		}
 		if d.state.IsSending() {
 			// Each move may send half as much again as this entry wrote. Beyond that they share what the group can spare.
 			spare += d.mirror.written * 3 / 2
@@ -501,7 +511,7 @@ func (h *Host) onRelease(m *control.Release) {
 	if old := h.oldCopies[grid.MoveID(m.Move)]; old != nil {
 		old.freeAt = h.env.Now
 		if !m.AtOnce {
-			old.freeAt = h.env.Now.Add(h.moves.LingerTime.Use())
+			old.freeAt = h.env.Now.Add(h.moves.LingerTime.Use() * time.Duration(1+old.offer.Bytes/h.moves.LingerBytes.Use()))
 		}
 	}
 }

@@ -8,7 +8,9 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/store"
 )
 
 // withWritersLeaving begins a move to group 1 of each service, whose calls write 1 MiB. The moves get as far as their mirrors.
@@ -87,4 +89,28 @@ func TestAVerifiedMoveReportsItsProgressAndFreezesAServiceThatNeverRests(t *test
 			t.Fatal("the registry has not been told of what was sent")
 		}
 	}
+}
+
+func TestRecordsAreMirroredOnceForAllTheTimeInWhichNothingCanBeSent(t *testing.T) {
+	g := withWritersLeaving(t, a)
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error { return h.Reply(nil) }
+	heads := func() (n int) {
+		_ = store.EachChange(g.host.departures[1].mirror.open, func(key, _ []byte, _ bool) error {
+			if key[0] == record.TagHead {
+				n++
+			}
+			return nil
+		})
+		return n
+	}
+	for n := range uint64(50) {
+		if g.clientOf(a, 1, n+2, nil); n == 20 {
+			g.restart()
+		}
+	}
+	g.expect(heads(), "0")
+	g.wait(defaults.Move.NoteRecordsTime.Get())
+	g.expect(heads(), "1")
+	g.clientOf(a, 1, 52, nil)
+	g.expect(heads(), "2")
 }

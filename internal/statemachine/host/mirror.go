@@ -2,8 +2,12 @@ package host
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/store"
 )
 
@@ -22,6 +26,13 @@ type mirror struct {
 	delta store.Sum // what those add to the service's sum
 
 	written int64 // bytes since the departure last took the count
+
+	// A mirror must be the same on all replicas, and they write a service's records back at moments of their own. So while
+	// batches are sent, every entry ends by writing them back. Until then it is enough to note which have been written: once
+	// all have been, those notes are the same everywhere.
+	noted       map[string]struct{} // nil once catchUpRecords has mirrored them
+	notedDelta  store.Sum
+	recordsFrom uint64 // the index at which it did
 }
 
 // record notes one write. It counts once the caller has passed its effect on the sum to commit.
@@ -47,6 +58,60 @@ func (d *departure) commit(start int, delta store.Sum) {
 	if h.moves.BatchBytes.Reached(len(m.open)) {
 		m.full = append(m.full, encodeChanges(d.closeBatch(h.env.Index-1)))
 	}
+}
+
+// recordChange mirrors a write that is not a handler's.
+func (d *departure) recordChange(key, value []byte, present bool, delta store.Sum) {
+	m := d.mirror
+	if m.noted != nil && key[0] >= record.TagCallee {
+		m.noted[string(key)], m.notedDelta = struct{}{}, m.notedDelta.Plus(delta)
+		return
+	}
+	start := len(m.open)
+	m.record(key, value, present)
+	d.commit(start, delta)
+}
+
+// catchUpRecords mirrors the records that have only been noted.
+func (d *departure) catchUpRecords() {
+	m, s := d.mirror, d.service
+	if m.noted == nil {
+		return
+	}
+	s.save()
+	keys := slices.Sorted(maps.Keys(m.noted))
+	m.noted, m.recordsFrom = nil, s.shard.env.Index
+	m.delta, m.notedDelta = m.delta.Plus(m.notedDelta), store.Sum{}
+	for _, key := range keys {
+		value, present := s.shard.store.Get(s.space, []byte(key))
+		d.recordChange([]byte(key), value, present, store.Sum{})
+	}
+}
+
+func (m *mirror) append(b []byte) []byte {
+	b = wire.Bytes(wire.Uint(wire.Uint(wire.Uint(b, m.first), m.next), m.storedBytes), m.open)
+	b = wire.Uint(appendSum(appendSum(b, m.delta), m.notedDelta), m.recordsFrom)
+	if b = wire.Bool(b, m.noted != nil); m.noted != nil {
+		b = wire.Uint(b, len(m.noted))
+		for _, key := range slices.Sorted(maps.Keys(m.noted)) {
+			b = wire.Bytes(b, []byte(key))
+		}
+	}
+	return b
+}
+
+func readMirror(r *wire.Reader, space store.SpaceID) *mirror {
+	m := &mirror{
+		space: space, first: r.Uint(), next: r.Uint(), storedBytes: int64(r.Uint()), open: slices.Clone(r.Bytes()),
+		delta: readSum(r), notedDelta: readSum(r), recordsFrom: r.Uint(),
+	}
+	if r.Bool() {
+		m.noted = map[string]struct{}{}
+		for range r.Count() {
+			m.noted[string(r.Bytes())] = struct{}{}
+		}
+	}
+	return m
 }
 
 // closeBatch returns the open batch, whose pairs are valid until the next write.

@@ -258,8 +258,7 @@ func (d *departure) append(b []byte) []byte {
 	if b = wire.Bool(b, m != nil); m == nil {
 		return b
 	}
-	b = wire.Bytes(wire.Uint(wire.Uint(wire.Uint(b, m.first), m.next), m.storedBytes), m.open)
-	return appendSum(b, m.delta)
+	return m.append(b)
 }
 
 func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
@@ -277,9 +276,7 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 		d.service.mail.Count(message, +1)
 	}
 	if r.Bool() {
-		d.mirror = &mirror{
-			space: backlogSpace(d), first: r.Uint(), next: r.Uint(), storedBytes: int64(r.Uint()), open: slices.Clone(r.Bytes()), delta: readSum(r),
-		}
+		d.mirror = readMirror(r, backlogSpace(d))
 	}
 	h.departures[move], d.service.leaving = d, d
 }
@@ -287,13 +284,14 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 func (a *arrival) append(b []byte) []byte {
 	b = wire.Fixed(wire.Uint(wire.Uint(wire.Uint(b, a.source), a.bytes), a.bytesPerSecond), math.Float64bits(a.load))
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Bool(wire.Bool(wire.Bool(b, a.urgent), a.paused), a.inRounds), a.state), a.inLog), a.through)
+	b = wire.Uint(b, a.recordsFrom)
 	return a.copy.save(a.service.shard.host, wire.Uint(appendSum(wire.Uint(b, a.service.id), a.service.sum), a.recordBytes))
 }
 
 func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 	a := &arrival{
 		move: move, source: grid.GroupID(r.Uint()), bytes: int64(r.Uint()), bytesPerSecond: int64(r.Uint()), load: math.Float64frombits(r.Fixed()),
-		urgent: r.Bool(), paused: r.Bool(), inRounds: r.Bool(), state: min(movestate.Destination(r.Uint()), movestate.Refused), inLog: r.Bool(), through: r.Uint(),
+		urgent: r.Bool(), paused: r.Bool(), inRounds: r.Bool(), state: min(movestate.Destination(r.Uint()), movestate.Refused), inLog: r.Bool(), through: r.Uint(), recordsFrom: r.Uint(),
 		service: h.newService(grid.ServiceID(r.Uint()), h.loadPin(move)),
 	}
 	a.service.sum, a.recordBytes = readSum(r), int(r.Uint())

@@ -224,10 +224,8 @@ func (s pairsOf) Erase(key []byte, old store.Sum) {
 // changed accounts for every change to the space but a handler's.
 func (s *service) changed(key, value []byte, present bool, delta store.Sum) {
 	s.sum = s.sum.Plus(delta)
-	if m := s.mirrored(); m != nil {
-		start := len(m.open)
-		m.record(key, value, present)
-		s.leaving.commit(start, delta)
+	if s.mirrored() != nil {
+		s.leaving.recordChange(key, value, present, delta)
 	}
 }
 

@@ -53,6 +53,11 @@ var mutants = []mutant{
 		"	s, gone := a.service, map[string]store.Sum{}\n	s.records.Scan([]byte{'s'}, []byte{'t'}, func(k, v []byte) bool { gone[string(k)] = store.SumOf(k, v); return true })\n" +
 			"	for k, sum := range gone {\n		s.records.Erase([]byte(k), sum)\n		s.restore([]byte(k), nil, store.Sum{})\n	}\n	h.adopt(a.service)\n",
 	}}},
+	{"verify-a-copy-before-its-records-have-come", []edit{{
+		"internal/statemachine/host/copy.go",
+		"max(c.newest, a.recordsFrom)",
+		"c.newest",
+	}}},
 	{"mirror-a-staged-move", []edit{{
 		"internal/statemachine/host/staged.go",
 		"control.Ready_STAGED",
