@@ -2093,7 +2093,8 @@ type Changes struct {
 	Digest        uint64 `protobuf:"fixed64,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	Bytes         int64  `protobuf:"zigzag64,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Keys          int64  `protobuf:"zigzag64,7,opt,name=keys,proto3" json:"keys,omitempty"`
-	RecordBytes   int64  `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"` // with the seal: what the service's records are charged in its group's memory
+	RecordBytes   int64  `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`   // with the seal: what the service's records are charged in its group's memory
+	RecordsFrom   uint64 `protobuf:"varint,300,opt,name=records_from,json=recordsFrom,proto3" json:"records_from,omitempty"` // in the first batch: the service's records are out of date until through has reached this index
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2180,6 +2181,13 @@ func (x *Changes) GetKeys() int64 {
 func (x *Changes) GetRecordBytes() int64 {
 	if x != nil {
 		return x.RecordBytes
+	}
+	return 0
+}
+
+func (x *Changes) GetRecordsFrom() uint64 {
+	if x != nil {
+		return x.RecordsFrom
 	}
 	return 0
 }
@@ -6334,7 +6342,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06Mirror\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12,\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.meridian.control.SealR\x05start\x12\x17\n" +
-	"\ano_copy\x18\x03 \x01(\bR\x06noCopy\"\xde\x01\n" +
+	"\ano_copy\x18\x03 \x01(\bR\x06noCopy\"\x82\x02\n" +
 	"\aChanges\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12*\n" +
@@ -6343,7 +6351,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06digest\x18\x05 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x12R\x05bytes\x12\x12\n" +
 	"\x04keys\x18\a \x01(\x12R\x04keys\x12!\n" +
-	"\frecord_bytes\x18\b \x01(\x03R\vrecordBytes\"J\n" +
+	"\frecord_bytes\x18\b \x01(\x03R\vrecordBytes\x12\"\n" +
+	"\frecords_from\x18\xac\x02 \x01(\x04R\vrecordsFrom\"J\n" +
 	"\x04Held\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x1a\n" +
 	"\bmessages\x18\x02 \x03(\fR\bmessages\x12\x12\n" +

@@ -6,11 +6,32 @@ import (
 	"iter"
 	"slices"
 
+	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
 )
+
+// A destinationEnd is the part of a host that takes services in.
+type destinationEnd struct {
+	host   *Host
+	env    *machine.Env
+	limits *limits.Move
+
+	arrivals   map[grid.MoveID]*arrival
+	heldCopies map[grid.MoveID]*heldCopies
+	settling   map[grid.MoveID]uint64 // the index of the commit
+	finals     []*store.Duplicate     // see TakeFinals
+}
+
+func newDestinationEnd(h *Host) destinationEnd {
+	return destinationEnd{
+		host: h, env: h.env, limits: h.moves,
+		arrivals: map[grid.MoveID]*arrival{}, heldCopies: map[grid.MoveID]*heldCopies{}, settling: map[grid.MoveID]uint64{},
+	}
+}
 
 // An arrival is the destination's side of a move.
 //
@@ -37,52 +58,52 @@ type arrival struct {
 	copy    localCopy
 }
 
-func (h *Host) onExpect(m *control.Expect) {
+func (e *destinationEnd) onExpect(m *control.Expect) {
 	move := grid.MoveID(m.Move)
-	if spare, ok := h.reserveDisk(m); !ok {
-		h.env.Note("destination full")
-		h.giveUp(move, fmt.Sprintf("group %v has only %d MiB of disk to spare", h.env.Group, max(0, spare)>>20))
+	if spare, ok := e.reserveDisk(m); !ok {
+		e.env.Note("destination full")
+		e.host.giveUp(move, fmt.Sprintf("group %v has only %d MiB of disk to spare", e.env.Group, max(0, spare)>>20))
 		return
 	}
-	h.env.Note("destination expecting")
+	e.env.Note("destination expecting")
 	a := &arrival{
 		move: move, source: grid.GroupID(m.Source), bytes: m.Bytes, bytesPerSecond: m.BytesPerSecond, load: m.Load, inRounds: m.InRounds,
 		urgent: m.Urgent, state: movestate.Fetching,
-		service: h.newService(grid.ServiceID(m.Service), h.placeByModule(arrivedSpace(move), m.Module)),
+		service: e.host.newService(grid.ServiceID(m.Service), e.host.placeByModule(arrivedSpace(move), m.Module)),
 	}
-	h.arrivals[move], h.tasksChanged = a, true
-	h.pinModule(a, m.Module)
+	e.arrivals[move], e.host.tasksChanged = a, true
+	e.host.pinModule(a, m.Module)
 	if m.Staged {
 		a.state = movestate.FetchingAhead
 	} else if !m.InRounds {
-		h.reach(a, movestate.AwaitingMirror, control.Ready_NEAR)
+		e.reach(a, movestate.AwaitingMirror, control.Ready_NEAR)
 	}
 }
 
 // reach enters a state, and tells the source.
-func (h *Host) reach(a *arrival, state movestate.Destination, word control.Ready_Stage) {
+func (e *destinationEnd) reach(a *arrival, state movestate.Destination, word control.Ready_Stage) {
 	a.state.Enter(state)
-	h.tasksChanged = true
-	h.env.Tell(a.source, &control.Message{Kind: &control.Message_Ready{Ready: &control.Ready{Move: uint64(a.move), Stage: word}}})
+	e.host.tasksChanged = true
+	e.env.Tell(a.source, &control.Message{Kind: &control.Message_Ready{Ready: &control.Ready{Move: uint64(a.move), Stage: word}}})
 }
 
-func (h *Host) paceArrival(m *control.Pace) {
-	a := h.arrivals[grid.MoveID(m.Move)]
+func (e *destinationEnd) paceArrival(m *control.Pace) {
+	a := e.arrivals[grid.MoveID(m.Move)]
 	if a == nil {
 		return
 	}
-	a.bytesPerSecond, a.paused, a.urgent, a.load, h.tasksChanged = m.BytesPerSecond, m.Paused, m.Urgent, cmp.Or(m.Load, a.load), true
+	a.bytesPerSecond, a.paused, a.urgent, a.load, e.host.tasksChanged = m.BytesPerSecond, m.Paused, m.Urgent, cmp.Or(m.Load, a.load), true
 	if a.state.IsStaged() && !m.Staged {
-		h.env.Note("staged move finished")
+		e.env.Note("staged move finished")
 		a.state.Enter(movestate.Fetching)
 	}
 }
 
 // arrivalsAt yields the arrivals of these moves that are in a state.
-func (h *Host) arrivalsAt(state movestate.Destination, moves []uint64) iter.Seq[*arrival] {
+func (e *destinationEnd) arrivalsAt(state movestate.Destination, moves []uint64) iter.Seq[*arrival] {
 	return func(yield func(*arrival) bool) {
 		for _, move := range moves {
-			if a := h.arrivals[grid.MoveID(move)]; a != nil && a.state == state && !yield(a) {
+			if a := e.arrivals[grid.MoveID(move)]; a != nil && a.state == state && !yield(a) {
 				return
 			}
 		}
@@ -90,68 +111,68 @@ func (h *Host) arrivalsAt(state movestate.Destination, moves []uint64) iter.Seq[
 }
 
 // advanceArrivals acts on what the leader has heard from the replicas.
-func (h *Host) advanceArrivals(observations *control.Observations) {
+func (e *destinationEnd) advanceArrivals(observations *control.Observations) {
 	for _, p := range observations.Copying {
-		if a := h.arrivals[grid.MoveID(p.Move)]; a != nil && a.state <= movestate.Verifying {
-			h.tellRegistry(&control.Message{Kind: &control.Message_Progress{Progress: p}})
+		if a := e.arrivals[grid.MoveID(p.Move)]; a != nil && a.state <= movestate.Verifying {
+			e.host.tellRegistry(&control.Message{Kind: &control.Message_Progress{Progress: p}})
 		}
 	}
-	for a := range h.arrivalsAt(movestate.FetchingAhead, observations.Staged) {
-		h.announceStaged(a)
+	for a := range e.arrivalsAt(movestate.FetchingAhead, observations.Staged) {
+		e.announceStaged(a)
 	}
-	for a := range h.arrivalsAt(movestate.Fetching, observations.Near) {
-		h.reach(a, movestate.AwaitingMirror, control.Ready_NEAR)
+	for a := range e.arrivalsAt(movestate.Fetching, observations.Near) {
+		e.reach(a, movestate.AwaitingMirror, control.Ready_NEAR)
 	}
-	for a := range h.arrivalsAt(movestate.FinishingCopy, observations.Copied) {
-		h.env.Note("destination copied")
-		h.reach(a, movestate.Verifying, control.Ready_COPIED)
-		if !h.openCopy(a) {
-			h.env.Note("copy late")
+	for a := range e.arrivalsAt(movestate.FinishingCopy, observations.Copied) {
+		e.env.Note("destination copied")
+		e.reach(a, movestate.Verifying, control.Ready_COPIED)
+		if !e.openCopy(a) {
+			e.env.Note("copy late")
 		}
 	}
-	for a := range h.arrivalsAt(movestate.Verifying, observations.Verified) {
-		h.reach(a, movestate.AwaitingSeal, control.Ready_VERIFIED)
+	for a := range e.arrivalsAt(movestate.Verifying, observations.Verified) {
+		e.reach(a, movestate.AwaitingSeal, control.Ready_VERIFIED)
 	}
 	for _, state := range [...]movestate.Destination{movestate.FetchingAhead, movestate.KeepingFresh, movestate.Verifying, movestate.AwaitingSeal} {
-		for a := range h.arrivalsAt(state, observations.Invalid) {
-			h.refuseArrival(a, "too few of its replicas have a copy that they can use: the others have yet to fetch one "+
+		for a := range e.arrivalsAt(state, observations.Invalid) {
+			e.refuseArrival(a, "too few of its replicas have a copy that they can use: the others have yet to fetch one "+
 				"from the source, or have one that doesn't match its digest")
 		}
 	}
 	if observations.Applied == 0 {
 		return
 	}
-	for _, move := range inOrder(h.settling) {
-		if h.settling[move] <= observations.Applied {
-			delete(h.settling, move)
-			h.env.Store.Drop(keptSpace(move))
-			h.tasksChanged = true
-			h.tellRegistry(&control.Message{Kind: &control.Message_Settled{Settled: &control.Settled{Move: uint64(move), Everyone: observations.Everyone}}})
+	for _, move := range inOrder(e.settling) {
+		if e.settling[move] <= observations.Applied {
+			delete(e.settling, move)
+			e.env.Store.Drop(keptSpace(move))
+			e.host.tasksChanged = true
+			e.host.tellRegistry(&control.Message{Kind: &control.Message_Settled{Settled: &control.Settled{Move: uint64(move), Everyone: observations.Everyone}}})
 		}
 	}
 }
 
-func (h *Host) refuseArrival(a *arrival, reason string) {
-	h.env.Note("destination gave up")
+func (e *destinationEnd) refuseArrival(a *arrival, reason string) {
+	e.env.Note("destination gave up")
 	a.state.Enter(movestate.Refused)
-	a.copy.batches, a.copy.saved, h.tasksChanged = nil, 0, true
-	h.giveUp(a.move, reason)
+	a.copy.batches, a.copy.saved, e.host.tasksChanged = nil, 0, true
+	e.host.giveUp(a.move, reason)
 }
 
 func sumOf(seal *control.Seal) store.Sum {
 	return store.Sum{Digest: seal.GetDigest(), Bytes: seal.GetBytes(), Keys: seal.GetKeys()}
 }
 
-func (h *Host) onMirror(from grid.GroupID, m *control.Mirror) {
-	a := h.arrivals[grid.MoveID(m.Move)]
+func (e *destinationEnd) onMirror(from grid.GroupID, m *control.Mirror) {
+	a := e.arrivals[grid.MoveID(m.Move)]
 	if a == nil || a.source != from || a.state != movestate.AwaitingMirror {
 		return
 	}
-	a.service.sum, a.inLog, h.tasksChanged = sumOf(m.Start), m.NoCopy, true
+	a.service.sum, a.inLog, e.host.tasksChanged = sumOf(m.Start), m.NoCopy, true
 	if start := m.Start.GetSourceIndex(); a.inLog {
 		a.state.Enter(movestate.Verifying)
 		a.copy = localCopy{state: copyUnverified, newest: start}
-		h.env.Store.StartCopy(a.service.space, start)
+		e.env.Store.StartCopy(a.service.space, start)
 	} else {
 		a.state.Enter(movestate.FinishingCopy)
 		a.through, a.copy.until = start, start
@@ -160,62 +181,62 @@ func (h *Host) onMirror(from grid.GroupID, m *control.Mirror) {
 
 // onChanges takes a batch of the source's writes. Each batch says what it adds to the sum, so no old value is read.
 // The sum is therefore only a claim, until the replica has read its whole copy back.
-func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
-	a := h.arrivals[grid.MoveID(m.Move)]
+func (e *destinationEnd) onChanges(from grid.GroupID, m *control.Changes) {
+	a := e.arrivals[grid.MoveID(m.Move)]
 	if a == nil || a.source != from || a.state < movestate.Verifying || a.state >= movestate.Prepared {
 		return
 	}
-	if !h.mayGrowBy(len(m.Pairs)) {
-		h.refuseForDisks(a)
+	if !e.host.mayGrowBy(len(m.Pairs)) {
+		e.host.refuseForDisks(a)
 		return
 	}
 	a.service.sum, a.through = a.service.sum.Plus(store.Sum{Digest: m.Digest, Bytes: m.Bytes, Keys: m.Keys}), m.Through
 	a.recordsFrom = max(a.recordsFrom, m.RecordsFrom)
 	if m.Seal != nil {
-		h.seal(a, m.Seal, int(m.RecordBytes))
+		e.seal(a, m.Seal, int(m.RecordBytes))
 	}
 	if len(m.Pairs) > 0 && a.state.IsFollowing() {
-		h.takeBatch(a, m.Pairs)
+		e.takeBatch(a, m.Pairs)
 	}
 }
 
-func (h *Host) seal(a *arrival, seal *control.Seal, recordBytes int) {
+func (e *destinationEnd) seal(a *arrival, seal *control.Seal, recordBytes int) {
 	if a.service.sum != sumOf(seal) {
-		h.env.Note("wrong digest")
-		h.refuseArrival(a, "the service's writes don't add up to the digest in the source's seal")
+		e.env.Note("wrong digest")
+		e.refuseArrival(a, "the service's writes don't add up to the digest in the source's seal")
 		return
 	}
-	if !h.mayAdopt(recordBytes) {
-		h.env.Note("no room for an arrival's records")
-		h.refuseArrival(a, fmt.Sprintf("it has no room in memory for the service's %d bytes of timers, sessions and unanswered calls", recordBytes))
+	if !e.host.mayAdopt(recordBytes) {
+		e.env.Note("no room for an arrival's records")
+		e.refuseArrival(a, fmt.Sprintf("it has no room in memory for the service's %d bytes of timers, sessions and unanswered calls", recordBytes))
 		return
 	}
-	h.env.Note("destination sealed")
+	e.env.Note("destination sealed")
 	a.state.Enter(movestate.Prepared)
-	a.recordBytes, h.tasksChanged = recordBytes, true
-	h.expectCopies(a)
-	prepared := &control.Prepared{Move: uint64(a.move), Seal: seal, DestinationIndex: h.env.Index}
-	h.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})
+	a.recordBytes, e.host.tasksChanged = recordBytes, true
+	e.expectCopies(a)
+	prepared := &control.Prepared{Move: uint64(a.move), Seal: seal, DestinationIndex: e.env.Index}
+	e.host.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})
 }
 
 // takeOver acts on the commit. Calls that came ahead of it are parked, and follow.
-func (h *Host) takeOver(move grid.MoveID) {
-	a := h.arrivals[move]
+func (e *destinationEnd) takeOver(move grid.MoveID) {
+	a := e.arrivals[move]
 	if a == nil {
 		panic("host: the registry committed a move that was not expected")
 	}
 	if a.copy.state != copyVerified {
 		panic("host: an entry was applied without the copy that it needs")
 	}
-	h.env.Note("destination took over")
-	h.env.Store.Own(a.service.space)
-	h.finals = append(h.finals, a.final(h.env.Index))
-	delete(h.arrivals, move)
-	h.unpinModule(move)
-	h.settling[move], h.tasksChanged = h.env.Index, true
+	e.env.Note("destination took over")
+	e.env.Store.Own(a.service.space)
+	e.finals = append(e.finals, a.final(e.env.Index))
+	delete(e.arrivals, move)
+	e.host.unpinModule(move)
+	e.settling[move], e.host.tasksChanged = e.env.Index, true
 	a.service.resumeClock()
-	h.adopt(a.service)
-	h.presumeStranded(a.service)
+	e.host.adopt(a.service)
+	e.host.presumeStranded(a.service)
 }
 
 // final returns a sealed service as it arrives. A checkpoint of the index at overwrites that.
@@ -225,13 +246,13 @@ func (a *arrival) final(at uint64) *store.Duplicate {
 	}
 }
 
-func (h *Host) abortArrival(move grid.MoveID) {
-	if a := h.arrivals[move]; a != nil {
-		h.env.Note("partial copy freed")
-		h.env.Store.Drop(a.service.space)
-		h.dropCopies(move)
-		delete(h.arrivals, move)
-		h.unpinModule(move)
-		h.tasksChanged = true
+func (e *destinationEnd) abortArrival(move grid.MoveID) {
+	if a := e.arrivals[move]; a != nil {
+		e.env.Note("partial copy freed")
+		e.env.Store.Drop(a.service.space)
+		e.dropCopies(move)
+		delete(e.arrivals, move)
+		e.host.unpinModule(move)
+		e.host.tasksChanged = true
 	}
 }

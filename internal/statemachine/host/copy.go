@@ -44,47 +44,47 @@ const (
 )
 
 // takeBatch applies a batch of the source's writes to the copy, or holds it until there is one.
-func (h *Host) takeBatch(a *arrival, pairs []byte) {
+func (e *destinationEnd) takeBatch(a *arrival, pairs []byte) {
 	c := &a.copy
 	if c.state != copyWrong {
 		c.batches = append(c.batches, pairs)
 	}
 	if c.heldBytes += int64(len(pairs)); c.state != copyFetching {
 		a.service.applyChanges(pairs)
-	} else if h.moves.RoundsAboveBytes.Exceeded(c.heldBytes) && !h.openCopy(a) {
-		h.env.Note("held writes dropped")
-		h.fetchAnew(a)
+	} else if e.limits.RoundsAboveBytes.Exceeded(c.heldBytes) && !e.openCopy(a) {
+		e.env.Note("held writes dropped")
+		e.fetchAnew(a)
 	}
 }
 
 // fetchAnew has the copy fetched up to an index at which it needs none of the batches that have come so far.
-func (h *Host) fetchAnew(a *arrival) {
-	a.copy, h.tasksChanged = localCopy{until: a.through}, true
+func (e *destinationEnd) fetchAnew(a *arrival) {
+	a.copy, e.host.tasksChanged = localCopy{until: a.through}, true
 	if a.state != movestate.Prepared {
 		a.copy.until++ // a batch may end in the middle of the source's next entry
 	}
 }
 
 // Fetched says, between entries, that a copy may be complete.
-func (h *Host) Fetched(move grid.MoveID) {
-	if a := h.arrivals[move]; a != nil && a.state.IsFollowing() && a.copy.state == copyFetching && h.openCopy(a) {
-		h.env.Note("copy fetched late")
+func (e *destinationEnd) Fetched(move grid.MoveID) {
+	if a := e.arrivals[move]; a != nil && a.state.IsFollowing() && a.copy.state == copyFetching && e.openCopy(a) {
+		e.env.Note("copy fetched late")
 	}
 }
 
 // openCopy takes the copy from the disk, and reports false if it isn't complete. Its records are read now, and kept up
 // with each batch of writes, so that nothing is left to load during the freeze.
-func (h *Host) openCopy(a *arrival) bool {
-	progress, err := h.env.Store.Arrived(a.service.space)
+func (e *destinationEnd) openCopy(a *arrival) bool {
+	progress, err := e.env.Store.Arrived(a.service.space)
 	if err != nil {
-		h.env.Fail(err)
+		e.env.Fail(err)
 	}
 	c := &a.copy
 	if err != nil || !progress.Covers(c.until) {
 		return false
 	}
-	c.state, c.until, c.newest, c.whole, h.tasksChanged = copyUnverified, 0, progress.Newest, progress.HasSum, true
-	h.env.Store.Adopt(a.service.space)
+	c.state, c.until, c.newest, c.whole, e.host.tasksChanged = copyUnverified, 0, progress.Newest, progress.HasSum, true
+	e.env.Store.Adopt(a.service.space)
 	a.service.loadRecords()
 	for _, pairs := range c.batches {
 		a.service.applyChanges(pairs)
@@ -128,8 +128,8 @@ type Claim struct {
 }
 
 // TakeClaims returns, once, the claim about each copy that the changes have caught up with.
-func (h *Host) TakeClaims() (claims []Claim) {
-	for move, a := range h.arrivals {
+func (e *destinationEnd) TakeClaims() (claims []Claim) {
+	for move, a := range e.arrivals {
 		if c := &a.copy; c.state == copyUnverified && a.state.IsFollowing() && (a.through >= max(c.newest, a.recordsFrom) || a.state == movestate.Prepared) {
 			claims = append(claims, Claim{move, a.service.space, slices.Clone(c.batches), a.service.sum, c.whole, false})
 			c.state = copyVerifying
@@ -143,26 +143,26 @@ func (h *Host) TakeClaims() (claims []Claim) {
 }
 
 // Verified says, between entries, whether a claim was true.
-func (h *Host) Verified(move grid.MoveID, matches bool) {
-	a := h.arrivals[move]
+func (e *destinationEnd) Verified(move grid.MoveID, matches bool) {
+	a := e.arrivals[move]
 	if a == nil {
 		return
 	}
-	if a.copy.state, h.tasksChanged = copyVerified, true; !matches {
-		h.env.Note("wrong digest")
+	if a.copy.state, e.host.tasksChanged = copyVerified, true; !matches {
+		e.env.Note("wrong digest")
 		a.copy.state = copyWrong
 	}
 }
 
 // HoldsVerified reports whether a move's copy has been verified, and is waiting for the commit.
-func (h *Host) HoldsVerified(move grid.MoveID) bool {
-	a := h.arrivals[move]
+func (e *destinationEnd) HoldsVerified(move grid.MoveID) bool {
+	a := e.arrivals[move]
 	return a != nil && a.state.IsFollowing() && a.copy.state == copyVerified
 }
 
 // TakeFinals returns, once, each service that has been taken over, as it was when it arrived.
-func (h *Host) TakeFinals() (finals []*store.Duplicate) {
-	finals, h.finals = h.finals, nil
+func (e *destinationEnd) TakeFinals() (finals []*store.Duplicate) {
+	finals, e.finals = e.finals, nil
 	return finals
 }
 
@@ -175,12 +175,12 @@ type Awaited struct {
 }
 
 // Awaits returns a copy without which the next entry must not be applied, because it commits that move.
-func (h *Host) Awaits(entry machine.Opened) Awaited {
+func (e *destinationEnd) Awaits(entry machine.Opened) Awaited {
 	lacks := func(a *arrival) bool {
 		return a != nil && a.state == movestate.Prepared && a.copy.state != copyVerified
 	}
 	lacksAny := false
-	for _, a := range h.arrivals {
+	for _, a := range e.arrivals {
 		lacksAny = lacksAny || lacks(a)
 	}
 	if !lacksAny {
@@ -188,7 +188,7 @@ func (h *Host) Awaits(entry machine.Opened) Awaited {
 	}
 	for m := range entry.Controls(grid.Registry) {
 		for _, row := range m.GetRows().GetRows() {
-			if a := h.arrivals[grid.MoveID(row.Move)]; lacks(a) {
+			if a := e.arrivals[grid.MoveID(row.Move)]; lacks(a) {
 				return Awaited{a.move, a.service.space, a.copy.state == copyWrong, a.inLog}
 			}
 		}
@@ -198,9 +198,9 @@ func (h *Host) Awaits(entry machine.Opened) Awaited {
 
 // LateCopies returns a digest of the moves whose copies have not had the source's writes applied. A catch-up may take
 // the saved state from one replica and such a copy from another only if this is the same on both.
-func (h *Host) LateCopies() (digest uint64) {
-	for _, move := range inOrder(h.arrivals) {
-		if a := h.arrivals[move]; a.state.IsFollowing() && a.copy.state == copyFetching {
+func (e *destinationEnd) LateCopies() (digest uint64) {
+	for _, move := range inOrder(e.arrivals) {
+		if a := e.arrivals[move]; a.state.IsFollowing() && a.copy.state == copyFetching {
 			digest = machine.Mix(digest, uint64(move))
 		}
 	}
@@ -223,15 +223,15 @@ func (c *localCopy) save(h *Host, b []byte) []byte {
 
 // loadCopy reads what save has written. Only the copy's own record can say that it is complete, or verified: it may
 // have been erased since, or come from another replica than the saved state did.
-func (h *Host) loadCopy(a *arrival, r *wire.Reader) {
+func (e *destinationEnd) loadCopy(a *arrival, r *wire.Reader) {
 	fetching := r.Bool()
 	a.copy = localCopy{until: r.Uint(), newest: r.Uint(), batches: mailbox.ReadMessages(r)}
 	for _, pairs := range a.copy.batches {
 		a.copy.heldBytes += int64(len(pairs))
 	}
-	if a.state.IsFollowing() && !h.openCopy(a) && !fetching {
-		h.env.Note("copy lost")
-		h.fetchAnew(a)
+	if a.state.IsFollowing() && !e.openCopy(a) && !fetching {
+		e.env.Note("copy lost")
+		e.fetchAnew(a)
 	}
 	a.copy.whole = a.copy.whole && fetching
 }

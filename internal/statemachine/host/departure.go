@@ -5,11 +5,30 @@ import (
 	"slices"
 	"time"
 
+	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
 )
+
+// A sourceEnd is the part of a host that gives services away.
+type sourceEnd struct {
+	host   *Host
+	env    *machine.Env
+	limits *limits.Move
+
+	departures map[grid.MoveID]*departure
+	oldCopies  map[grid.MoveID]*oldCopy
+	pumpedAt   grid.Time
+	windows    int   // how many times Move.WindowBytes the mirrors' window is, in this entry
+	overdrawn  int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
+}
+
+func newSourceEnd(h *Host) sourceEnd {
+	return sourceEnd{host: h, env: h.env, limits: h.moves, departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{}}
+}
 
 // A departure is the source's side of a move.
 //
@@ -76,156 +95,156 @@ func (s *service) size() int64 {
 	return s.data.Bytes + s.SavedBytes + s.retries.BodyBytes() + s.Watermarks.Bytes + s.Overdue.Bytes + s.retainedBytes
 }
 
-func (h *Host) onBegin(m *control.Begin) {
+func (e *sourceEnd) onBegin(m *control.Begin) {
 	id, move := grid.ServiceID(m.Service), grid.MoveID(m.Move)
-	if !h.knows(id) || h.rows[id].service == nil || h.rows[id].service.leaving != nil {
-		h.giveUp(move, "the source doesn't run the service")
+	if !e.host.knows(id) || e.host.rows[id].service == nil || e.host.rows[id].service.leaving != nil {
+		e.host.giveUp(move, "the source doesn't run the service")
 		return
 	}
-	h.env.Note("source began")
-	s := h.rows[id].service
+	e.env.Note("source began")
+	s := e.host.rows[id].service
 	for s.deletion != nil { // a move needs the space to stay the same
-		h.buryPage(s)
+		e.host.buryPage(s)
 	}
-	offer := Offer{Space: s.space, Since: h.env.Index, Bytes: s.size(), InRounds: m.Staged || h.moves.RoundsAboveBytes.Exceeded(s.size())}
+	offer := Offer{Space: s.space, Since: e.env.Index, Bytes: s.size(), InRounds: m.Staged || e.limits.RoundsAboveBytes.Exceeded(s.size())}
 	offer.Reader = grid.GroupID(m.Destination)
 	s.leaving = &departure{move: move, service: s, destination: grid.GroupID(m.Destination), offer: offer, state: movestate.Offering}
 	if m.Staged {
 		s.leaving.state = movestate.Staging
 	}
-	h.departures[move], h.tasksChanged = s.leaving, true
+	e.departures[move], e.host.tasksChanged = s.leaving, true
 	if offer.InRounds {
-		h.track()
+		e.host.track()
 	}
-	h.tellRegistry(&control.Message{Kind: &control.Message_Begun{Begun: &control.Begun{Move: m.Move, Bytes: offer.Bytes, InRounds: offer.InRounds}}})
+	e.host.tellRegistry(&control.Message{Kind: &control.Message_Begun{Begun: &control.Begun{Move: m.Move, Bytes: offer.Bytes, InRounds: offer.InRounds}}})
 }
 
 func (h *Host) giveUp(move grid.MoveID, reason string) {
 	h.tellRegistry(&control.Message{Kind: &control.Message_Failed{Failed: &control.Failed{Move: uint64(move), Reason: reason}}})
 }
 
-func (h *Host) onReady(from grid.GroupID, m *control.Ready) {
-	switch d := h.departures[grid.MoveID(m.Move)]; {
+func (e *sourceEnd) onReady(from grid.GroupID, m *control.Ready) {
+	switch d := e.departures[grid.MoveID(m.Move)]; {
 	case d == nil || d.destination != from:
 	case d.state == movestate.Staging && m.Stage == control.Ready_STAGED:
-		h.step(d, movestate.Staged)
+		e.step(d, movestate.Staged)
 	case d.state <= movestate.Offering && m.Stage == control.Ready_NEAR:
-		h.step(d, movestate.Near)
+		e.step(d, movestate.Near)
 	case d.state == movestate.Mirroring && m.Stage == control.Ready_COPIED:
 		d.catchUpRecords()
-		h.sendBatch(d, encodeChanges(&control.Changes{Move: m.Move, Through: d.offer.Mirrored, RecordsFrom: d.mirror.recordsFrom}))
-		h.follow(d)
+		e.sendBatch(d, encodeChanges(&control.Changes{Move: m.Move, Through: d.offer.Mirrored, RecordsFrom: d.mirror.recordsFrom}))
+		e.follow(d)
 	case (d.state == movestate.Draining || d.state == movestate.Following) && m.Stage == control.Ready_VERIFIED:
 		d.state.Enter(movestate.Verified)
-		d.since = h.env.Now
+		d.since = e.env.Now
 	}
 }
 
 // step takes a step that changes the replicas' tasks.
-func (h *Host) step(d *departure, next movestate.Source) {
+func (e *sourceEnd) step(d *departure, next movestate.Source) {
 	d.state.Enter(next)
-	h.tasksChanged = true
+	e.host.tasksChanged = true
 }
 
-func (h *Host) paceDeparture(m *control.Pace) {
-	if d := h.departures[grid.MoveID(m.Move)]; d != nil {
+func (e *sourceEnd) paceDeparture(m *control.Pace) {
+	if d := e.departures[grid.MoveID(m.Move)]; d != nil {
 		if d.paused && d.state.IsSending() {
-			d.since = h.env.Now
+			d.since = e.env.Now
 		}
 		if d.paused = m.Paused; d.state.IsStaged() && !m.Staged {
-			h.step(d, movestate.Offering)
+			e.step(d, movestate.Offering)
 		}
 	}
 }
 
 // startMirror returns about how many records it has written or read.
-func (h *Host) startMirror(d *departure) (records int) {
-	h.env.Note("source mirroring")
+func (e *sourceEnd) startMirror(d *departure) (records int) {
+	e.env.Note("source mirroring")
 	s := d.service
 	s.save()
-	h.step(d, movestate.Mirroring)
-	d.offer.Mirrored = h.env.Index
-	d.mirror, d.mirroredAt, d.credit = &mirror{space: backlogSpace(d)}, h.env.Now, h.firstCredit()
-	message := &control.Mirror{Move: uint64(d.move), Start: h.describe(s.sum)}
+	e.step(d, movestate.Mirroring)
+	d.offer.Mirrored = e.env.Index
+	d.mirror, d.mirroredAt, d.credit = &mirror{space: backlogSpace(d)}, e.env.Now, e.firstCredit()
+	message := &control.Mirror{Move: uint64(d.move), Start: e.describe(s.sum)}
 	records = 16 + s.incoming.Len() + s.sessions.Len() + s.outgoing.Len()
-	if !d.offer.InRounds && !h.moves.SmallBytes.Exceeded(s.sum.Bytes) {
-		h.env.Store.Scan(s.space, nil, nil, func(key, value []byte) bool {
+	if !d.offer.InRounds && !e.limits.SmallBytes.Exceeded(s.sum.Bytes) {
+		e.env.Store.Scan(s.space, nil, nil, func(key, value []byte) bool {
 			d.mirror.record(key, value, true)
 			return true
 		})
 		d.commit(0, s.sum)
-		message.Start, message.NoCopy = h.describe(store.Sum{}), true
-		d.offer.Since, d.offer.Mirrored = h.env.Index, 0 // only a replica whose copy is damaged will ask for it
+		message.Start, message.NoCopy = e.describe(store.Sum{}), true
+		d.offer.Since, d.offer.Mirrored = e.env.Index, 0 // only a replica whose copy is damaged will ask for it
 		records += int(s.sum.Keys)
-		h.follow(d)
+		e.follow(d)
 	} else {
 		d.mirror.noted = map[string]struct{}{}
 	}
-	h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Mirror{Mirror: message}})
+	e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Mirror{Mirror: message}})
 	return records
 }
 
-func (h *Host) describe(sum store.Sum) *control.Seal {
-	return &control.Seal{SourceIndex: h.env.Index, Digest: sum.Digest, Bytes: sum.Bytes, Keys: sum.Keys}
+func (e *sourceEnd) describe(sum store.Sum) *control.Seal {
+	return &control.Seal{SourceIndex: e.env.Index, Digest: sum.Digest, Bytes: sum.Bytes, Keys: sum.Keys}
 }
 
-func (h *Host) follow(d *departure) {
-	h.env.Note("source following")
+func (e *sourceEnd) follow(d *departure) {
+	e.env.Note("source following")
 	d.state.Enter(movestate.Draining)
-	if d.since = h.env.Now; !d.slowed {
-		d.credit = h.firstCredit()
+	if d.since = e.env.Now; !d.slowed {
+		d.credit = e.firstCredit()
 	}
-	h.report(d)
+	e.report(d)
 }
 
-func (h *Host) firstCredit() int64 {
-	return int64(h.moves.CreditWindows.Use()) * int64(h.moves.WindowBytes.Get())
+func (e *sourceEnd) firstCredit() int64 {
+	return int64(e.limits.CreditWindows.Use()) * int64(e.limits.WindowBytes.Get())
 }
 
 // shareCredit keeps a group's backlogs so short that it can send them in seconds. The moves with long ones divide one
 // first credit among them. Those that can't send yet earn a part of what the group could have sent meanwhile.
-func (h *Host) shareCredit(elapsed time.Duration) {
+func (e *sourceEnd) shareCredit(elapsed time.Duration) {
 	long, mirrors := int64(0), int64(0)
-	for _, d := range h.departures {
+	for _, d := range e.departures {
 		if d.mirror != nil {
 			mirrors++
 		}
 	}
-	for _, d := range h.departures {
-		if d.mirror != nil && d.mirror.backlog()*max(ownWindowShare, mirrors) >= h.firstCredit() {
+	for _, d := range e.departures {
+		if d.mirror != nil && d.mirror.backlog()*max(ownWindowShare, mirrors) >= e.firstCredit() {
 			long++
 		}
 	}
 	parts := max(1, long)
-	for _, d := range h.departures {
+	for _, d := range e.departures {
 		if d.state == movestate.Mirroring {
-			h.becomesSlowed(d)
-			d.credit += d.earnedBy(h.moves.DrainBytesPerMs.Get() * min(elapsed, h.moves.ReportInterval.Get()).Microseconds() / 1000 / parts)
+			e.becomesSlowed(d)
+			d.credit += d.earnedBy(e.limits.DrainBytesPerMs.Get() * min(elapsed, e.limits.ReportInterval.Get()).Microseconds() / 1000 / parts)
 		}
 		if d.mirror != nil && (d.state == movestate.Mirroring || long > 1) {
-			d.credit = min(d.credit, h.firstCredit()/parts)
+			d.credit = min(d.credit, e.firstCredit()/parts)
 		}
 	}
 }
 
 // becomesSlowed notes, and reports, that a move has run out of credit for the first time.
-func (h *Host) becomesSlowed(d *departure) bool {
+func (e *sourceEnd) becomesSlowed(d *departure) bool {
 	if d.slowed || d.credit >= 0 {
 		return false
 	}
-	h.env.Note("slowed")
+	e.env.Note("slowed")
 	d.slowed = true
 	return true
 }
 
 // hasRoomFor reports whether the stream toward the destination can take more changes. Other services' calls and
 // other moves may keep that stream full, so each move also has a small window of its own.
-func (h *Host) hasRoomFor(d *departure) bool {
-	if d.unacked > 0 && !h.streamPool().Admits(h.env.Streams.Backlog(d.destination), 0) {
+func (e *sourceEnd) hasRoomFor(d *departure) bool {
+	if d.unacked > 0 && !e.host.streamPool().Admits(e.env.Streams.Backlog(d.destination), 0) {
 		return false
 	}
-	window := &h.moves.WindowBytes
-	return !window.Reached(h.env.Streams.Backlog(d.destination)/h.windows) || d.unacked*ownWindowShare < int64(window.Get()*h.windows)
+	window := &e.limits.WindowBytes
+	return !window.Reached(e.env.Streams.Backlog(d.destination)/e.windows) || d.unacked*ownWindowShare < int64(window.Get()*e.windows)
 }
 
 // maxWindows bounds how many times WindowBytes a long round trip makes the window.
@@ -234,61 +253,61 @@ const maxWindows = 8
 // ownWindowShare is how many times that window is smaller than the stream's.
 const ownWindowShare = 8
 
-func (h *Host) sendBatch(d *departure, batch []byte) {
-	h.env.Streams.Send(d.destination, batch)
-	d.unacked, d.mark = d.unacked+int64(len(batch)), h.env.Streams.Mark(d.destination)
+func (e *sourceEnd) sendBatch(d *departure, batch []byte) {
+	e.env.Streams.Send(d.destination, batch)
+	d.unacked, d.mark = d.unacked+int64(len(batch)), e.env.Streams.Mark(d.destination)
 }
 
 // advanceDepartures ends an entry for each move, and returns when it wants the next entry.
-func (h *Host) advanceDepartures(observations *control.Observations) grid.Time {
+func (e *sourceEnd) advanceDepartures(observations *control.Observations) grid.Time {
 	wake, started := grid.Never, 0
 	roundTrip := time.Duration(observations.GetRoundTripMicros()) * time.Microsecond
-	h.windows = min(max(int(roundTrip/h.moves.WindowRoundTrip.Use()), 1), maxWindows)
-	spare := h.drainRate()*h.moves.DrainBurst.Clamp(h.env.Now.Sub(h.pumpedAt)).Microseconds()/1000 - h.overdrawn
-	h.shareCredit(h.env.Now.Sub(h.pumpedAt))
-	h.pumpedAt = h.env.Now
-	h.sendSeals(observations.GetFrozen())
-	moves := inOrder(h.departures)
+	e.windows = min(max(int(roundTrip/e.limits.WindowRoundTrip.Use()), 1), maxWindows)
+	spare := e.drainRate()*e.limits.DrainBurst.Clamp(e.env.Now.Sub(e.pumpedAt)).Microseconds()/1000 - e.overdrawn
+	e.shareCredit(e.env.Now.Sub(e.pumpedAt))
+	e.pumpedAt = e.env.Now
+	e.sendSeals(observations.GetFrozen())
+	moves := inOrder(e.departures)
 	for _, move := range moves {
-		d := h.departures[move]
-		if d.state == movestate.Near && h.moves.StartRecords.Reached(started) {
-			wake = min(wake, h.env.Now.Add(h.moves.DrainInterval.Use()))
+		d := e.departures[move]
+		if d.state == movestate.Near && e.limits.StartRecords.Reached(started) {
+			wake = min(wake, e.env.Now.Add(e.limits.DrainInterval.Use()))
 		} else if d.state == movestate.Near {
-			started += h.startMirror(d)
+			started += e.startMirror(d)
 		}
 		if d.mirror == nil || d.state.IsFrozen() {
 			continue
 		}
-		if h.env.Streams.Acked(d.destination) >= d.mark {
+		if e.env.Streams.Acked(d.destination) >= d.mark {
 			d.unacked = 0
 		}
 		// Getting ready to freeze is itself a write, so it must not add to a backlog that can't be sent.
 		ready := d.mayFreeze(observations.GetReachable())
-		mayFreeze := ready && d.mirror.storedBytes == 0 && h.hasRoomFor(d)
+		mayFreeze := ready && d.mirror.storedBytes == 0 && e.hasRoomFor(d)
 		if mayFreeze {
 			d.service.updateTimes() // this entry may be its last here
 		}
 		if d.mirror.noted == nil {
 			d.service.save()
-		} else if h.moves.NoteRecordsTime.Reached(h.env.Now.Sub(d.mirroredAt)) {
+		} else if e.limits.NoteRecordsTime.Reached(e.env.Now.Sub(d.mirroredAt)) {
 			d.catchUpRecords()
 		}
 		if d.state.IsSending() {
 			// Each move may send half as much again as this entry wrote. Beyond that they share what the group can spare.
 			spare += d.mirror.written * 3 / 2
-			spare -= h.sendChanges(d, spare, ready, mayFreeze)
-			wake = min(wake, h.supervise(d))
+			spare -= e.sendChanges(d, spare, ready, mayFreeze)
+			wake = min(wake, e.supervise(d))
 		}
 		d.mirror.written = 0
-		h.disk.written += d.mirror.storeFull(h.env.Store)
-		h.giveUpIfHopeless(d)
+		e.host.disk.written += d.mirror.storeFull(e.env.Store)
+		e.giveUpIfHopeless(d)
 	}
-	h.fitBacklogs(moves)
-	h.overdrawn = max(0, -spare)
+	e.host.fitBacklogs(moves)
+	e.overdrawn = max(0, -spare)
 	for _, move := range moves { // behind all of this entry's last batches
-		if d := h.departures[move]; d.state.IsFrozen() {
-			h.copyHeld(d)
-			wake = min(wake, h.awaitSeal(d))
+		if d := e.departures[move]; d.state.IsFrozen() {
+			e.copyHeld(d)
+			wake = min(wake, e.awaitSeal(d))
 		}
 	}
 	return wake
@@ -296,31 +315,31 @@ func (h *Host) advanceDepartures(observations *control.Observations) grid.Time {
 
 // awaitSeal thaws a service whose seal has not gone out in time, and returns when it needs an entry. Without the seal
 // the move can't be committed, so this takes nobody's word. The seal waits until the registry has been heard from.
-func (h *Host) awaitSeal(d *departure) (wake grid.Time) {
+func (e *sourceEnd) awaitSeal(d *departure) (wake grid.Time) {
 	if d.state == movestate.Sealed {
 		return grid.Never
 	}
-	waitLimit := &h.env.Limits.Registry.MaxFrozen // a registry that is up aborts the move first
-	if !waitLimit.Reached(h.env.Now.Sub(d.since) / 2) {
+	waitLimit := &e.env.Limits.Registry.MaxFrozen // a registry that is up aborts the move first
+	if !waitLimit.Reached(e.env.Now.Sub(d.since) / 2) {
 		return d.since.Add(2 * waitLimit.Get())
 	}
-	h.env.Note("source thawed by itself")
-	h.giveUp(d.move, "it had frozen the service, and then could not reach the registry")
-	h.abortDeparture(d.move)
-	return h.env.Now
+	e.env.Note("source thawed by itself")
+	e.host.giveUp(d.move, "it had frozen the service, and then could not reach the registry")
+	e.abortDeparture(d.move)
+	return e.env.Now
 }
 
 // sendSeals lets the moves be committed whose frozen states a majority shares. The destination has had the writes from the
 // leader alone, which may have diverged. So the digest that they must add up to is taken from the log, and not from
 // the replica that sends it. A new leader may log it again, and the destination ignores a second seal.
-func (h *Host) sendSeals(shared []*control.Frozen) {
+func (e *sourceEnd) sendSeals(shared []*control.Frozen) {
 	for _, f := range shared {
-		if d := h.departures[grid.MoveID(f.Move)]; d != nil && d.state.IsFrozen() {
-			seal := h.describe(d.service.sum)
+		if d := e.departures[grid.MoveID(f.Move)]; d != nil && d.state.IsFrozen() {
+			seal := e.describe(d.service.sum)
 			seal.Digest = f.Digest
 			d.state.Enter(movestate.Sealed)
-			batch := &control.Changes{Move: f.Move, Through: h.env.Index, Seal: seal, RecordBytes: int64(d.service.account.Total())}
-			h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Changes{Changes: batch}})
+			batch := &control.Changes{Move: f.Move, Through: e.env.Index, Seal: seal, RecordBytes: int64(d.service.account.Total())}
+			e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Changes{Changes: batch}})
 		}
 	}
 }
@@ -331,16 +350,16 @@ const gentleShare = 8
 // drainRate returns the bytes for each millisecond that the group spares for its mirrors' backlogs. The destination's leader
 // sends each byte on to all its followers, and its calls wait behind that. So there is no hurry, unless a service has been
 // slowed, or the backlogs are so long that they would hold up their moves.
-func (h *Host) drainRate() int64 {
-	fastest, backlog := h.moves.DrainBytesPerMs.Get(), int64(0)
-	for _, d := range h.departures {
+func (e *sourceEnd) drainRate() int64 {
+	fastest, backlog := e.limits.DrainBytesPerMs.Get(), int64(0)
+	for _, d := range e.departures {
 		if d.slowed {
-			return h.moves.DrainBytesPerMs.Use()
+			return e.limits.DrainBytesPerMs.Use()
 		} else if d.state.IsSending() {
 			backlog += d.mirror.backlog()
 		}
 	}
-	return min(max(backlog/h.moves.DrainTime.Use().Milliseconds(), fastest/gentleShare), fastest)
+	return min(max(backlog/e.limits.DrainTime.Use().Milliseconds(), fastest/gentleShare), fastest)
 }
 
 // mayFreeze is given the groups that have lately been heard. A freeze ends only when the registry and the
@@ -351,14 +370,14 @@ func (d *departure) mayFreeze(reachable []uint32) bool {
 
 // sendChanges sends about this many bytes of the backlog, as far as the stream has room, and returns how many it
 // sent. If that empties the backlog and all is ready, it freezes the service.
-func (h *Host) sendChanges(d *departure, budget int64, ready, mayFreeze bool) (sent int64) {
+func (e *sourceEnd) sendChanges(d *departure, budget int64, ready, mayFreeze bool) (sent int64) {
 	m := d.mirror
-	for m.hasFull() && sent < budget && h.hasRoomFor(d) {
-		sent += m.sendOldest(h.env.Store, func(batch []byte) { h.sendBatch(d, batch) })
+	for m.hasFull() && sent < budget && e.hasRoomFor(d) {
+		sent += m.sendOldest(e.env.Store, func(batch []byte) { e.sendBatch(d, batch) })
 	}
 	d.credit, d.sentBytes = d.credit+d.earnedBy(sent), d.sentBytes+sent
 	// The last batch needs no room. The writes that got the service ready may have taken the last, and would do so each time.
-	if m.hasFull() || !mayFreeze && !h.hasRoomFor(d) {
+	if m.hasFull() || !mayFreeze && !e.hasRoomFor(d) {
 		return sent
 	}
 	if d.state == movestate.Draining {
@@ -366,24 +385,24 @@ func (h *Host) sendChanges(d *departure, budget int64, ready, mayFreeze bool) (s
 	}
 	// With new credit, a service that is about to be frozen could make a new backlog first, and do so each time.
 	if !ready {
-		d.credit = h.firstCredit()
+		d.credit = e.firstCredit()
 	}
-	batch := d.closeBatch(h.env.Index)
+	batch := d.closeBatch(e.env.Index)
 	switch {
 	case mayFreeze:
-		h.env.Note("source frozen")
-		h.step(d, movestate.Frozen)
-		d.since = h.env.Now
+		e.env.Note("source frozen")
+		e.step(d, movestate.Frozen)
+		d.since = e.env.Now
 		d.service.delist()
 		d.service.mail.EndLines()
-		h.report(d)
-		h.env.Streams.Hurry(d.destination)
-	case len(batch.Pairs) == 0 && sent == 0 && (h.env.Now < d.reportAt || d.unacked > 0):
+		e.report(d)
+		e.env.Streams.Hurry(d.destination)
+	case len(batch.Pairs) == 0 && sent == 0 && (e.env.Now < d.reportAt || d.unacked > 0):
 		// An empty batch is sent now and then, but never faster than the stream carries them. It tells a replica
 		// whose copy is newer than the last write that it has nothing to wait for.
 		return 0
 	}
-	h.sendBatch(d, encodeChanges(batch))
+	e.sendBatch(d, encodeChanges(batch))
 	return sent + int64(len(batch.Pairs))
 }
 
@@ -397,77 +416,77 @@ func (d *departure) earnedBy(sent int64) int64 {
 }
 
 // supervise keeps the registry informed of a move that is sending changes, and returns when the move next needs an entry.
-func (h *Host) supervise(d *departure) (wake grid.Time) {
+func (e *sourceEnd) supervise(d *departure) (wake grid.Time) {
 	if d.state.IsFrozen() {
 		return grid.Never
 	}
-	if h.desk().stalled(d.destination) {
+	if e.host.desk().stalled(d.destination) {
 		d.credit = max(d.credit, 0) // the hold-up is elsewhere, and the callers need not suffer for it. But fresh credit at each stall might never run out
 	}
-	if h.becomesSlowed(d) {
-		h.report(d)
+	if e.becomesSlowed(d) {
+		e.report(d)
 	}
-	if d.reportAt <= h.env.Now {
+	if d.reportAt <= e.env.Now {
 		// This entry was due then. The time since, in which this group did not run, doesn't count toward FollowTime.
-		d.since = min(d.since.Add(h.env.Now.Sub(d.reportAt)), h.env.Now)
+		d.since = min(d.since.Add(e.env.Now.Sub(d.reportAt)), e.env.Now)
 		// A move that reports nothing is aborted by the registry, so only real progress is reported.
 		if d.sentBytes > 0 && d.state != movestate.Following { // then it is the destination that reports
-			h.report(d)
+			e.report(d)
 		}
-		d.reportAt, d.sentBytes = h.env.Now.Add(h.moves.ReportInterval.Use()), 0
+		d.reportAt, d.sentBytes = e.env.Now.Add(e.limits.ReportInterval.Use()), 0
 	}
 	switch {
-	case d.mirror.hasFull() && h.hasRoomFor(d):
-		return h.env.Now.Add(h.moves.DrainInterval.Use())
+	case d.mirror.hasFull() && e.hasRoomFor(d):
+		return e.env.Now.Add(e.limits.DrainInterval.Use())
 	case d.state == movestate.Verified && !d.paused:
-		return h.env.Now.Add(h.moves.FreezeInterval.Use()) // to hear whether the registry and the destination answer
+		return e.env.Now.Add(e.limits.FreezeInterval.Use()) // to hear whether the registry and the destination answer
 	}
 	return d.reportAt
 }
 
 // giveUpIfHopeless bounds both the disk and the time that a mirror takes.
-func (h *Host) giveUpIfHopeless(d *departure) {
+func (e *sourceEnd) giveUpIfHopeless(d *departure) {
 	switch backlog := d.mirror.backlog(); {
 	case d.state.IsFrozen():
-	case backlog > d.service.size() && h.moves.MirrorBytes.Exceeded(backlog):
-		h.abandon(d, fmt.Sprintf("%d MiB of the service's writes were waiting to be sent", backlog>>20))
+	case backlog > d.service.size() && e.limits.MirrorBytes.Exceeded(backlog):
+		e.abandon(d, fmt.Sprintf("%d MiB of the service's writes were waiting to be sent", backlog>>20))
 	case d.state == movestate.Following:
 		// Reading the copies back takes as long as they are large, and the registry sees to it that it gets on.
-	case d.state.IsSending() && !d.paused && h.moves.FollowTime.Exceeded(h.env.Now.Sub(d.since)):
-		h.abandon(d, fmt.Sprintf("the destination did not catch up with the service's writes within %v", h.moves.FollowTime.Get()))
+	case d.state.IsSending() && !d.paused && e.limits.FollowTime.Exceeded(e.env.Now.Sub(d.since)):
+		e.abandon(d, fmt.Sprintf("the destination did not catch up with the service's writes within %v", e.limits.FollowTime.Get()))
 	}
 }
 
-func (h *Host) abandon(d *departure, reason string) {
-	h.giveUp(d.move, reason)
-	h.env.Note("source gave up")
-	h.step(d, movestate.Abandoned)
+func (e *sourceEnd) abandon(d *departure, reason string) {
+	e.host.giveUp(d.move, reason)
+	e.env.Note("source gave up")
+	e.step(d, movestate.Abandoned)
 	d.stopMirror()
 }
 
-func (h *Host) report(d *departure) {
+func (e *sourceEnd) report(d *departure) {
 	p := &control.Progress{Move: uint64(d.move), Stage: control.Progress_FOLLOWING, BacklogBytes: d.mirror.backlog(), Slowed: d.slowed}
 	if d.state.IsFrozen() {
 		p.Stage = control.Progress_FROZEN
 	}
-	h.tellRegistry(&control.Message{Kind: &control.Message_Progress{Progress: p}})
+	e.host.tellRegistry(&control.Message{Kind: &control.Message_Progress{Progress: p}})
 }
 
-func (h *Host) abortDeparture(move grid.MoveID) {
-	d := h.departures[move]
+func (e *sourceEnd) abortDeparture(move grid.MoveID) {
+	d := e.departures[move]
 	if d == nil {
 		return
 	}
 	if d.state.IsFrozen() {
-		h.env.Note("source thawed")
+		e.env.Note("source thawed")
 		d.restoreOriginals()
-		d.service.mail.ForgetPace(h.env.Now)
+		d.service.mail.ForgetPace(e.env.Now)
 	}
 	d.stopMirror()
-	delete(h.departures, move)
-	d.service.leaving, h.tasksChanged = nil, true
+	delete(e.departures, move)
+	d.service.leaving, e.host.tasksChanged = nil, true
 	if s := d.service; d.state.IsFrozen() {
-		s.excuse(s.clock, h.env.Now.Add(s.shift))
+		s.excuse(s.clock, e.env.Now.Add(s.shift))
 	}
 	d.service.hasten()
 	d.service.enlist()
@@ -482,36 +501,36 @@ type oldCopy struct {
 }
 
 // depart acts on the commit: it sends on all that was held and not copied, oldest first.
-func (h *Host) depart(s *service) {
+func (e *sourceEnd) depart(s *service) {
 	if !s.frozen() {
 		panic("host: the registry gave away a service that was not frozen")
 	}
-	h.env.Note("source left")
-	d, r := s.leaving, &h.rows[s.id]
-	h.setService(s.id, nil)
-	h.disown(s)
-	h.dropOriginals(d)
+	e.env.Note("source left")
+	d, r := s.leaving, &e.host.rows[s.id]
+	e.host.setService(s.id, nil)
+	e.host.disown(s)
+	e.dropOriginals(d)
 	s.mail.Drain(func(message []byte) {
-		if _, behind := h.overflows[s.id]; behind && settlesCalls(message) {
-			h.addToOverflow(s.id, message) // spilled calls go that way, and would be rejected if it passed them
+		if _, behind := e.host.overflows[s.id]; behind && settlesCalls(message) {
+			e.host.addToOverflow(s.id, message) // spilled calls go that way, and would be rejected if it passed them
 			return
 		}
-		h.forward(r, message)
+		e.host.forward(r, message)
 	})
-	h.announceDeparture(s)
-	left := &control.Left{Move: uint64(d.move), FreezeNanos: int64(h.env.Now.Sub(d.since)), MirrorNanos: int64(d.since.Sub(d.mirroredAt))}
+	e.host.announceDeparture(s)
+	left := &control.Left{Move: uint64(d.move), FreezeNanos: int64(e.env.Now.Sub(d.since)), MirrorNanos: int64(d.since.Sub(d.mirroredAt))}
 	d.stopMirror()
-	delete(h.departures, d.move)
-	h.oldCopies[d.move] = &oldCopy{space: s.space, offer: d.offer, freeAt: grid.Never}
-	h.tasksChanged = true
-	h.tellRegistry(&control.Message{Kind: &control.Message_Left{Left: left}})
+	delete(e.departures, d.move)
+	e.oldCopies[d.move] = &oldCopy{space: s.space, offer: d.offer, freeAt: grid.Never}
+	e.host.tasksChanged = true
+	e.host.tellRegistry(&control.Message{Kind: &control.Message_Left{Left: left}})
 }
 
-func (h *Host) onRelease(m *control.Release) {
-	if old := h.oldCopies[grid.MoveID(m.Move)]; old != nil {
-		old.freeAt = h.env.Now
+func (e *sourceEnd) onRelease(m *control.Release) {
+	if old := e.oldCopies[grid.MoveID(m.Move)]; old != nil {
+		old.freeAt = e.env.Now
 		if !m.AtOnce {
-			old.freeAt = h.env.Now.Add(h.moves.LingerTime.Use() * time.Duration(1+old.offer.Bytes/h.moves.LingerBytes.Use()))
+			old.freeAt = e.env.Now.Add(e.limits.LingerTime.Use() * time.Duration(1+old.offer.Bytes/e.limits.LingerBytes.Use()))
 		}
 	}
 }
@@ -520,17 +539,17 @@ func (h *Host) onRelease(m *control.Release) {
 // records this, so a restart never replays calls against nothing.
 //
 // A copy that has been released only spares a late replica a catch-up, so it gives way before services run out of space.
-func (h *Host) freeOldCopies() grid.Time {
+func (e *sourceEnd) freeOldCopies() grid.Time {
 	next := grid.Never
-	for move, old := range h.oldCopies {
-		if old.freeAt == grid.Never || old.freeAt > h.env.Now && !h.disk.usage().Low() {
+	for move, old := range e.oldCopies {
+		if old.freeAt == grid.Never || old.freeAt > e.env.Now && !e.host.disk.usage().Low() {
 			next = min(next, old.freeAt)
 			continue
 		}
-		h.env.Note("old copy freed")
-		h.env.Store.Drop(old.space)
-		delete(h.oldCopies, move)
-		h.tasksChanged = true
+		e.env.Note("old copy freed")
+		e.env.Store.Drop(old.space)
+		delete(e.oldCopies, move)
+		e.host.tasksChanged = true
 	}
 	return next
 }

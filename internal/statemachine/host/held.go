@@ -28,25 +28,25 @@ import (
 
 // copyHeld ends an entry for a frozen service. It takes the oldest messages from its mailboxes, as far as the move's bound
 // allows, and sends their copies. What is left in the mailboxes is forwarded after the commit.
-func (h *Host) copyHeld(d *departure) {
+func (e *sourceEnd) copyHeld(d *departure) {
 	s, sent := d.service, len(d.copied.messages)
 	for _, box := range s.mail.Queues() {
-		for box.Len() > 0 && !h.moves.HeldCopyBytes.Exceeded(d.copied.bytes+mailbox.Charge(box.At(0))) && !isEncodedStub(box.At(0)) {
+		for box.Len() > 0 && !e.limits.HeldCopyBytes.Exceeded(d.copied.bytes+mailbox.Charge(box.At(0))) && !isEncodedStub(box.At(0)) {
 			d.copied.add(box.Borrow())
 		}
 	}
 	if fresh := d.copied.messages[sent:]; len(fresh) > 0 {
-		h.env.Note("held messages copied")
-		h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: fresh}}})
+		e.env.Note("held messages copied")
+		e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: fresh}}})
 	}
 }
 
 // dropOriginals is the source's part after a commit.
-func (h *Host) dropOriginals(d *departure) {
+func (e *sourceEnd) dropOriginals(d *departure) {
 	for _, message := range d.copied.messages {
 		d.service.mail.Count(message, -1)
 	}
-	h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Last: true}}})
+	e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Last: true}}})
 }
 
 // restoreOriginals is the source's part after an abort.
@@ -65,79 +65,79 @@ type heldCopies struct {
 	ended   bool   // no more will come
 }
 
-func (h *Host) expectCopies(a *arrival) {
-	if h.heldCopies[a.move] == nil {
-		h.heldCopies[a.move] = &heldCopies{source: a.source}
+func (e *destinationEnd) expectCopies(a *arrival) {
+	if e.heldCopies[a.move] == nil {
+		e.heldCopies[a.move] = &heldCopies{source: a.source}
 	}
 }
 
-func (h *Host) onHeld(from grid.GroupID, m *control.Held) {
-	if a := h.arrivals[grid.MoveID(m.Move)]; a != nil && a.source == from && a.state.IsFollowing() {
-		h.expectCopies(a)
+func (e *destinationEnd) onHeld(from grid.GroupID, m *control.Held) {
+	if a := e.arrivals[grid.MoveID(m.Move)]; a != nil && a.source == from && a.state.IsFollowing() {
+		e.expectCopies(a)
 	}
-	c := h.heldCopies[grid.MoveID(m.Move)]
+	c := e.heldCopies[grid.MoveID(m.Move)]
 	if c == nil || c.source != from {
-		h.env.Note("copies of an aborted move dropped")
+		e.env.Note("copies of an aborted move dropped")
 		return
 	}
 	for _, message := range m.Messages {
-		h.keepCopy(c, message)
+		e.keepCopy(c, message)
 	}
 	c.ended = m.Last
-	h.deliverCopies(grid.MoveID(m.Move))
+	e.deliverCopies(grid.MoveID(m.Move))
 }
 
-func (h *Host) keepCopy(c *heldCopies, message []byte) {
+func (e *destinationEnd) keepCopy(c *heldCopies, message []byte) {
 	if len(message) > 0 {
 		c.waiting.add(message)
-		h.parkedBytes += mailbox.Charge(message)
+		e.host.parkedBytes += mailbox.Charge(message)
 	}
 }
 
 // deliverCopies does nothing unless the move has been committed to this group. The service may since have left again.
-func (h *Host) deliverCopies(move grid.MoveID) {
-	c := h.heldCopies[move]
-	if c == nil || h.arrivals[move] != nil {
+func (e *destinationEnd) deliverCopies(move grid.MoveID) {
+	c := e.heldCopies[move]
+	if c == nil || e.arrivals[move] != nil {
 		return
 	}
 	copies := c.waiting
-	c.waiting, h.parkedBytes = parked{}, h.parkedBytes-copies.bytes
+	c.waiting, e.host.parkedBytes = parked{}, e.host.parkedBytes-copies.bytes
 	for _, message := range copies.messages {
-		if !isClientCall(message) || !h.strays(move, message) {
-			h.env.Note("copy delivered")
-			h.Deliver(message)
+		if !isClientCall(message) || !e.strays(move, message) {
+			e.env.Note("copy delivered")
+			e.host.Deliver(message)
 		}
 	}
 	if c.ended {
-		delete(h.heldCopies, move)
+		delete(e.heldCopies, move)
 	}
 }
 
 // strays reports whether a copy could run in a service that the move has not brought. The source doesn't speak for the clients
 // of those. If it is only that the service has left and come back, the gateway sends the call again.
-func (h *Host) strays(move grid.MoveID, message []byte) bool {
+func (e *destinationEnd) strays(move grid.MoveID, message []byte) bool {
 	_, to, epoch, _ := grid.Header(message)
-	if !h.knows(to) || epoch > h.rows[to].Epoch {
+	if !e.host.knows(to) || epoch > e.host.rows[to].Epoch {
 		return true
 	}
-	s := h.rows[to].service
+	s := e.host.rows[to].service
 	return s != nil && !arrivedBy(s.space, move)
 }
 
 // dropCopies is the destination's part after an abort.
-func (h *Host) dropCopies(move grid.MoveID) {
-	if c := h.heldCopies[move]; c != nil {
-		h.parkedBytes -= c.waiting.bytes
-		delete(h.heldCopies, move)
+func (e *destinationEnd) dropCopies(move grid.MoveID) {
+	if c := e.heldCopies[move]; c != nil {
+		e.host.parkedBytes -= c.waiting.bytes
+		delete(e.heldCopies, move)
 	}
 }
 
 // endCopiesFrom is for a source that has been retired, and so can't say which copy was its last. The registry has
 // decided all its moves before that.
-func (h *Host) endCopiesFrom(source grid.GroupID) {
-	for _, move := range inOrder(h.heldCopies) {
-		if h.heldCopies[move].source == source {
-			h.onHeld(source, &control.Held{Move: uint64(move), Last: true})
+func (e *destinationEnd) endCopiesFrom(source grid.GroupID) {
+	for _, move := range inOrder(e.heldCopies) {
+		if e.heldCopies[move].source == source {
+			e.onHeld(source, &control.Held{Move: uint64(move), Last: true})
 		}
 	}
 }
@@ -150,14 +150,14 @@ func carriedBy(message []byte) [][]byte {
 	return [][]byte{message}
 }
 
-func (h *Host) appendHeldCopies(c *heldCopies, b []byte) []byte {
-	return h.savedParts.AppendMessages(wire.Bool(wire.Uint(b, c.source), c.ended), c.waiting.messages)
+func (e *destinationEnd) appendHeldCopies(c *heldCopies, b []byte) []byte {
+	return e.host.savedParts.AppendMessages(wire.Bool(wire.Uint(b, c.source), c.ended), c.waiting.messages)
 }
 
-func (h *Host) readHeldCopies(move grid.MoveID, r *wire.Reader) {
+func (e *destinationEnd) readHeldCopies(move grid.MoveID, r *wire.Reader) {
 	c := &heldCopies{source: grid.GroupID(r.Uint()), ended: r.Bool()}
 	for _, message := range mailbox.ReadMessages(r) {
-		h.keepCopy(c, message)
+		e.keepCopy(c, message)
 	}
-	h.heldCopies[move] = c
+	e.heldCopies[move] = c
 }

@@ -88,15 +88,8 @@ type Host struct {
 	condemned   []uint32 // groups that are being retired as dead, or have been
 	storeBehind bool     // in this entry
 
-	departures map[grid.MoveID]*departure
-	oldCopies  map[grid.MoveID]*oldCopy
-	arrivals   map[grid.MoveID]*arrival
-	heldCopies map[grid.MoveID]*heldCopies
-	settling   map[grid.MoveID]uint64 // the index of the commit
-	finals     []*store.Duplicate     // see TakeFinals
-	pumpedAt   grid.Time
-	windows    int   // how many times Move.WindowBytes the mirrors' window is, in this entry
-	overdrawn  int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
+	sourceEnd
+	destinationEnd
 	disk       diskCredit
 	overflows  map[grid.ServiceID]overflow
 	spillArea  spillArea

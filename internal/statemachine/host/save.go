@@ -104,10 +104,9 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, disk: unlimitedCredit, recheckAt: grid.Never, tasksChanged: true,
 		ids: map[string]grid.ServiceID{}, owned: map[grid.GroupID]int{}, parked: map[grid.ServiceID]parked{}, overflows: map[grid.ServiceID]overflow{},
 		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
-		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
-		arrivals: map[grid.MoveID]*arrival{}, heldCopies: map[grid.MoveID]*heldCopies{}, settling: map[grid.MoveID]uint64{},
 		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, modules: map[moduleHash]*loadedModule{}, evicted: map[moduleHash]bool{}},
 	}
+	h.sourceEnd, h.destinationEnd = newSourceEnd(h), newDestinationEnd(h)
 	h.residences.byHash, h.residences.pinned, h.programs.allowed = map[moduleHash]*residence{}, map[grid.MoveID]moduleHash{}, map[moduleHash]int{}
 	h.programs.returned.L = &h.programs.mu
 	for i := range h.shards {

@@ -15,30 +15,30 @@ import (
 // See journal/staged-moves.md.
 
 // announceStaged tells the source and the registry that enough replicas have verified a staged copy.
-func (h *Host) announceStaged(a *arrival) {
-	h.env.Note("destination staged")
-	h.reach(a, movestate.KeepingFresh, control.Ready_STAGED)
+func (e *destinationEnd) announceStaged(a *arrival) {
+	e.env.Note("destination staged")
+	e.reach(a, movestate.KeepingFresh, control.Ready_STAGED)
 	staged := &control.Progress{Move: uint64(a.move), Stage: control.Progress_STAGED, Bytes: a.bytes}
-	h.tellRegistry(&control.Message{Kind: &control.Message_Progress{Progress: staged}})
+	e.host.tellRegistry(&control.Message{Kind: &control.Message_Progress{Progress: staged}})
 }
 
 // reserveDisk reports whether the disks have room for another copy, and otherwise how much they have. Staged copies give way
 // to one that has been ordered, newest first.
-func (h *Host) reserveDisk(m *control.Expect) (spare int64, ok bool) {
+func (e *destinationEnd) reserveDisk(m *control.Expect) (spare int64, ok bool) {
 	rank, needed := diskspace.Growth, m.Bytes
 	if m.Staged {
 		rank = diskspace.KeptLog
 	}
-	spare = h.disk.usage().Spare(rank)
+	spare = e.host.disk.usage().Spare(rank)
 	fits := func() bool { return needed+needed/4 <= spare } // a quarter more, for compactions and for what is written meanwhile
 	var yielding []*arrival
-	for _, a := range h.arrivals {
+	for _, a := range e.arrivals {
 		if a.state != movestate.KeepingFresh { // that is on the disks already
 			needed += a.bytes
 		}
 	}
-	for _, move := range slices.Backward(inOrder(h.arrivals)) {
-		switch a := h.arrivals[move]; {
+	for _, move := range slices.Backward(inOrder(e.arrivals)) {
+		switch a := e.arrivals[move]; {
 		case m.Staged || fits():
 		case a.state == movestate.KeepingFresh:
 			yielding, spare = append(yielding, a), spare+a.bytes
@@ -50,8 +50,8 @@ func (h *Host) reserveDisk(m *control.Expect) (spare int64, ok bool) {
 		return spare, false
 	}
 	for _, a := range yielding {
-		h.env.Note("staged copy gave way to a move")
-		h.refuseArrival(a, fmt.Sprintf("the staged copy was dropped, because move %d needed its disk space", m.Move))
+		e.env.Note("staged copy gave way to a move")
+		e.refuseArrival(a, fmt.Sprintf("the staged copy was dropped, because move %d needed its disk space", m.Move))
 	}
 	return spare, true
 }

@@ -49,9 +49,9 @@ var mutants = []mutant{
 	}}},
 	{"leave-client-records-behind", []edit{{
 		"internal/statemachine/host/arrival.go",
-		"	h.adopt(a.service)\n",
+		"	e.host.adopt(a.service)\n",
 		"	s, gone := a.service, map[string]store.Sum{}\n	s.records.Scan([]byte{'s'}, []byte{'t'}, func(k, v []byte) bool { gone[string(k)] = store.SumOf(k, v); return true })\n" +
-			"	for k, sum := range gone {\n		s.records.Erase([]byte(k), sum)\n		s.restore([]byte(k), nil, store.Sum{})\n	}\n	h.adopt(a.service)\n",
+			"	for k, sum := range gone {\n		s.records.Erase([]byte(k), sum)\n		s.restore([]byte(k), nil, store.Sum{})\n	}\n	e.host.adopt(a.service)\n",
 	}}},
 	{"verify-a-copy-before-its-records-have-come", []edit{{
 		"internal/statemachine/host/copy.go",
@@ -70,8 +70,8 @@ var mutants = []mutant{
 	}}},
 	{"leave-timers-behind", []edit{{
 		"internal/statemachine/host/arrival.go",
-		"	h.adopt(a.service)\n",
-		"	h.adopt(a.service)\n	for a.service.timers.Len() > 0 {\n		name, _ := a.service.timers.Next()\n		a.service.timers.Take(name)\n	}\n",
+		"	e.host.adopt(a.service)\n",
+		"	e.host.adopt(a.service)\n	for a.service.timers.Len() > 0 {\n		name, _ := a.service.timers.Next()\n		a.service.timers.Take(name)\n	}\n",
 	}}},
 	{"run-an-early-call", []edit{{
 		"internal/statemachine/host/calls/incoming.go",
@@ -91,7 +91,7 @@ var mutants = []mutant{
 	{"forward-what-was-copied", []edit{{
 		"internal/statemachine/host/held.go",
 		"		d.service.mail.Count(message, -1)\n",
-		"		d.service.mail.Count(message, -1)\n		h.forward(&h.rows[d.service.id], message)\n",
+		"		d.service.mail.Count(message, -1)\n		e.host.forward(&e.host.rows[d.service.id], message)\n",
 	}}},
 	{"drop-late-copies", []edit{{
 		"internal/statemachine/host/held.go",
@@ -100,14 +100,14 @@ var mutants = []mutant{
 	}}},
 	{"deliver-copies-after-an-abort", []edit{{
 		"internal/statemachine/host/arrival.go",
-		"		h.dropCopies(move)\n",
-		"		delete(h.arrivals, move)\n		h.deliverCopies(move)\n		h.dropCopies(move)\n",
+		"		e.dropCopies(move)\n",
+		"		delete(e.arrivals, move)\n		e.deliverCopies(move)\n		e.dropCopies(move)\n",
 	}}},
 	{"tag-copies-by-epoch", []edit{{
 		"internal/statemachine/host/held.go",
-		"		h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: fresh}}})\n",
-		"		for _, m := range fresh {\n			if isClientCall(m) {\n				h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: [][]byte{m}}}})\n" +
-			"			} else {\n				h.env.Streams.Send(d.destination, grid.Restamp(nil, m, h.rows[s.id].Epoch+1))\n			}\n		}\n",
+		"		e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: fresh}}})\n",
+		"		for _, m := range fresh {\n			if isClientCall(m) {\n				e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: [][]byte{m}}}})\n" +
+			"			} else {\n				e.env.Streams.Send(d.destination, grid.Restamp(nil, m, e.host.rows[s.id].Epoch+1))\n			}\n		}\n",
 	}}},
 	{"lose-the-originals-in-an-abort", []edit{{
 		"internal/statemachine/host/departure.go",
@@ -220,8 +220,8 @@ var mutants = []mutant{
 	}}},
 	{"take-over-with-a-wrong-copy", []edit{{
 		"internal/statemachine/host/copy.go",
-		"	if a.copy.state, h.tasksChanged = copyVerified, true; !matches {",
-		"	if a.copy.state, h.tasksChanged = copyVerified, true; false {",
+		"	if a.copy.state, e.host.tasksChanged = copyVerified, true; !matches {",
+		"	if a.copy.state, e.host.tasksChanged = copyVerified, true; false {",
 	}}},
 	{"truncate-beyond-the-stable-index", []edit{{
 		"internal/replica/space.go",
@@ -239,8 +239,8 @@ var mutants = []mutant{
 		"",
 	}, {
 		"internal/statemachine/host/arrival.go",
-		"h.settling[move] <= observations.Applied",
-		"h.settling[move] < h.env.Index",
+		"e.settling[move] <= observations.Applied",
+		"e.settling[move] < e.env.Index",
 	}}},
 }
 
@@ -296,7 +296,7 @@ var wideMutants = []mutant{
 	}}},
 	{"charge-arriving-writes-to-nothing", []edit{{ // S3
 		"internal/statemachine/host/arrival.go",
-		"	if !h.mayGrowBy(len(m.Pairs)) {",
+		"	if !e.host.mayGrowBy(len(m.Pairs)) {",
 		"	if false {",
 	}, {
 		"internal/statemachine/host/space.go",
