@@ -58,8 +58,10 @@ func (g *Gateway) api() (string, http.Handler) {
 		if b.Role.Allows(token.Deploy) {
 			handler, limit = large, admin.MaxRequestBytes
 		}
-		if r.URL.Path == apiv1connect.GridSnapshotProcedure {
-			r.Header.Del("Accept-Encoding") // compressing a backup would take the cores that calls need
+		if r.URL.Path == apiv1connect.GridSnapshotProcedure || r.URL.Path == apiv1connect.GridCallProcedure {
+			// Compressing a backup or a reply takes several times the CPU that all the rest of it does.
+			r.Header.Del("Accept-Encoding")
+			r.Header.Del("Grpc-Accept-Encoding")
 		}
 		out := g.respond(w, b)
 		in := g.newAPIRequest(r, out, limit)

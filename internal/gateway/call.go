@@ -147,11 +147,13 @@ func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, b *bearer) {
 		return
 	}
 	// A reply is a service's bytes on the console's origin, so no browser may take it for a page.
-	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Content-Length", strconv.Itoa(len(e.Body)))
+	header := w.Header()
+	header["Content-Type"], header["X-Content-Type-Options"] = octetStream, noSniff
+	header["Content-Length"] = []string{strconv.Itoa(len(e.Body))}
 	w.Write(e.Body)
 }
+
+var octetStream, noSniff = []string{"application/octet-stream"}, []string{"nosniff"}
 
 func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bearer) ending {
 	control := http.NewResponseController(w)
@@ -192,8 +194,16 @@ func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bea
 
 var tooLarge = &denial{outcome.TooLarge, fmt.Sprintf("a call's body is at most %d bytes", grid.MaxBodyBytes)}
 
-func readBody(w http.ResponseWriter, r *http.Request) ([]byte, *denial) {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, grid.MaxBodyBytes))
+// readBody needs the length that the request announces to have been checked, and charged.
+func readBody(w http.ResponseWriter, r *http.Request) (body []byte, _ *denial) {
+	var err error
+	if r.ContentLength < 0 {
+		body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, grid.MaxBodyBytes))
+	} else {
+		buffer := bytes.NewBuffer(make([]byte, 0, r.ContentLength+bytes.MinRead)) // so it never grows
+		_, err = buffer.ReadFrom(r.Body)
+		body = buffer.Bytes()
+	}
 	r.Trailer = nil // nothing is charged for it
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return nil, tooLarge

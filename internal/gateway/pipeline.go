@@ -156,18 +156,28 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 // a refusal would open a gap before the calls that follow.
 func (p *pipe) mustWait() bool { return p.bearer.rate != nil && !p.bearer.rate.Allow() }
 
+// spareCalls holds empty slices of router.Call, with which the router has finished.
+var spareCalls = sync.Pool{New: func() any { return new([]router.Call) }}
+
+// dispatch hands calls to the router, and leaves an empty slice in their place.
 func (p *pipe) dispatch(scratch *[]router.Call, done func(router.Outcome)) {
-	if calls := *scratch; len(calls) > 0 {
-		queued, count := p.bearer.queued, int64(len(calls))
-		turn := queued.Acquire(p.ctx, count) // calls that have been let in go on, even if the pipeline has ended
-		if p.gateway.cfg.Router.Call(append([]router.Call(nil), calls...), done); turn == nil {
-			p.gateway.cfg.Router.Then(func() { queued.Release(count) })
-		}
-		clear(calls)
-		if *scratch = calls[:0]; cap(calls) > maxKeptCalls {
-			*scratch = nil
-		}
+	queued, count := p.bearer.queued, int64(len(*scratch))
+	if count == 0 {
+		return
 	}
+	calls := spareCalls.Get().(*[]router.Call)
+	*calls, *scratch = *scratch, *calls
+	turn := queued.Acquire(p.ctx, count) // calls that have been let in go on, even if the pipeline has ended
+	p.gateway.cfg.Router.Call(*calls, done)
+	p.gateway.cfg.Router.Then(func() {
+		if turn == nil {
+			queued.Release(count)
+		}
+		if clear(*calls); cap(*calls) <= maxKeptCalls {
+			*calls = (*calls)[:0]
+			spareCalls.Put(calls)
+		}
+	})
 }
 
 func (p *pipe) admit(calls []router.Call, c *pipeline.Call) []router.Call {

@@ -141,7 +141,7 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	}
 	s := r.service(in.Address)
 	id := flowID{s, in.Session}
-	f := r.flows[id]
+	f := s.flows.find(in.Session)
 	c := f.call(in.Number)
 	if s.id != 0 && !s.admits(in.Caller) {
 		r.holdStranger(s, in, done)
@@ -155,7 +155,7 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 			return
 		}
 		if f == nil {
-			f = r.newFlow(id)
+			f = s.flows.add(id)
 		}
 		c = r.newCall(f, in)
 		r.enqueue(s, c, f.insert(c))
@@ -285,7 +285,7 @@ func (r *Router) takeAnswer(from *group, a *grid.Answer) {
 	if s == nil {
 		return
 	}
-	c := r.flows[flowID{s, a.Session}].call(a.Number)
+	c := s.flows.find(a.Session).call(a.Number)
 	if a.Status >= grid.Expired && a.Number != 0 && (c == nil || !slices.Contains(c.open, a.Attempt)) {
 		from.lateAttempt, from.lateAt = a.Attempt, r.now
 	}
@@ -505,7 +505,7 @@ func (r *Router) finish(c *call, o Outcome) {
 	r.history.record(&c.service.waits, r.now, r.now-c.arrived)
 	r.cfg.Timeline.Call(0, c.service.id, r.now-c.arrived)
 	c.service.remove(c)
-	r.leaveFlow(c)
+	c.service.flows.remove(c)
 	r.timers.stop(c)
 	for _, w := range c.waiters {
 		if o.Tag = w.tag; w.joined && (o.Code == outcome.Gap || o.Code == outcome.UnknownSession) {

@@ -13,8 +13,9 @@ import (
 // can't run before the one that can. A hostile client chooses any order, so no step may walk a flow.
 type flow struct {
 	flowID
-	calls    btree.Map[uint64, *call]
-	received uint64 // the highest that any of them has brought: a call that has been held passes on the latest
+	highest  *call                    // nil if the flow is not in use
+	lower    btree.Map[uint64, *call] // most flows never have any
+	received uint64                   // the highest that any of them has brought: a call that has been held passes on the latest
 }
 
 type flowID struct {
@@ -22,34 +23,58 @@ type flowID struct {
 	session grid.SessionID
 }
 
-// newFlow returns a flow with no calls. One must then be inserted.
-func (r *Router) newFlow(id flowID) (f *flow) {
-	if n := len(r.spareFlows); n > 0 {
-		f, r.spareFlows = r.spareFlows[n-1], r.spareFlows[:n-1]
-	} else {
-		f = new(flow)
+// flows has those of one service. One of them needs no memory of its own, and no probe of a table.
+type flows struct {
+	first  flow
+	others map[grid.SessionID]*flow
+}
+
+// find returns nil if the session has no call under way.
+func (fs *flows) find(session grid.SessionID) *flow {
+	if fs.first.highest != nil && fs.first.session == session {
+		return &fs.first
 	}
-	f.flowID, r.flows[id] = id, f
+	return fs.others[session]
+}
+
+// add returns a flow with no calls. One must then be inserted.
+func (fs *flows) add(id flowID) *flow {
+	f := &fs.first
+	if f.highest != nil {
+		if f = new(flow); fs.others == nil {
+			fs.others = map[grid.SessionID]*flow{}
+		}
+		fs.others[id.session] = f
+	}
+	f.flowID, f.received = id, 0
 	return f
+}
+
+// remove takes a call out of its flow, and forgets the flow with its last call.
+func (fs *flows) remove(c *call) {
+	f := c.flow
+	if c != f.highest {
+		f.lower.Delete(c.number)
+	} else if _, f.highest, _ = f.lower.PopMax(); f.highest == nil && f != &fs.first {
+		delete(fs.others, f.session)
+	}
 }
 
 // call returns the call with a number, or nil. The flow may be nil too.
 func (f *flow) call(number uint64) (c *call) {
-	if f != nil {
-		c, _ = f.calls.Get(number)
+	switch {
+	case f == nil || number > f.highest.number:
+	case number == f.highest.number:
+		c = f.highest
+	default:
+		c, _ = f.lower.Get(number)
 	}
-	return c
-}
-
-// last returns the call with the highest number.
-func (f *flow) last() *call {
-	_, c, _ := f.calls.Max()
 	return c
 }
 
 // before returns the call with the next lower number, or nil.
 func (f *flow) before(c *call) (prev *call) {
-	f.calls.Descend(c.number, func(_ uint64, other *call) bool {
+	f.lower.Descend(c.number, func(_ uint64, other *call) bool {
 		if other != c {
 			prev = other
 		}
@@ -60,23 +85,17 @@ func (f *flow) before(c *call) (prev *call) {
 
 // insert adds a call, and returns the one with the next higher number, or nil.
 func (f *flow) insert(c *call) (next *call) {
-	f.calls.Ascend(c.number, func(_ uint64, other *call) bool {
+	if f.highest == nil || c.number > f.highest.number {
+		if c, f.highest = f.highest, c; c != nil {
+			f.lower.Set(c.number, c)
+		}
+		return nil
+	}
+	next = f.highest
+	f.lower.Ascend(c.number, func(_ uint64, other *call) bool {
 		next = other
 		return false
 	})
-	f.calls.Set(c.number, c)
+	f.lower.Set(c.number, c)
 	return next
-}
-
-// leaveFlow takes a call out of its flow, and forgets the flow with its last call.
-func (r *Router) leaveFlow(c *call) {
-	f := c.flow
-	if f.calls.Delete(c.number); f.calls.Len() > 0 {
-		return
-	}
-	delete(r.flows, f.flowID)
-	if !r.limits.MaxSpareCalls.Reached(len(r.spareFlows)) {
-		*f = flow{}
-		r.spareFlows = append(r.spareFlows, f)
-	}
 }

@@ -193,8 +193,11 @@ func (r *Router) sendFrame(g *group) {
 		return
 	}
 	g.frames.Note(r.cfg.Timeline, timeline.Span{Kind: timeline.CallsSent, Peer: g.id}, g.frame[1:])
-	r.sendBy(g.path.Path, g.leaderNode(), bytes.Clone(g.frame))
-	if g.frame = g.frame[:0]; cap(g.frame) > 2*r.limits.FrameBytes.Get() {
-		g.frame = nil
+	frame := g.frame
+	if cap(frame) > 2*r.limits.FrameBytes.Get() {
+		g.frame = nil // it is too large to keep
+	} else {
+		frame, g.frame = bytes.Clone(frame), frame[:0]
 	}
+	r.sendBy(g.path.Path, g.leaderNode(), frame)
 }

@@ -17,7 +17,7 @@ func TestTheFirstHeldCallIsTheFirstInTheQueueInAnyOrderOfNumbers(t *testing.T) {
 	for range 5000 {
 		in := Call{Address: []byte("a"), Method: []byte("m"), Session: grid.SessionID{random.Uint64N(4)}, Number: 1 + random.Uint64N(100), Timeout: scriptTimeout}
 		s.accept(&in, func(Outcome) {})
-		c := s.flows[flowID{a, in.Session}].call(in.Number)
+		c := a.flows.find(in.Session).call(in.Number)
 		switch random.IntN(4) {
 		case 0:
 			s.finish(c, Outcome{})

@@ -24,7 +24,7 @@ func (r *Router) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused bool
 		r.holes.remove(id)
 		hole = 0
 	}
-	if f != nil && f.last().number > in.Number {
+	if f != nil && f.highest.number > in.Number {
 		return o, false // calls that have been accepted wait for this one
 	}
 	behindHole := hole != 0 && in.Number > hole
@@ -72,7 +72,7 @@ func (r *Router) trim(s *service) {
 	if !s.window.Limited() || r.now-s.answeredAt > r.limits.QueueTarget.Get() {
 		return
 	}
-	for c := s.calls.last; c != nil && c.state == held && !c.mayRun() && !c.ack && c == c.flow.last(); c = s.calls.last {
+	for c := s.calls.last; c != nil && c.state == held && !c.mayRun() && !c.ack && c == c.flow.highest; c = s.calls.last {
 		excess := r.expectedWait(s, s.backlog()) - c.timeLeft(r.now)
 		if excess <= 0 {
 			return
@@ -111,7 +111,7 @@ func (r *Router) takeEarlyGap(c *call) {
 		if c.awaitsLower = true; c.state != closing {
 			c.service.setState(c, held)
 		}
-	case c.flow.last().number-c.number >= maxRenumbered && c.service.ledTo != nil:
+	case c.flow.highest.number-c.number >= maxRenumbered && c.service.ledTo != nil:
 		r.refuse(c, outcome.Overloaded)
 	default:
 		r.refuse(c, outcome.Gap)

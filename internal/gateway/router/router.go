@@ -71,18 +71,16 @@ type Router struct {
 	ordered []*group // the same, in the order of first use
 	filled  []*group // those with calls in their buffers
 
-	byAddress  map[string]*service
-	byID       map[grid.ServiceID]*service
-	found      []*service // the same, in the order in which they were found
-	active     []*service // all that have calls, and until the next tick some that no longer do
-	flows      map[flowID]*flow
-	spareFlows []*flow
-	spare      []*call
-	attempt    grid.AttemptID // the latest; it starts at random, so that those of an earlier life are not ours
-	timers     timers
-	holes      holes
-	lookups    lookups
-	history    history
+	byAddress map[string]*service
+	byID      map[grid.ServiceID]*service
+	found     []*service // the same, in the order in which they were found
+	active    []*service // all that have calls, and until the next tick some that no longer do
+	spare     []*call
+	attempt   grid.AttemptID // the latest; it starts at random, so that those of an earlier life are not ours
+	timers    timers
+	holes     holes
+	lookups   lookups
+	history   history
 
 	lease    lease
 	admitter admitter
@@ -104,7 +102,6 @@ func New(cfg Config, w world.World) *Router {
 		groups:    map[grid.GroupID]*group{},
 		byAddress: map[string]*service{},
 		byID:      map[grid.ServiceID]*service{},
-		flows:     map[flowID]*flow{},
 		attempt:   grid.AttemptID(w.Random()),
 		lease:     lease{denounced: map[grid.GroupID]time.Duration{}},
 		admitter:  admitter{limits: &cfg.Limits.Router, tenants: map[string]*tenant{}},

@@ -382,7 +382,7 @@ func FuzzReceive(f *testing.F) {
 		s.receive(node(0, 0), frame)
 		s.receive(node(1, 0), frame)
 		s.pass(scriptTimeout + time.Second)
-		if len(s.outcomes) != 2 || len(s.flows) != 0 {
+		if len(s.outcomes) != 2 || slices.ContainsFunc(s.found, func(to *service) bool { return to.flows.find(grid.SessionID{}) != nil }) {
 			t.Fatalf("two calls had the outcomes %v", s.outcomes)
 		}
 	})

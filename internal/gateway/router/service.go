@@ -16,6 +16,7 @@ type service struct {
 	era     grid.Era // the last that it has given
 	group   *group   // the owner; nil until it is resolved
 
+	flows  flows
 	calls  list // each has a place that is no lower than that of the one before it
 	flying list // in the order of their latest attempts
 	held   heldCalls
@@ -173,7 +174,7 @@ func (r *Router) holdAgain(s *service) {
 func (r *Router) tendServices() {
 	r.active = slices.DeleteFunc(r.active, func(s *service) bool {
 		if s.calls.first == nil {
-			s.listed, s.held = false, nil
+			s.listed, s.held, s.flows.others = false, nil, nil
 			r.forgetIfUnknown(s)
 			return true
 		}

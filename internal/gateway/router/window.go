@@ -87,7 +87,7 @@ func (r *Router) dispatch(s *service, c *call) {
 	case r.limits.LastChance.Undercut(c.timeLeft(r.now)):
 		// An attempt just before the timeout would only turn a clean refusal into a doubt.
 		r.giveUp(c)
-	case r.pastDeadline(c) && !c.late && c == c.flow.last():
+	case r.pastDeadline(c) && !c.late && c == c.flow.highest:
 		// No later number waits for this one, so the group needn't hear of it.
 		r.refuseHeld(c, 0)
 	default:

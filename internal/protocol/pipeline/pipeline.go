@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -173,49 +174,65 @@ func (o *Outcome) Read(r *wire.Reader) {
 	o.Body = r.Bytes()
 }
 
-// A Batch gathers records into frames, for one write. Its zero value is empty.
+// A Batch gathers records into frames. Its zero value is empty.
+//
+// Each frame has a buffer of its own. One buffer for all would be copied whenever it grew, and be too large to keep.
 type Batch struct {
-	data  []byte
-	start int // of the open frame; len(data) if none is open
+	open      []byte // the frame that is being filled, if there is one
+	full      []*[]byte
+	fullBytes int
 }
+
+var spareFrames = sync.Pool{New: func() any { return new([]byte) }}
 
 // Len returns the number of bytes gathered.
-func (b *Batch) Len() int { return len(b.data) }
+func (b *Batch) Len() int { return b.fullBytes + len(b.open) }
 
 // AddCall appends a record.
-func (b *Batch) AddCall(c *Call) { b.data = c.Append(b.room()) }
+func (b *Batch) AddCall(c *Call) { b.open = c.Append(b.room()) }
 
 // AddOutcome appends a record.
-func (b *Batch) AddOutcome(o *Outcome) { b.data = o.Append(b.room()) }
+func (b *Batch) AddOutcome(o *Outcome) { b.open = o.Append(b.room()) }
 
-// room returns the data with a frame open at its end.
+// room returns a frame that is not full.
 func (b *Batch) room() []byte {
-	if len(b.data)-b.start >= frameBytes {
-		b.seal()
+	if len(b.open) >= frameBytes {
+		frame := spareFrames.Get().(*[]byte)
+		*frame, b.open = b.open, (*frame)[:0]
+		b.full, b.fullBytes = append(b.full, frame), b.fullBytes+len(*frame)
 	}
-	if len(b.data) == b.start {
-		b.data = append(b.data, make([]byte, headerBytes)...)
+	if len(b.open) == 0 {
+		b.open = append(b.open, make([]byte, headerBytes)...)
 	}
-	return b.data
-}
-
-func (b *Batch) seal() {
-	header, content := b.data[b.start:], b.data[b.start+headerBytes:]
-	binary.LittleEndian.PutUint32(header, uint32(len(content)))
-	binary.LittleEndian.PutUint32(header[4:], crc32.Checksum(content, castagnoli))
-	b.start = len(b.data)
+	return b.open
 }
 
 // Flush writes the batch, or a heartbeat if it is empty, and empties it.
-func (b *Batch) Flush(w io.Writer) error {
-	if len(b.data) == 0 {
+func (b *Batch) Flush(w io.Writer) (err error) {
+	for _, frame := range b.full {
+		if err == nil {
+			err = writeFrame(w, *frame)
+		}
+		spareFrames.Put(frame)
+	}
+	if len(b.open) == 0 {
 		b.room()
 	}
-	b.seal()
-	_, err := w.Write(b.data)
-	if b.data, b.start = b.data[:0], 0; cap(b.data) > maxFrameBytes {
-		b.data = nil
+	if err == nil {
+		err = writeFrame(w, b.open)
 	}
+	if *b = (Batch{open: b.open[:0]}); cap(b.open) > 2*frameBytes {
+		spareFrames.Put(new(b.open))
+		b.open = nil
+	}
+	return err
+}
+
+func writeFrame(w io.Writer, frame []byte) error {
+	content := frame[headerBytes:]
+	binary.LittleEndian.PutUint32(frame, uint32(len(content)))
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(content, castagnoli))
+	_, err := w.Write(frame)
 	return err
 }
 
