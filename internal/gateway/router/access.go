@@ -29,23 +29,23 @@ type stranger struct {
 
 func (g *gate) admits(c grid.Caller) bool { return c.Operator() || g.access.Admits(c.Tenant()) }
 
-func (r *Router) holdStranger(s *service, in *Call, done func(Outcome)) {
+func (t *tracker) holdStranger(s *service, in *Call, done func(Outcome)) {
 	c := *in
 	c.Address, c.Method, c.Body = slices.Clone(c.Address), slices.Clone(c.Method), slices.Clone(c.Body)
-	s.strangers = append(s.strangers, stranger{c, done, r.now})
+	s.strangers = append(s.strangers, stranger{c, done, t.now})
 	if !s.lookingUp {
-		r.lookUp(s)
+		t.resolver.lookUp(s)
 	}
 }
 
 // judgeStrangers follows a lookup, which has found a row or has had no answer.
-func (r *Router) judgeStrangers(s *service, found bool) {
+func (t *tracker) judgeStrangers(s *service, found bool) {
 	waiting := s.strangers
 	s.strangers = nil
 	for _, w := range waiting {
 		switch {
 		case s.admits(w.call.Caller):
-			r.accept(&w.call, w.done)
+			t.accept(&w.call, w.done)
 		case w.since > s.lookedUp:
 			s.strangers = append(s.strangers, w)
 		case found:
@@ -55,25 +55,25 @@ func (r *Router) judgeStrangers(s *service, found bool) {
 		}
 	}
 	if len(s.strangers) > 0 && !s.lookingUp {
-		r.lookUp(s)
+		t.resolver.lookUp(s)
 	}
 }
 
 // dismissStrangers ends the calls that came before the question for a service's first row, and that it doesn't admit.
-func (r *Router) dismissStrangers(s *service) {
+func (t *tracker) dismissStrangers(s *service) {
 	for c, next := s.calls.first, (*call)(nil); c != nil; c = next {
 		if next = c.links[byArrival].next; !s.admits(c.caller) && c.sentAt <= s.lookedUp {
-			r.finish(c, Outcome{Code: outcome.UnknownAddress})
+			t.finish(c, Outcome{Code: outcome.UnknownAddress})
 		}
 	}
 }
 
 // refuseForQuota takes the answer grid.OverQuota.
-func (r *Router) refuseForQuota(c *call, a *grid.Answer) {
-	s, grain := c.service, r.limits.QueueTarget.Get()
+func (t *tracker) refuseForQuota(c *call, a *grid.Answer) {
+	s, grain := c.service, t.limits.QueueTarget.Get()
 	if after := a.Wait.Truncate(grain) + grain; s.ledTo != nil || after != s.refusedByGroup.RetryAfter {
 		detail := fmt.Appendf(nil, "%s: try again in %v", grid.OverQuotaOf(grid.Prefix(s.address), "cpu"), after)
 		s.ledTo, s.refusedByGroup = nil, Outcome{Code: outcome.Overloaded, RetryAfter: after, Body: detail, TurnedAway: true}
 	}
-	r.refuse(c, outcome.Overloaded)
+	t.refuse(c, outcome.Overloaded)
 }

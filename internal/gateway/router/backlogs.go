@@ -12,25 +12,25 @@ import (
 // What the router tells operators, and the autopilot, of the calls that wait.
 
 // findLongWaits notes, for each group, the services whose calls have waited longest for their turn.
-func (r *Router) findLongWaits() {
-	for _, g := range r.ordered {
+func (t *tracker) findLongWaits() {
+	for _, g := range t.links.ordered {
 		g.longWaits = nil
 	}
-	for _, s := range r.active {
-		if wait := r.waitSoFar(s); s.group != nil && wait >= r.limits.StandingWait.Get() {
+	for _, s := range t.active {
+		if wait := t.waitSoFar(s); s.group != nil && wait >= t.limits.StandingWait.Get() {
 			s.group.longWaits = append(s.group.longWaits, &control.LongWait{
-				Address: s.address, Calls: int64(s.backlog()), Nanos: int64(wait), Gateway: new(uint32(r.cfg.Gateway)),
+				Address: s.address, Calls: int64(s.backlog()), Nanos: int64(wait), Gateway: new(uint32(t.cfg.Gateway)),
 			})
 		}
 	}
-	for _, g := range r.ordered {
+	for _, g := range t.links.ordered {
 		g.longWaits = control.Longest(g.longWaits)
 	}
 }
 
 // waitSoFar returns how long the first of a service's calls that has not had its turn has waited, here or in the group.
 // A call that has been taken doesn't count, since a service may put its reply off for as long as it likes.
-func (r *Router) waitSoFar(s *service) time.Duration {
+func (t *tracker) waitSoFar(s *service) time.Duration {
 	if s.backlog() == 0 {
 		return 0
 	}
@@ -40,9 +40,9 @@ func (r *Router) waitSoFar(s *service) time.Duration {
 		case s.window.Limited():
 			// It may have timed out and been resent. Only its stamp shows that, and the client's clock may be wrong,
 			// so the stamp is believed only for the time in which the service has been overloaded.
-			return max(r.now-c.arrived, min(r.wall.Now().Sub(c.firstSent), r.now-s.queue.Since))
+			return max(t.now-c.arrived, min(t.wall.Now().Sub(c.firstSent), t.now-s.queue.Since))
 		default:
-			return r.now - c.arrived
+			return t.now - c.arrived
 		}
 	}
 	return 0
@@ -87,7 +87,7 @@ func (c *secondCount) lastSecond(now time.Duration) uint64 {
 func (r *Router) Backlogs(done func([]Backlog)) {
 	r.do(func() {
 		var backlogs []Backlog
-		for _, s := range r.byID {
+		for _, s := range r.resolver.byID {
 			if len(s.held) == 0 && s.refused.total == 0 {
 				continue
 			}

@@ -25,18 +25,18 @@ func (s *service) eraFor(in *Call) grid.Era {
 
 // expired takes that answer to an attempt. With an era, it means that the call may be fresh, and that the service can't tell.
 // Whoever has seen every attempt turned away can, and may make the call anew with that era.
-func (r *Router) expired(c *call, a *grid.Answer) {
+func (t *tracker) expired(c *call, a *grid.Answer) {
 	switch {
 	case a.Era == 0 || c.eras == NoEras || c.doubted:
-		r.answered(c, outcome.Expired, a)
+		t.answered(c, outcome.Expired, a)
 	case len(c.open) > 0:
-		r.refuse(c, outcome.Unavailable) // until those are answered too
+		t.refuse(c, outcome.Unavailable) // until those are answered too
 	case c.eras == ClientsEra:
-		r.answered(c, outcome.StaleEra, a)
+		t.answered(c, outcome.StaleEra, a)
 	case a.Era <= c.era:
-		r.retryLater(c, outcome.Unavailable)
+		t.retryLater(c, outcome.Unavailable)
 	default:
-		r.acknowledged(c)
+		t.acknowledged(c)
 		c.era = a.Era
 		c.service.setState(c, held)
 	}

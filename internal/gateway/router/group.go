@@ -2,7 +2,6 @@ package router
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -10,6 +9,17 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/tracing/timeline"
 )
+
+// links keeps in touch with the groups: it finds each one's leader, and a path to that (path.go). It knows nothing of calls.
+type links struct {
+	*env
+	groups  map[grid.GroupID]*group
+	ordered []*group // the same, in the order of first use
+
+	met      func(*group)               // is told of each new group
+	regained func(*group)               // is told of a new leader or path: what was sent before may be lost
+	outage   func(length time.Duration) // is told when a group answers again after a long silence
+}
 
 // A group is what the router knows of one: who leads it, and whether that still seems true.
 type group struct {
@@ -49,155 +59,110 @@ func (g *group) leads(index uint16) bool { return g.leader.Known && g.leader.Ind
 func (g *group) usable() bool { return g.leader.Known && !g.suspect }
 
 // down reports whether a group has no leader, or one that has been silent for longer than a busy one would be.
-func (r *Router) down(g *group) bool {
-	return !g.usable() || r.now-g.heard >= r.limits.RelayAfter.Get()
+func (l *links) down(g *group) bool {
+	return !g.usable() || l.now-g.heard >= l.limits.RelayAfter.Get()
 }
 
 func (g *group) leaderNode() grid.NodeID { return grid.NodeID{Group: g.id, Index: g.leader.Index} }
 
-func (r *Router) group(id grid.GroupID) *group {
-	g := r.groups[id]
+func (l *links) group(id grid.GroupID) *group {
+	g := l.groups[id]
 	if g == nil {
-		g = &group{id: id, heard: r.now, answerFrames: map[uint16]uint64{}}
-		g.barred = r.bars(g)
-		r.groups[id] = g
-		r.ordered = append(r.ordered, g)
-		r.probe(g)
+		g = &group{id: id, heard: l.now, answerFrames: map[uint16]uint64{}}
+		l.met(g)
+		l.groups[id] = g
+		l.ordered = append(l.ordered, g)
+		l.probe(g)
 	}
 	return g
 }
 
 // hosts returns the groups that run services, as far as the router knows.
-func (r *Router) hosts() []*group {
-	return slices.DeleteFunc(slices.Clone(r.ordered), func(g *group) bool { return g.id == grid.Registry || g.retired })
+func (l *links) hosts() []*group {
+	return slices.DeleteFunc(slices.Clone(l.ordered), func(g *group) bool { return g.id == grid.Registry || g.retired })
 }
 
 // Meet has the router keep in touch with a group, even if it never has a call for it.
-func (r *Router) Meet(id grid.GroupID) { r.do(func() { r.group(id).member = true }) }
+func (r *Router) Meet(id grid.GroupID) { r.do(func() { r.links.group(id).member = true }) }
 
 // Retire makes the router ignore a group for good. Should its replicas come back, they would answer from an old
 // table. Services that were last known there are looked up again.
-func (r *Router) Retire(id grid.GroupID) { r.do(func() { r.retire(id) }) }
+func (r *Router) Retire(id grid.GroupID) { r.do(func() { r.links.retire(id) }) }
 
-func (r *Router) retire(id grid.GroupID) {
-	g := r.group(id)
+func (l *links) retire(id grid.GroupID) {
+	g := l.group(id)
 	g.retired = true
-	r.suspect(g)
+	l.suspect(g)
 }
 
-func (r *Router) tendGroup(g *group) {
-	r.takeTurns(g)
+func (l *links) tend(g *group) {
 	if !g.wanted {
-		g.heard = r.now
-	} else if g.usable() && r.limits.LongSilence.Reached(r.now-g.heard) {
-		r.suspect(g)
-	} else if !g.usable() || r.limits.Silence.Reached(max(r.now-g.heard, r.unconfirmedFor(g))) {
-		if r.limits.ProbeEvery.Reached(r.now - g.probed) {
-			r.probe(g)
+		g.heard = l.now
+	} else if g.usable() && l.limits.LongSilence.Reached(l.now-g.heard) {
+		l.suspect(g)
+	} else if !g.usable() || l.limits.Silence.Reached(max(l.now-g.heard, l.unconfirmedFor(g))) {
+		if l.limits.ProbeEvery.Reached(l.now - g.probed) {
+			l.probe(g)
 		}
-	} else if r.limits.CheckPathEvery.Reached(r.now - g.probed) {
-		r.checkPath(g)
+	} else if l.limits.CheckPathEvery.Reached(l.now - g.probed) {
+		l.checkPath(g)
 	}
 	g.wanted = false
 }
 
-func (r *Router) takeHint(g *group, from uint16, by grid.Path, hint grid.Leadership) {
-	if hint.Known && int(hint.Index) >= r.cfg.Replicas {
+func (l *links) takeHint(g *group, from uint16, by grid.Path, hint grid.Leadership) {
+	if hint.Known && int(hint.Index) >= l.cfg.Replicas {
 		return
 	}
 	wasUsable, claims := g.usable(), hint.Known && hint.Index == from
-	if claims && g.suspect && r.limits.LongSilence.Reached(r.now-g.suspectedAt) {
+	if claims && g.suspect && l.limits.LongSilence.Reached(l.now-g.suspectedAt) {
 		// A group that an operator has revived from old disks may be back in a lower term.
 		g.leader = hint
 	}
 	news, rerouted := g.leader.Learn(hint), false
 	if claims && g.leads(from) {
-		rerouted = r.confirmPath(g, by)
+		rerouted = l.confirmPath(g, by)
 	} else if hint.Known && !claims && !by.Relayed {
-		r.tryRelay(g, from, hint.Index)
+		l.tryRelay(g, from, hint.Index)
 	}
 	switch {
 	case news, rerouted, g.suspect && g.leads(from) && claims:
 		if !wasUsable {
-			r.counts.leaders.Add(1)
+			l.counts.leaders.Add(1)
 		}
-		g.suspect, g.heard, g.backAt = false, r.now, r.now
-		r.resendGroup(g)
+		g.suspect, g.heard, g.backAt = false, l.now, l.now
+		l.regained(g)
 	case g.leads(from) && !claims:
-		r.suspect(g)
+		l.suspect(g)
 	}
 }
 
-// takeAnswerCount finds out whether a leader's answers have been lost, by a full link or a brief cut. A call that has
-// had no answer at all is resent anyway: see seemsLost. But one that has been taken is only waited for, and which of
-// those had their outcomes in the lost frames isn't known. So each is resent, unless it ends within its backoff.
-// That doubles, so a link that keeps losing frames doesn't multiply a backlog.
-func (r *Router) takeAnswerCount(g *group, from uint16, count uint64) {
-	lost := g.answerFrames[from] != count
-	if g.answerFrames[from] = count; !lost || !g.leads(from) {
-		return
-	}
-	for _, s := range r.active {
-		if s.group != g {
-			continue
-		}
-		for c, left := s.calls.first, s.sent; left > 0; c = c.links[byArrival].next {
-			if c.state == taken {
-				c.outcomeMayBeLost = true
-				r.reviewBy(c, c.sentAt+r.takenWait(c))
-			}
-			if c.state == taken || c.state == flying {
-				left--
-			}
-		}
-	}
+// takeAnswerCount reports whether a leader's answers have been lost, by a full link or a brief cut.
+func (g *group) takeAnswerCount(from uint16, count uint64) (lost bool) {
+	lost = g.answerFrames[from] != count && g.leads(from)
+	g.answerFrames[from] = count
+	return lost
 }
 
-func (r *Router) suspect(g *group) {
+func (l *links) suspect(g *group) {
 	if g.usable() {
-		g.suspect, g.suspectedAt = true, r.now
-		r.counts.leaders.Add(-1)
-		r.probe(g)
-	}
-}
-
-// resendGroup sends all of a group's unanswered work, any of which may have been lost. The services with the fewest
-// bytes go first: after an outage a few may have megabytes, which the group takes a large part of a second to log.
-func (r *Router) resendGroup(g *group) {
-	type backlog struct {
-		service *service
-		bytes   int
-	}
-	var backlogs []backlog
-	for _, s := range r.active {
-		if s.group == g {
-			backlogs = append(backlogs, backlog{s, s.bytes})
-		}
-	}
-	slices.SortStableFunc(backlogs, func(a, b backlog) int { return cmp.Compare(a.bytes, b.bytes) })
-	for _, b := range backlogs {
-		r.holdAgain(b.service)
-		r.resumeGently(b.service)
-		r.release(b.service)
-	}
-	for _, e := range r.waiting {
-		if e.done != nil && e.leaderOf == g {
-			r.sendExchange(e)
-		}
+		g.suspect, g.suspectedAt = true, l.now
+		l.counts.leaders.Add(-1)
+		l.probe(g)
 	}
 }
 
 // sendFrame sends a copy, so that the buffer serves again and a frame costs one allocation.
-func (r *Router) sendFrame(g *group) {
+func (l *links) sendFrame(g *group) {
 	if len(g.frame) == 0 {
 		return
 	}
-	g.frames.Note(r.cfg.Timeline, timeline.Span{Kind: timeline.CallsSent, Peer: g.id}, g.frame[1:])
+	g.frames.Note(l.cfg.Timeline, timeline.Span{Kind: timeline.CallsSent, Peer: g.id}, g.frame[1:])
 	frame := g.frame
-	if cap(frame) > 2*r.limits.FrameBytes.Get() {
+	if cap(frame) > 2*l.limits.FrameBytes.Get() {
 		g.frame = nil // it is too large to keep
 	} else {
 		frame, g.frame = bytes.Clone(frame), frame[:0]
 	}
-	r.sendBy(g.path.Path, g.leaderNode(), frame)
+	l.sendBy(g.path.Path, g.leaderNode(), frame)
 }

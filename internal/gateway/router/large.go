@@ -20,14 +20,14 @@ type largeCalls struct {
 
 type largeBytes struct{ out, answered int }
 
-func (r *Router) isLarge(c *call) bool {
-	return r.cfg.Limits.Replica.SmallCallBytes.Exceeded(len(c.payload))
+func (t *tracker) isLarge(c *call) bool {
+	return t.cfg.Limits.Replica.SmallCallBytes.Exceeded(len(c.payload))
 }
 
 // hasRoom also ends the period, if that is due.
-func (r *Router) hasRoom(w *largeCalls) bool {
-	if age := r.now - w.since; r.limits.QueueTarget.Reached(age) {
-		if w.recent, w.older, w.since = nil, w.recent, r.now; r.limits.QueueTarget.Reached(age / 2) {
+func (t *tracker) hasRoom(w *largeCalls) bool {
+	if age := t.now - w.since; t.limits.QueueTarget.Reached(age) {
+		if w.recent, w.older, w.since = nil, w.recent, t.now; t.limits.QueueTarget.Reached(age / 2) {
 			w.older = nil
 		}
 	}
@@ -37,7 +37,7 @@ func (r *Router) hasRoom(w *largeCalls) bool {
 			sum.out, sum.answered = sum.out+bytes.out, sum.answered+bytes.answered
 		}
 	}
-	return !r.limits.LargeCallsBytes.Reached(sum.out) && !r.limits.FirstLargeCallsBytes.Reached(sum.out-sum.answered)
+	return !t.limits.LargeCallsBytes.Reached(sum.out) && !t.limits.FirstLargeCallsBytes.Reached(sum.out-sum.answered)
 }
 
 // count counts a call that is being sent, until uncount.
@@ -64,28 +64,28 @@ func (c *call) uncount() {
 }
 
 // awaitsTurn reports whether a service's next call has to wait for the window, and if so gives the service a place.
-func (r *Router) awaitsTurn(s *service, c *call) bool {
+func (t *tracker) awaitsTurn(s *service, c *call) bool {
 	w := &s.group.large
-	if !r.isLarge(c) || len(w.waiting) == 0 && r.hasRoom(w) {
+	if !t.isLarge(c) || len(w.waiting) == 0 && t.hasRoom(w) {
 		return false
 	}
 	if s.awaits != w {
 		s.awaits, w.waiting = w, append(w.waiting, s)
-		r.shrink(s, r.limits.FirstWindow.Use()) // so that its backlog is measured, and refused if it grows too long
+		t.shrink(s, t.limits.FirstWindow.Use()) // so that its backlog is measured, and refused if it grows too long
 	}
 	return true
 }
 
 // takeTurns lets each of a group's waiting services send one call, for as long as there is room.
-func (r *Router) takeTurns(g *group) {
-	for w := &g.large; len(w.waiting) > 0 && r.hasRoom(w); {
+func (t *tracker) takeTurns(g *group) {
+	for w := &g.large; len(w.waiting) > 0 && t.hasRoom(w); {
 		s := w.waiting[0]
 		if w.waiting[0], w.waiting = nil, w.waiting[1:]; s.awaits != w {
 			continue
 		}
 		if s.awaits = nil; s.group == g && s.maySend() {
-			r.dispatch(s, s.firstHeld())
-			r.release(s)
+			t.dispatch(s, s.firstHeld())
+			t.release(s)
 		}
 	}
 }

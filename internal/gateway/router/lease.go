@@ -19,12 +19,17 @@ import (
 // has none may have missed any number of retirements, whatever its disk says, and so needs the word of all. Each answer
 // is confirmed by a log, and a lease is counted from the question, so neither a deposed leader nor a delay lengthens it.
 type lease struct {
+	*env
+	links    *links
+	asker    *asker
+	unbarred func(*group) // is told of a group that may be called again
+
 	held       bool
 	until      time.Duration
 	byRegistry time.Duration // what the registry alone has given
-	// denounced says when a group last named another as retired. That holds only until the registry has been asked again, or one
+	// denouncedAt says when a group last named another as retired. That holds only until the registry has been asked again, or one
 	// stolen key could end any group for good.
-	denounced map[grid.GroupID]time.Duration
+	denouncedAt map[grid.GroupID]time.Duration
 }
 
 // renewals is how often a lease is asked for while it lasts.
@@ -33,88 +38,88 @@ const renewals = 5
 // Lease returns for how long a router may go on calling a group, after all whom it asks know that it is retired.
 func (r *Router) Lease() time.Duration { return r.cfg.Lease }
 
-func (r *Router) renewLease() {
-	asked, every := r.now, r.cfg.Lease/renewals
-	r.after(every, r.renewLease)
-	r.askRetired(r.group(grid.Registry), asked, func(retired []uint32) {
+func (l *lease) renew() {
+	asked, every := l.now, l.cfg.Lease/renewals
+	l.after(every, l.renew)
+	l.askRetired(l.links.group(grid.Registry), asked, func(retired []uint32) {
 		for _, id := range retired {
-			r.retire(grid.GroupID(id))
+			l.links.retire(grid.GroupID(id))
 		}
-		maps.DeleteFunc(r.lease.denounced, func(_ grid.GroupID, at time.Duration) bool { return at < asked })
-		r.lease.byRegistry = max(r.lease.byRegistry, asked+r.cfg.Lease)
-		r.extendLease(asked)
+		maps.DeleteFunc(l.denouncedAt, func(_ grid.GroupID, at time.Duration) bool { return at < asked })
+		l.byRegistry = max(l.byRegistry, asked+l.cfg.Lease)
+		l.extend(asked)
 	})
-	if r.lease.byRegistry-r.now < r.cfg.Lease-every*3/2 { // it has left the last question unanswered
-		r.askGroupsForLease(every / 2)
+	if l.byRegistry-l.now < l.cfg.Lease-every*3/2 { // it has left the last question unanswered
+		l.askGroups(every / 2)
 	}
 }
 
-// askGroupsForLease waits a little for the last groups, since any one of them may be the only one that knows.
-func (r *Router) askGroupsForLease(grace time.Duration) {
-	asked, answered := r.now, map[*group]bool{}
+// askGroups waits a little for the last groups, since any one of them may be the only one that knows.
+func (l *lease) askGroups(grace time.Duration) {
+	asked, answered := l.now, map[*group]bool{}
 	count := func() {
-		voters := slices.DeleteFunc(r.hosts(), func(g *group) bool { return !g.member || r.denounced(g) })
+		voters := slices.DeleteFunc(l.links.hosts(), func(g *group) bool { return !g.member || l.denounced(g) })
 		all := len(voters)
 		silent := len(slices.DeleteFunc(voters, func(g *group) bool { return answered[g] }))
-		if 2*silent < all && (silent == 0 || r.lease.held && r.now >= asked+grace) {
-			r.extendLease(asked)
+		if 2*silent < all && (silent == 0 || l.held && l.now >= asked+grace) {
+			l.extend(asked)
 		}
 	}
-	r.after(grace, count)
-	for _, g := range r.hosts() {
-		r.askRetired(g, asked, func(retired []uint32) {
+	l.after(grace, count)
+	for _, g := range l.links.hosts() {
+		l.askRetired(g, asked, func(retired []uint32) {
 			answered[g] = true
 			for _, id := range retired {
-				r.lease.denounced[grid.GroupID(id)] = r.now
+				l.denouncedAt[grid.GroupID(id)] = l.now
 			}
-			r.applyLease()
+			l.apply()
 			count()
 		})
 	}
 }
 
 // askRetired calls done only with an answer, and only while that could still give a lease.
-func (r *Router) askRetired(g *group, asked time.Duration, done func(retired []uint32)) {
+func (l *lease) askRetired(g *group, asked time.Duration, done func(retired []uint32)) {
 	q := &control.Question{Kind: &control.Question_Retired{Retired: true}, Confirmed: true}
-	r.ask(&exchange{leaderOf: g}, q, asked+r.cfg.Lease-r.now, func(report *control.Report, err error) {
+	l.asker.ask(&exchange{leaderOf: g}, q, asked+l.cfg.Lease-l.now, func(report *control.Report, err error) {
 		switch {
 		case err != nil:
 		case report.Error == "":
 			done(slices.DeleteFunc(append(report.Retired, report.Condemned...), func(id uint32) bool { return id >= grid.MaxGroups }))
 			for _, id := range report.Groups { // one that no gateway probes takes them for down, and stops the time of all deferred replies
 				if g.id == grid.Registry && id < grid.MaxGroups {
-					r.group(grid.GroupID(id))
+					l.links.group(grid.GroupID(id))
 				}
 			}
-		case r.now-asked < r.cfg.Lease/renewals: // later, the next renewal asks
-			r.after(r.limits.ProbeEvery.Get(), func() { r.askRetired(g, asked, done) })
+		case l.now-asked < l.cfg.Lease/renewals: // later, the next renewal asks
+			l.after(l.limits.ProbeEvery.Get(), func() { l.askRetired(g, asked, done) })
 		}
 	})
 }
 
-func (r *Router) extendLease(asked time.Duration) {
-	r.lease.until = max(r.lease.until, asked+r.cfg.Lease)
-	r.applyLease()
+func (l *lease) extend(asked time.Duration) {
+	l.until = max(l.until, asked+l.cfg.Lease)
+	l.apply()
 }
 
-// applyLease bars the groups that may not be called now, and resends to those that may again.
-func (r *Router) applyLease() {
-	r.lease.held = r.now < r.lease.until
-	r.counts.unleased.Store(!r.lease.held)
-	for _, g := range r.ordered {
+// apply bars the groups that may not be called now, and resends to those that may again.
+func (l *lease) apply() {
+	l.held = l.now < l.until
+	l.counts.unleased.Store(!l.held)
+	for _, g := range l.links.ordered {
 		was := g.barred
-		if g.barred = r.bars(g); was && !g.barred && g.usable() {
-			r.resendGroup(g)
+		if g.barred = l.bars(g); was && !g.barred && g.usable() {
+			l.unbarred(g)
 		}
 	}
 }
 
-func (r *Router) bars(g *group) bool {
-	return r.cfg.Lease > 0 && g.id != grid.Registry && (!r.lease.held || r.denounced(g))
+func (l *lease) bars(g *group) bool {
+	return l.cfg.Lease > 0 && g.id != grid.Registry && (!l.held || l.denounced(g))
 }
 
-func (r *Router) denounced(g *group) bool {
-	_, is := r.lease.denounced[g.id]
+func (l *lease) denounced(g *group) bool {
+	_, is := l.denouncedAt[g.id]
 	return is
 }
 
@@ -127,13 +132,13 @@ func (r *Router) takeFromGateway(from grid.NodeID, frame []byte) {
 	switch id, _, err := grid.DecodeExchange(frame[1:]); {
 	case err != nil:
 	case grid.FrameKind(frame[0]) == grid.FrameResponse:
-		if e := r.exchanges[id]; e != nil && e.node == from {
-			r.takeResponse(from.Group, frame[1:])
+		if e := r.asker.exchanges[id]; e != nil && e.node == from {
+			r.asker.takeResponse(from.Group, frame[1:])
 		}
 	case grid.FrameKind(frame[0]) == grid.FrameAsk && r.cfg.Keep != nil:
 		var groups []grid.GroupID
 		report := new(control.Report)
-		for _, g := range r.ordered {
+		for _, g := range r.links.ordered {
 			if g.retired {
 				groups, report.Retired = append(groups, g.id), append(report.Retired, uint32(g.id))
 			}

@@ -18,9 +18,9 @@ type knowing map[grid.GroupID][]uint32
 // newLeased is newScript with so many groups, for a router that needs a lease and has just been given one.
 func newLeased(t *testing.T, groups int) *script {
 	s := newScript(t, func(c *Config) { c.Groups = groups })
-	s.ordered = s.ordered[:1+groups] // the script always has a group 1
+	s.links.ordered = s.links.ordered[:1+groups] // the script always has a group 1
 	s.cfg.Lease = testLease
-	s.do(s.renewLease)
+	s.do(s.lease.renew)
 	s.passKnowing(time.Second, knowing{grid.Registry: nil, 0: nil})
 	return s
 }

@@ -56,7 +56,7 @@ func TestOneReplicasKeyCannotDrawCallsByALookup(t *testing.T) {
 			s.lookUpWith(map[grid.GroupID]*control.Row{0: truth, 1: lie})
 			s.wantAttempts("")
 			s.lookUpWith(map[grid.GroupID]*control.Row{0: truth, 1: lie, second: truth})
-			if b := s.byAddress["b"]; b.id != 'b' || b.route != home {
+			if b := s.resolver.byAddress["b"]; b.id != 'b' || b.route != home {
 				t.Errorf("told %v, the router has service %d at %v", lie, b.id, b.route)
 			}
 		}
@@ -75,8 +75,8 @@ func TestASilentGroupHoldsUpNoLookup(t *testing.T) {
 		}
 		s.wantAttempts("0/0@1[1]")
 		s.pass(2 * defaults.Router.LookupTimeout.Get())
-		if s.lookups.running != 0 {
-			t.Errorf("%d lookups are running", s.lookups.running)
+		if s.resolver.lookups.running != 0 {
+			t.Errorf("%d lookups are running", s.resolver.lookups.running)
 		}
 	}
 }
@@ -93,7 +93,7 @@ func TestTwoGroupsThatAreBehindDoNotHideAMove(t *testing.T) {
 	s := newScript(t, func(c *Config) { c.Groups = 3 })
 	s.lead(node(2, 0), 0, 1)
 	s.call("a", 2)
-	for s.byAddress["a"].route != moved {
+	for s.resolver.byAddress["a"].route != moved {
 		if len(s.outcomes) > 0 {
 			t.Fatal("the call has ended, and the service was not found:", s.outcomes)
 		}
@@ -128,8 +128,8 @@ func (s *script) passListed(d time.Duration, listed *control.Row, beforeAnswer f
 func newChecking(t *testing.T) *script {
 	s := newScript(t)
 	s.cfg.Lease = testLease
-	s.do(s.renewLease)
-	s.do(func() { s.checkRoutes(0) })
+	s.do(s.lease.renew)
+	s.do(func() { s.resolver.checkRoutes(0) })
 	s.passListed(time.Second, row("a", 0, 1), func() {})
 	return s
 }

@@ -13,14 +13,14 @@ func TestTheFirstHeldCallIsTheFirstInTheQueueInAnyOrderOfNumbers(t *testing.T) {
 	s, random := newScript(t), rand.New(rand.NewPCG(1, 2))
 	s.Lost(node(0, 0))
 	s.pass(0)
-	a := s.byAddress["a"]
+	a := s.resolver.byAddress["a"]
 	for range 5000 {
 		in := Call{Address: []byte("a"), Method: []byte("m"), Session: grid.SessionID{random.Uint64N(4)}, Number: 1 + random.Uint64N(100), Timeout: scriptTimeout}
-		s.accept(&in, func(Outcome) {})
+		s.tracker.accept(&in, func(Outcome) {})
 		c := a.flows.find(in.Session).call(in.Number)
 		switch random.IntN(4) {
 		case 0:
-			s.finish(c, Outcome{})
+			s.tracker.finish(c, Outcome{})
 		case 1:
 			a.setState(c, taken)
 		case 2:
@@ -48,12 +48,12 @@ func TestAResendWithoutTheBodyDoesNotKeepTheBodyInTheRouter(t *testing.T) {
 
 func TestAnAddressThatNobodyWaitsForIsNotLookedUp(t *testing.T) {
 	s := newScript(t)
-	s.lookups.running = defaults.Router.MaxLookups.Get()
+	s.resolver.lookups.running = defaults.Router.MaxLookups.Get()
 	s.call("nobody", 1)
 	s.passLed(2 * scriptTimeout)
-	s.lookups.running = 0
+	s.resolver.lookups.running = 0
 	s.call("a", 2)
-	if asked := s.resolved(); len(asked) > 0 || s.byAddress["nobody"] != nil {
+	if asked := s.resolved(); len(asked) > 0 || s.resolver.byAddress["nobody"] != nil {
 		t.Errorf("groups %v were asked", asked)
 	}
 }

@@ -159,7 +159,7 @@ func TestTheNumbersBehindARefusedOneAreRefusedUntilItComesAgain(t *testing.T) {
 			t.Errorf("the backlogs are %+v", b)
 		}
 	})
-	if s.passLed(2 * defaults.Router.SurveyEvery.Get()); !s.holes.none() {
+	if s.passLed(2 * defaults.Router.SurveyEvery.Get()); !s.tracker.holes.none() {
 		t.Error("a hole is remembered")
 	}
 }
@@ -406,11 +406,11 @@ func BenchmarkTick(b *testing.B) {
 			})
 			var services []*service
 			call := func(to *service, number uint64) {
-				s.accept(&Call{Address: []byte(to.address), Number: number, Timeout: never / 4}, func(Outcome) {})
+				s.tracker.accept(&Call{Address: []byte(to.address), Number: number, Timeout: never / 4}, func(Outcome) {})
 			}
 			for i := range c.services {
-				to := &service{address: fmt.Sprint(i), id: grid.ServiceID(1000 + i), route: home, group: s.group(0), groupQueue: s.admitter.tenant("").queue(0)}
-				to.window.Size, s.byAddress[to.address], s.byID[to.id] = 1, to, to
+				to := &service{address: fmt.Sprint(i), id: grid.ServiceID(1000 + i), route: home, group: s.links.group(0), groupQueue: s.admitter.tenant("").queue(0)}
+				to.window.Size, s.resolver.byAddress[to.address], s.resolver.byID[to.id] = 1, to, to
 				services = append(services, to)
 			}
 			for i := range c.calls {
@@ -420,7 +420,7 @@ func BenchmarkTick(b *testing.B) {
 			for b.Loop() {
 				s.do(func() {
 					call(busy, busy.calls.last.number+1)
-					s.takeAnswer(busy.group, &grid.Answer{Service: busy.id, Number: busy.calls.first.number, Wait: long})
+					s.tracker.takeAnswer(busy.group, &grid.Answer{Service: busy.id, Number: busy.calls.first.number, Wait: long})
 					busy.group.heard = s.now
 				})
 				s.pass(defaults.Router.TickEvery.Get())

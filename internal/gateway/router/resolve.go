@@ -9,8 +9,27 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/outcome"
 )
+
+// A resolver has every service that has been called, and finds out where each runs.
+type resolver struct {
+	*env
+	links    *links
+	asker    *asker
+	listener routeListener
+
+	byAddress map[string]*service
+	byID      map[grid.ServiceID]*service
+	found     []*service // the same, in the order in which they were found
+	lookups   lookups
+}
+
+// A routeListener is told what a resolver has found.
+type routeListener interface {
+	resolved(s *service, route grid.Route, first bool)
+	unresolved(s *service, certain bool) // certain means that no service has the address
+	learnRoute(*service, grid.Route)
+}
 
 // ErrUnknownAddress means that no service has the address.
 var ErrUnknownAddress = errors.New("no service has this address")
@@ -18,10 +37,10 @@ var ErrUnknownAddress = errors.New("no service has this address")
 // Resolve gives done an address's row, or ErrUnknownAddress, or ErrTimeout. Like a call, it finds a row while
 // the registry is down, and so that may be a little old.
 func (r *Router) Resolve(address string, timeout time.Duration, done func(*control.Row, error)) {
-	r.do(func() { r.resolve(address, r.now+timeout, done) })
+	r.do(func() { r.resolver.resolve(address, r.now+timeout, done) })
 }
 
-func (r *Router) resolve(address string, deadline time.Duration, done func(*control.Row, error)) {
+func (r *resolver) resolve(address string, deadline time.Duration, done func(*control.Row, error)) {
 	var found *control.Row
 	r.search([]string{address}, r.nextInTurn(), func(row *control.Row) { found = row }, func(_ []string, certain bool) {
 		switch {
@@ -37,6 +56,16 @@ func (r *Router) resolve(address string, deadline time.Duration, done func(*cont
 	})
 }
 
+func (r *resolver) service(address []byte) *service {
+	s := r.byAddress[string(address)]
+	if s == nil {
+		s = &service{address: string(address)}
+		r.byAddress[s.address] = s
+		r.lookUp(s)
+	}
+	return s
+}
+
 // lookups batches the addresses whose routes are wanted.
 type lookups struct {
 	queue   []*service
@@ -44,22 +73,22 @@ type lookups struct {
 	turn    int // of the groups, at being asked first
 }
 
-func (r *Router) mayLookUp() bool {
+func (r *resolver) mayLookUp() bool {
 	return len(r.lookups.queue) > 0 && !r.limits.MaxLookups.Reached(r.lookups.running)
 }
 
-func (r *Router) lookUp(s *service) {
+func (r *resolver) lookUp(s *service) {
 	s.lookingUp, s.lookedUp = true, r.now
 	r.lookups.queue = append(r.lookups.queue, s)
 }
 
-func (r *Router) lookUpAgain(s *service) {
+func (r *resolver) lookUpAgain(s *service) {
 	if !s.lookingUp && r.limits.LookupAgain.Reached(r.now-s.lookedUp) {
 		r.lookUp(s)
 	}
 }
 
-func (r *Router) startLookups() {
+func (r *resolver) startLookups() {
 	for l := &r.lookups; r.mayLookUp(); {
 		var addresses []string
 		first := r.nextInTurn()
@@ -83,15 +112,14 @@ func (r *Router) startLookups() {
 	}
 }
 
-func (r *Router) takeRow(row *control.Row) {
+func (r *resolver) takeRow(row *control.Row) {
 	s := r.byAddress[row.Address]
-	if s.lookingUp, s.access = false, row.Access; s.id == 0 {
+	first := s.id == 0
+	if s.lookingUp, s.access = false, row.Access; first {
 		s.id = grid.ServiceID(row.Service)
 		r.byID[s.id], r.found = s, append(r.found, s)
-		r.dismissStrangers(s)
 	}
-	r.learnRoute(s, routeOf(row))
-	r.judgeStrangers(s, true)
+	r.listener.resolved(s, routeOf(row), first)
 }
 
 func routeOf(row *control.Row) grid.Route {
@@ -100,7 +128,7 @@ func routeOf(row *control.Row) grid.Route {
 
 // checkRoutes holds the routes against the registry's, a batch at a time and beside the calls, and begins again a lease later.
 // An owner is believed about its service, so one stolen key could else deny a move for good, or invent one that no epoch overtakes.
-func (r *Router) checkRoutes(from int) {
+func (r *resolver) checkRoutes(from int) {
 	if from == len(r.found) {
 		r.after(r.cfg.Lease, func() { r.checkRoutes(0) })
 		return
@@ -111,7 +139,7 @@ func (r *Router) checkRoutes(from int) {
 		addresses, before[s.address] = append(addresses, s.address), s.route
 	}
 	q := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: addresses}}, Confirmed: true}
-	r.ask(&exchange{leaderOf: r.group(grid.Registry)}, q, r.cfg.Lease/renewals, func(report *control.Report, err error) {
+	r.asker.ask(&exchange{leaderOf: r.links.group(grid.Registry)}, q, r.cfg.Lease/renewals, func(report *control.Report, err error) {
 		if err != nil || report.Error != "" {
 			r.after(r.cfg.Lease/renewals, func() { r.checkRoutes(from) })
 			return
@@ -122,30 +150,21 @@ func (r *Router) checkRoutes(from int) {
 				if had.Epoch >= routeOf(row).Epoch { // the answer has every move that was made before the question
 					s.route.Epoch = 0
 				}
-				r.learnRoute(s, routeOf(row))
+				r.listener.learnRoute(s, routeOf(row))
 			}
 		}
 		r.after(r.limits.ProbeEvery.Get(), func() { r.checkRoutes(from + len(addresses)) })
 	})
 }
 
-func (r *Router) notFound(s *service, certain bool) {
+func (r *resolver) notFound(s *service, certain bool) {
 	s.lookingUp = false
-	r.judgeStrangers(s, false)
-	if certain && s.id == 0 {
-		// A call that came after the question may have come after the service's creation too.
-		for s.calls.first != nil && s.calls.first.sentAt <= s.lookedUp {
-			r.finish(s.calls.first, Outcome{Code: outcome.UnknownAddress})
-		}
-		if s.calls.first != nil {
-			r.lookUp(s)
-		}
-	}
+	r.listener.unresolved(s, certain)
 	r.forgetIfUnknown(s)
 }
 
 // forgetIfUnknown keeps invented addresses from filling the router's memory.
-func (r *Router) forgetIfUnknown(s *service) {
+func (r *resolver) forgetIfUnknown(s *service) {
 	if s.id == 0 && s.calls.first == nil && !s.lookingUp && r.byAddress[s.address] == s {
 		delete(r.byAddress, s.address)
 	}
@@ -170,25 +189,25 @@ type claim struct {
 	row *control.Row
 }
 
-func (r *Router) search(addresses []string, first []*group, found func(*control.Row), done func(missing []string, certain bool)) {
+func (r *resolver) search(addresses []string, first []*group, found func(*control.Row), done func(missing []string, certain bool)) {
 	s := &search{addresses, found, map[string][]claim{}}
 	r.consult(s, first, false, func(bool) {
-		r.consult(s, []*group{r.group(grid.Registry)}, true, func(certain bool) {
+		r.consult(s, []*group{r.links.group(grid.Registry)}, true, func(certain bool) {
 			if certain {
 				done(s.missing, true)
 				return
 			}
-			r.consult(s, r.hosts(), true, func(bool) { done(s.missing, false) })
+			r.consult(s, r.links.hosts(), true, func(bool) { done(s.missing, false) })
 		})
 	})
 }
 
 // nextInTurn returns enough groups that seem well for a row to be believed, or none. It adds one to spare if there is one,
 // or a group that has just gone down would hold up calls that have nothing to do with it.
-func (r *Router) nextInTurn() (next []*group) {
-	for range r.ordered {
-		r.lookups.turn = (r.lookups.turn + 1) % len(r.ordered)
-		if g := r.ordered[r.lookups.turn]; g.id != grid.Registry && g.usable() {
+func (r *resolver) nextInTurn() (next []*group) {
+	for range r.links.ordered {
+		r.lookups.turn = (r.lookups.turn + 1) % len(r.links.ordered)
+		if g := r.links.ordered[r.lookups.turn]; g.id != grid.Registry && g.usable() {
 			if next = append(next, g); len(next) == 3 || r.believedAlone(g) {
 				return next
 			}
@@ -201,13 +220,13 @@ func (r *Router) nextInTurn() (next []*group) {
 }
 
 // believedAlone is true of the registry, and of a grid's only group.
-func (r *Router) believedAlone(g *group) bool {
-	return g.id == grid.Registry || g.member && !slices.ContainsFunc(r.ordered, func(other *group) bool { return other != g && other.member && !other.retired })
+func (r *resolver) believedAlone(g *group) bool {
+	return g.id == grid.Registry || g.member && !slices.ContainsFunc(r.links.ordered, func(other *group) bool { return other != g && other.member && !other.retired })
 }
 
 // consult asks groups for what is missing. It calls done as soon as nothing is, or else says whether all of them answered.
 // The first groups that a search asks get no patience, since there are others.
-func (r *Router) consult(s *search, groups []*group, patient bool, done func(all bool)) {
+func (r *resolver) consult(s *search, groups []*group, patient bool, done func(all bool)) {
 	if len(s.missing) == 0 || len(groups) == 0 {
 		done(len(s.missing) == 0)
 		return
@@ -220,7 +239,7 @@ func (r *Router) consult(s *search, groups []*group, patient bool, done func(all
 		if patient && g.usable() {
 			timeout *= 4 // which allows for the registry's commit
 		}
-		r.ask(&exchange{leaderOf: g}, q, timeout, func(report *control.Report, err error) {
+		r.asker.ask(&exchange{leaderOf: g}, q, timeout, func(report *control.Report, err error) {
 			if errors.Is(err, ErrTimeout) {
 				r.limits.LookupTimeout.Use()
 			}
@@ -237,7 +256,7 @@ func (r *Router) consult(s *search, groups []*group, patient bool, done func(all
 	}
 }
 
-func (r *Router) noteRumours(rows []*control.Row) {
+func (r *resolver) noteRumours(rows []*control.Row) {
 	for _, row := range rows {
 		if s := r.byAddress[row.Address]; s != nil && s.id != 0 && grid.Epoch(row.Epoch) > s.route.Epoch {
 			s.rumours++

@@ -19,7 +19,6 @@
 package router
 
 import (
-	"bytes"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -27,7 +26,6 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/wire"
 	"meridian/internal/tracing/timeline"
 )
 
@@ -58,67 +56,47 @@ var ErrTimeout = errors.New("no response in time")
 
 const never = time.Duration(1<<63 - 1)
 
-// A Router serves one life of one gateway.
+// A Router serves one life of one gateway. It passes frames and ticks to its parts, each of which uses only those before it.
 type Router struct {
-	cfg    Config
-	limits *limits.Router
-	world  world.World
-	lane   world.Lane
-	wall   *world.WallClock
-	now    time.Duration // when the lane's current function began
-
-	groups  map[grid.GroupID]*group
-	ordered []*group // the same, in the order of first use
-	filled  []*group // those with calls in their buffers
-
-	byAddress map[string]*service
-	byID      map[grid.ServiceID]*service
-	found     []*service // the same, in the order in which they were found
-	active    []*service // all that have calls, and until the next tick some that no longer do
-	spare     []*call
-	attempt   grid.AttemptID // the latest; it starts at random, so that those of an earlier life are not ours
-	timers    timers
-	holes     holes
-	lookups   lookups
-	history   history
-
-	lease    lease
-	admitter admitter
-
-	exchanges map[uint64]*exchange
-	waiting   []*exchange // the same in order, and until the next tick some that are done
+	*env
+	links    *links
+	asker    *asker
+	lease    *lease
+	resolver *resolver
+	admitter *admitter
+	tracker  *tracker
 
 	ticking, flushing bool
-	resigned          bool
-	counts            counts
 }
 
 // New starts a router. The caller has the world deliver to it.
 func New(cfg Config, w world.World) *Router {
 	cfg.Limits = cfg.Limits.OrDefault()
-	r := &Router{
-		cfg: cfg, limits: &cfg.Limits.Router, world: w, lane: w.NewLane("router", world.Brief),
-		wall:      world.NewWallClock(w, &cfg.Limits.Clock),
-		groups:    map[grid.GroupID]*group{},
-		byAddress: map[string]*service{},
-		byID:      map[grid.ServiceID]*service{},
-		attempt:   grid.AttemptID(w.Random()),
-		lease:     lease{denounced: map[grid.GroupID]time.Duration{}},
-		admitter:  admitter{limits: &cfg.Limits.Router, tenants: map[string]*tenant{}},
-		exchanges: map[uint64]*exchange{},
+	e := &env{cfg: cfg, limits: &cfg.Limits.Router, world: w, lane: w.NewLane("router", world.Brief), wall: world.NewWallClock(w, &cfg.Limits.Clock)}
+	r := &Router{env: e}
+	e.after = func(d time.Duration, f func()) { r.lane.After(d, func() { r.run(f) }) }
+	r.links = &links{
+		env: e, groups: map[grid.GroupID]*group{}, regained: r.resend,
+		met:    func(g *group) { g.barred = r.lease.bars(g) },
+		outage: func(length time.Duration) { r.admitter.noteOutage(r.now, length) },
 	}
-	r.timers.grain = r.limits.TickEvery.Get()
+	r.asker = &asker{env: e, links: r.links, exchanges: map[uint64]*exchange{}}
+	r.lease = &lease{env: e, links: r.links, asker: r.asker, unbarred: r.resend, denouncedAt: map[grid.GroupID]time.Duration{}}
+	r.resolver = &resolver{env: e, links: r.links, asker: r.asker, byAddress: map[string]*service{}, byID: map[grid.ServiceID]*service{}}
+	r.admitter = &admitter{limits: e.limits, tenants: map[string]*tenant{}}
+	r.tracker = &tracker{env: e, links: r.links, resolver: r.resolver, admitter: r.admitter, attempt: grid.AttemptID(w.Random())}
+	r.resolver.listener, r.tracker.timers.grain = r.tracker, r.limits.TickEvery.Get()
 	r.counts.unleased.Store(cfg.Lease > 0)
 	// Meeting every group now keeps the handshake with a move's destination out of the move's stall.
 	r.after(0, func() {
-		r.group(grid.Registry)
+		r.links.group(grid.Registry)
 		for id := range cfg.Groups {
-			r.group(grid.GroupID(id)).member = true
+			r.links.group(grid.GroupID(id)).member = true
 		}
 		r.after(r.limits.SurveyEvery.Use(), r.survey)
 		if cfg.Lease > 0 {
-			r.renewLease()
-			r.checkRoutes(0)
+			r.lease.renew()
+			r.resolver.checkRoutes(0)
 		}
 	})
 	return r
@@ -139,7 +117,7 @@ func (r *Router) Receive(from grid.NodeID, frame []byte) {
 		r.takeRelay(from, frame)
 	case grid.FrameKind(frame[0]) == grid.FrameProbe && from.Group <= grid.Registry:
 		// A replacement, or a replica of a later group, introduces itself. That gives its group no vote, and doesn't show that it hears us.
-		r.do(func() { r.group(from.Group) })
+		r.do(func() { r.links.group(from.Group) })
 	case from.Group <= grid.Registry:
 		r.take(from, grid.Path{}, frame)
 	case from.Group == grid.Gateways && grid.FrameKind(frame[0]) == grid.FrameOverload:
@@ -152,28 +130,28 @@ func (r *Router) Receive(from grid.NodeID, frame []byte) {
 // take takes a replica's frame, which has come by a path.
 func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 	r.do(func() {
-		g := r.group(from.Group)
+		g := r.links.group(from.Group)
 		if g.retired {
 			return
 		}
-		if g.leads(from.Index) && r.down(g) {
+		if g.leads(from.Index) && r.links.down(g) {
 			g.backAt = r.now
 		}
 		switch content := frame[1:]; grid.FrameKind(frame[0]) {
 		case grid.FrameLeader:
 			if hint, err := grid.DecodeLeadership(content); err == nil {
-				r.takeHint(g, from.Index, by, hint)
+				r.links.takeHint(g, from.Index, by, hint)
 			}
 			// A count that has come by another path than the answers may have overtaken some.
-			if count, ok := grid.DecodeAnswerCount(content); ok && by == g.path.Path {
-				r.takeAnswerCount(g, from.Index, count)
+			if count, ok := grid.DecodeAnswerCount(content); ok && by == g.path.Path && g.takeAnswerCount(from.Index, count) {
+				r.tracker.resendTakenSoon(g)
 			}
 		case grid.FrameAnswers:
 			g.answerFrames[from.Index]++
 			r.cfg.Timeline.Answers(timeline.Span{Kind: timeline.AnswersReceived, Peer: g.id}, content)
-			r.takeAnswers(g, content)
+			r.tracker.takeAnswers(g, content)
 		case grid.FrameResponse:
-			r.takeResponse(from.Group, content)
+			r.asker.takeResponse(from.Group, content)
 		}
 		if g.leads(from.Index) {
 			g.heard = r.now
@@ -181,26 +159,23 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 	})
 }
 
-func (r *Router) takeAnswers(from *group, content []byte) {
-	var answer grid.Answer
-	for reader := wire.Read(content); reader.More(); {
-		if answer.Read(&reader); reader.Err() == nil {
-			// A body that is too large for callers to copy must not pin a frame that is much larger yet.
-			if size := len(answer.Body); size > r.cfg.Limits.Replica.SmallCallBytes.Get() && size < len(content)/2 {
-				answer.Body = bytes.Clone(answer.Body)
-			}
-			r.takeAnswer(from, &answer)
-		}
+// takeRelay takes a frame that has come through a relay, or passes on one that is for another node.
+func (r *Router) takeRelay(sender grid.NodeID, frame []byte) {
+	switch relay, valid := grid.OpenRelay(frame[1:], sender, r.self()); {
+	case !valid:
+	case relay.To == r.self():
+		r.take(relay.From, grid.Through(sender), relay.Inner)
+	default:
+		r.world.Send(relay.To, grid.Urgent, frame)
 	}
-	r.takeTurns(from)
 }
 
 // Lost implements world.Node.
 func (r *Router) Lost(peer grid.NodeID) {
 	r.do(func() {
-		for _, g := range r.ordered {
+		for _, g := range r.links.ordered {
 			if g.path.Next(g.leaderNode()) == peer {
-				r.suspect(g)
+				r.links.suspect(g)
 			}
 		}
 	})
@@ -208,20 +183,18 @@ func (r *Router) Lost(peer grid.NodeID) {
 
 func (r *Router) do(f func()) { r.lane.Do(func() { r.run(f) }) }
 
-func (r *Router) after(d time.Duration, f func()) { r.lane.After(d, func() { r.run(f) }) }
-
 // run wraps all that happens on the lane. Sending queues behind whatever else is waiting there, so frames
 // grow with the load, and an idle router sends at once.
 func (r *Router) run(f func()) {
 	if r.now = r.world.Elapsed(); r.lease.held && r.now >= r.lease.until {
-		r.applyLease()
+		r.lease.apply()
 	}
 	f()
-	if !r.flushing && (len(r.filled) > 0 || r.mayLookUp()) {
+	if !r.flushing && (len(r.tracker.filled) > 0 || r.resolver.mayLookUp()) {
 		r.flushing = true
 		r.do(r.flush)
 	}
-	if !r.ticking && len(r.active)+len(r.waiting) > 0 {
+	if !r.ticking && len(r.tracker.active)+len(r.asker.waiting) > 0 {
 		r.ticking = true
 		r.after(r.limits.TickEvery.Use(), r.tick)
 	}
@@ -229,37 +202,55 @@ func (r *Router) run(f func()) {
 
 func (r *Router) flush() {
 	r.flushing = false
-	r.startLookups()
-	for _, g := range r.filled {
-		r.sendFrame(g)
-		g.filled = false
-	}
-	r.filled = r.filled[:0]
+	r.resolver.startLookups()
+	r.tracker.sendFrames()
 }
 
 // tick is the only timer that work needs, however much there is.
 func (r *Router) tick() {
 	r.ticking = false
-	for c := r.timers.next(r.now); c != nil; c = r.timers.next(r.now) {
-		r.review(c)
+	for c := r.tracker.timers.next(r.now); c != nil; c = r.tracker.timers.next(r.now) {
+		r.tracker.review(c)
 	}
 	r.sampleQueues()
-	r.tendServices()
-	r.tendExchanges()
-	for _, g := range r.ordered {
-		r.tendGroup(g)
+	r.tracker.tend()
+	r.asker.tend()
+	for _, g := range r.links.ordered {
+		r.tracker.takeTurns(g)
+		r.links.tend(g)
 	}
 }
 
 // survey probes every group, so that each replica has a recent reading of this gateway's clock, and knows of its long waits.
 func (r *Router) survey() {
-	r.holes.age()
+	r.tracker.holes.age()
 	r.sampleQueues()
-	r.findLongWaits()
-	for _, g := range r.ordered {
-		r.probe(g)
+	r.tracker.findLongWaits()
+	for _, g := range r.links.ordered {
+		r.links.probe(g)
 	}
 	r.after(r.limits.SurveyEvery.Use(), r.survey)
+}
+
+// sampleQueues has the admitter judge the groups, and warns the other gateways of each overload that it finds.
+func (r *Router) sampleQueues() {
+	silent := func(id grid.GroupID) bool {
+		g := r.links.groups[id]
+		return g != nil && (!g.usable() || r.limits.ShortestOutage.Reached(r.links.unconfirmedFor(g)))
+	}
+	for _, tenant := range r.admitter.sample(r.now, silent) {
+		for i := range uint16(r.cfg.Gateways) {
+			if i != r.cfg.Gateway {
+				r.world.Send(grid.NodeID{Group: grid.Gateways, Index: i}, grid.Urgent, append([]byte{byte(grid.FrameOverload)}, tenant...))
+			}
+		}
+	}
+}
+
+// resend sends all of a group's unanswered work again.
+func (r *Router) resend(g *group) {
+	r.tracker.resend(g)
+	r.asker.resend(g)
 }
 
 // Stats counts what a router has done since it began.

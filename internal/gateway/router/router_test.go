@@ -113,7 +113,7 @@ func TestAGapWithAnAttemptOpenIsUnknown(t *testing.T) {
 	s.call("a", 5)
 	s.passLed(2 * time.Second)
 	s.answer(0, grid.Gap, home, 5)
-	s.passLed(s.closingWait() + time.Second)
+	s.passLed(s.tracker.closingWait() + time.Second)
 	s.wantOutcomes("5:timeout")
 }
 
@@ -299,7 +299,7 @@ func TestAnUnknownAddressIsConfirmedWithTheRegistry(t *testing.T) {
 	s.resolved(row("b", 1, 1))
 	s.wantAttempts("1/0@1[1]")
 	s.wantOutcomes("7:unknown_address")
-	if s.byAddress["c"] != nil {
+	if s.resolver.byAddress["c"] != nil {
 		t.Error("an unknown address is remembered")
 	}
 }
@@ -353,7 +353,7 @@ func TestWithoutTheRegistryACallToAnUnknownAddressIsUnavailable(t *testing.T) {
 	for end := s.now + scriptTimeout + time.Second; s.now < end; {
 		s.lookUpWith(map[grid.GroupID]*control.Row{0: nil, 1: nil})
 	}
-	if s.wantOutcomes("1:unavailable"); s.byAddress["b"] != nil {
+	if s.wantOutcomes("1:unavailable"); s.resolver.byAddress["b"] != nil {
 		t.Error("the address is remembered")
 	}
 }
@@ -382,7 +382,7 @@ func FuzzReceive(f *testing.F) {
 		s.receive(node(0, 0), frame)
 		s.receive(node(1, 0), frame)
 		s.pass(scriptTimeout + time.Second)
-		if len(s.outcomes) != 2 || slices.ContainsFunc(s.found, func(to *service) bool { return to.flows.find(grid.SessionID{}) != nil }) {
+		if len(s.outcomes) != 2 || slices.ContainsFunc(s.resolver.found, func(to *service) bool { return to.flows.find(grid.SessionID{}) != nil }) {
 			t.Fatalf("two calls had the outcomes %v", s.outcomes)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
 )
 
 // A service is an address that has been called: its route, and its unanswered calls in order of arrival.
@@ -44,20 +45,10 @@ type service struct {
 	waits waits
 }
 
-func (r *Router) service(address []byte) *service {
-	s := r.byAddress[string(address)]
-	if s == nil {
-		s = &service{address: string(address)}
-		r.byAddress[s.address] = s
-		r.lookUp(s)
-	}
-	return s
-}
-
 func (s *service) reachable() bool { return s.group != nil && s.group.usable() && !s.group.barred }
 
 // enqueue puts a new call in its service's queue, before another or, if that is nil, at the end.
-func (r *Router) enqueue(s *service, c, next *call) {
+func (t *tracker) enqueue(s *service, c, next *call) {
 	if next != nil {
 		c.place = next.place
 	} else if last := s.calls.last; last != nil {
@@ -68,7 +59,7 @@ func (r *Router) enqueue(s *service, c, next *call) {
 	s.setState(c, held)
 	if !s.listed {
 		s.listed = true
-		r.active = append(r.active, s)
+		t.active = append(t.active, s)
 	}
 }
 
@@ -140,28 +131,49 @@ func (h *heldCalls) Pop() any {
 	return nil
 }
 
+func (t *tracker) resolved(s *service, route grid.Route, first bool) {
+	if first {
+		t.dismissStrangers(s)
+	}
+	t.learnRoute(s, route)
+	t.judgeStrangers(s, true)
+}
+
+func (t *tracker) unresolved(s *service, certain bool) {
+	t.judgeStrangers(s, false)
+	if certain && s.id == 0 {
+		// A call that came after the question may have come after the service's creation too.
+		for s.calls.first != nil && s.calls.first.sentAt <= s.lookedUp {
+			t.finish(s.calls.first, Outcome{Code: outcome.UnknownAddress})
+		}
+		if s.calls.first != nil {
+			t.resolver.lookUp(s)
+		}
+	}
+}
+
 // learnRoute follows a service to a newer owner at once: this is on the path of a move's stall.
-func (r *Router) learnRoute(s *service, route grid.Route) {
+func (t *tracker) learnRoute(s *service, route grid.Route) {
 	if route.Epoch <= s.route.Epoch || route.Owner >= grid.MaxGroups {
 		return
 	}
 	if s.group != nil {
-		r.counts.reroutes.Add(1)
-		s.waits.watch(r.now)
+		t.counts.reroutes.Add(1)
+		s.waits.watch(t.now)
 	}
-	s.route, s.group, s.rumours = route, r.group(route.Owner), 0
-	s.group.member, s.groupQueue = true, r.admitter.tenant(s.access.GetTenant()).queue(route.Owner)
+	s.route, s.group, s.rumours = route, t.links.group(route.Owner), 0
+	s.group.member, s.groupQueue = true, t.admitter.tenant(s.access.GetTenant()).queue(route.Owner)
 	// A window that is still needed keeps the new owner busy, and doubles with each round trip. But that the old
 	// owner had no room says nothing of the new one.
-	if s.queue.Begin(r.now); s.pause > 0 {
+	if s.queue.Begin(t.now); s.pause > 0 {
 		s.window.Size = 0
 	}
-	r.holdAgain(s)
-	r.release(s)
+	t.holdAgain(s)
+	t.release(s)
 }
 
 // holdAgain holds again the calls that have been sent, so that release sends them again.
-func (r *Router) holdAgain(s *service) {
+func (t *tracker) holdAgain(s *service) {
 	for c := s.calls.first; s.sent > 0; c = c.links[byArrival].next {
 		if c.state == flying || c.state == taken {
 			s.setState(c, held)
@@ -170,58 +182,28 @@ func (r *Router) holdAgain(s *service) {
 	s.paused, s.pause = false, 0
 }
 
-// tendServices takes constant time for each service, apart from the calls that it sends.
-func (r *Router) tendServices() {
-	r.active = slices.DeleteFunc(r.active, func(s *service) bool {
+// tend takes constant time for each service, apart from the calls that it sends.
+func (t *tracker) tend() {
+	t.active = slices.DeleteFunc(t.active, func(s *service) bool {
 		if s.calls.first == nil {
 			s.listed, s.held, s.flows.others = false, nil, nil
-			r.forgetIfUnknown(s)
+			t.resolver.forgetIfUnknown(s)
 			return true
 		}
 		if s.group != nil {
 			s.group.wanted = true
 		}
 		if !s.reachable() {
-			r.lookUpAgain(s)
+			t.resolver.lookUpAgain(s)
 			return false
 		}
-		for s.flying.first != nil && r.seemsLost(s.flying.first) {
-			s.flying.first.backoff = r.backOff(s.flying.first.backoff)
-			r.send(s.flying.first)
+		for s.flying.first != nil && t.seemsLost(s.flying.first) {
+			s.flying.first.backoff = t.backOff(s.flying.first.backoff)
+			t.send(s.flying.first)
 		}
-		s.paused = s.paused && s.pause > 0 && r.now < s.resumeAt
-		r.trim(s)
-		r.release(s)
+		s.paused = s.paused && s.pause > 0 && t.now < s.resumeAt
+		t.trim(s)
+		t.release(s)
 		return false
 	})
-}
-
-// backOff returns the wait that follows one after which something had to be sent again.
-func (r *Router) backOff(wait time.Duration) time.Duration {
-	r.limits.FirstResend.Use()
-	return r.limits.LastResend.Clamp(2 * wait)
-}
-
-// seemsLost tells loss from overload. A service's queue is served in order, so while it is acknowledging calls that
-// were sent no later than this one, this one is only waiting, and so are all that were sent after it. A resend would
-// add to the load. So would one to a group that is down, which finds the first attempt when it comes back.
-func (r *Router) seemsLost(c *call) bool {
-	s := c.service
-	if r.now-c.sentAt < c.backoff {
-		return false
-	}
-	silent := r.now-max(s.answeredAt, s.group.backAt) >= c.backoff && !r.behindOldAttempts(c)
-	if silent {
-		r.lookUpAgain(s) // it may have moved, from a group that has since died
-	}
-	return (silent || s.reached > c.sentAt) && !r.down(s.group)
-}
-
-// behindOldAttempts reports whether a call's group is still turning away attempts that were sent before the call's
-// latest, and so long ago that they have been given up. Such refusals end no call. If they counted as silence, resends
-// could lengthen the leader's queue faster than it drains, and no refusal would ever come in time again.
-func (r *Router) behindOldAttempts(c *call) bool {
-	g := c.service.group
-	return len(c.open) > 0 && g.lateAt != 0 && r.now-g.lateAt < c.backoff &&
-		int32(c.open[len(c.open)-1]-g.lateAttempt) > 0 // ids wrap around
 }

@@ -85,12 +85,12 @@ func (h *history) spells(w *waits, now, since time.Duration) (spells []Spell) {
 // spells are then kept for some time, busy or not.
 func (r *Router) Waits(address string, last time.Duration, done func([]Spell)) {
 	r.do(func() {
-		s := r.byAddress[address]
+		s := r.resolver.byAddress[address]
 		if s == nil {
 			done(nil)
 			return
 		}
 		s.waits.watch(r.now)
-		done(r.history.spells(&s.waits, r.now, r.now-last))
+		done(r.tracker.history.spells(&s.waits, r.now, r.now-last))
 	})
 }

@@ -30,48 +30,48 @@ func (s *service) noteSubject(subject uint32) {
 
 func (s *service) backlog() int { return len(s.held) + s.window.Out }
 
-func (r *Router) shrink(s *service, least int) {
+func (t *tracker) shrink(s *service, least int) {
 	if !s.window.Limited() {
-		s.queue.Begin(r.now)
+		s.queue.Begin(t.now)
 	}
 	s.window.Shrink(least)
 }
 
 // pace takes the wait that a service's owner has reported. First says that the report was the first acknowledgement
 // of a call.
-func (r *Router) pace(s *service, wait time.Duration, first bool) {
+func (t *tracker) pace(s *service, wait time.Duration, first bool) {
 	if first && s.window.Limited() {
-		s.queue.Serve(r.now)
+		s.queue.Serve(t.now)
 	}
-	r.admitter.noteDelay(s.groupQueue, wait)
-	if r.limits.QueueTarget.Exceeded(wait) && s.calls.first != nil {
-		r.shrink(s, 1)
+	t.admitter.noteDelay(s.groupQueue, wait)
+	if t.limits.QueueTarget.Exceeded(wait) && s.calls.first != nil {
+		t.shrink(s, 1)
 	} else if first && (len(s.held) > 0 || !s.groupQueue.overloaded()) { // else only refusals have left it nothing to hold
 		s.window.Grow(len(s.held))
 	}
 }
 
 // backAway reacts to a refusal by a service's group. The pause grows while the service takes nothing.
-func (r *Router) backAway(s *service) {
-	r.shrink(s, r.limits.FirstWindow.Use())
+func (t *tracker) backAway(s *service) {
+	t.shrink(s, t.limits.FirstWindow.Use())
 	if !s.paused {
-		s.paused, s.resumeAt = true, r.now+s.pause
-		s.pause = r.limits.LongestPause.Clamp(max(2*s.pause, r.limits.TickEvery.Get()))
+		s.paused, s.resumeAt = true, t.now+s.pause
+		s.pause = t.limits.LongestPause.Clamp(max(2*s.pause, t.limits.TickEvery.Get()))
 	}
 }
 
 // resumeGently gives a service a window after a long outage. Its backlog may be many seconds of work, and a leader that
 // was only paused still has the first attempts.
-func (r *Router) resumeGently(s *service) {
-	if c := s.calls.first; c != nil && r.now-c.arrived >= r.limits.LongSilence.Get() && len(s.held) > r.limits.FirstWindow.Get() && !s.window.Limited() {
-		r.shrink(s, r.limits.FirstWindow.Use())
+func (t *tracker) resumeGently(s *service) {
+	if c := s.calls.first; c != nil && t.now-c.arrived >= t.limits.LongSilence.Get() && len(s.held) > t.limits.FirstWindow.Get() && !s.window.Limited() {
+		t.shrink(s, t.limits.FirstWindow.Use())
 	}
 }
 
 // release sends the held calls that the service's route, leader and window allow.
-func (r *Router) release(s *service) {
-	for s.maySend() && !r.awaitsTurn(s, s.firstHeld()) {
-		r.dispatch(s, s.firstHeld())
+func (t *tracker) release(s *service) {
+	for s.maySend() && !t.awaitsTurn(s, s.firstHeld()) {
+		t.dispatch(s, s.firstHeld())
 	}
 }
 
@@ -80,19 +80,19 @@ func (s *service) maySend() bool {
 }
 
 // dispatch sends a held call, or ends it if it is too late for that.
-func (r *Router) dispatch(s *service, c *call) {
+func (t *tracker) dispatch(s *service, c *call) {
 	switch {
 	case !s.window.Limited() || c.mayRun():
-		r.send(c)
-	case r.limits.LastChance.Undercut(c.timeLeft(r.now)):
+		t.send(c)
+	case t.limits.LastChance.Undercut(c.timeLeft(t.now)):
 		// An attempt just before the timeout would only turn a clean refusal into a doubt.
-		r.giveUp(c)
-	case r.pastDeadline(c) && !c.late && c == c.flow.highest:
+		t.giveUp(c)
+	case t.pastDeadline(c) && !c.late && c == c.flow.highest:
 		// No later number waits for this one, so the group needn't hear of it.
-		r.refuseHeld(c, 0)
+		t.refuseHeld(c, 0)
 	default:
-		r.send(c)
+		t.send(c)
 	}
 }
 
-func (r *Router) pastDeadline(c *call) bool { return c.deadline != 0 && r.wall.Now() > c.deadline }
+func (t *tracker) pastDeadline(c *call) bool { return c.deadline != 0 && t.wall.Now() > c.deadline }

@@ -319,8 +319,8 @@ var wideMutants = []mutant{
 	}}},
 	{"call-without-a-lease", []edit{{ // L31, and the next three
 		"internal/gateway/router/lease.go",
-		"(!r.lease.held || r.denounced(g))",
-		"r.denounced(g)",
+		"(!l.held || l.denounced(g))",
+		"l.denounced(g)",
 	}}},
 	{"lease-from-any-group", []edit{{
 		"internal/gateway/router/lease.go",
@@ -329,8 +329,8 @@ var wideMutants = []mutant{
 	}}},
 	{"call-a-denounced-group", []edit{{
 		"internal/gateway/router/lease.go",
-		"(!r.lease.held || r.denounced(g))",
-		"!r.lease.held",
+		"(!l.held || l.denounced(g))",
+		"!l.held",
 	}}},
 	{"call-a-condemned-group", []edit{{
 		"internal/gateway/router/lease.go",

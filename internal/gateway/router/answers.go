@@ -1,0 +1,177 @@
+package router
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/wire"
+)
+
+func (t *tracker) takeAnswers(from *group, content []byte) {
+	var answer grid.Answer
+	for reader := wire.Read(content); reader.More(); {
+		if answer.Read(&reader); reader.Err() == nil {
+			// A body that is too large for callers to copy must not pin a frame that is much larger yet.
+			if size := len(answer.Body); size > t.cfg.Limits.Replica.SmallCallBytes.Get() && size < len(content)/2 {
+				answer.Body = bytes.Clone(answer.Body)
+			}
+			t.takeAnswer(from, &answer)
+		}
+	}
+	t.takeTurns(from)
+}
+
+// takeAnswer believes a route only from the service's owner, and an answer only from a group to which the call was sent.
+// Else one stolen key could draw any service's calls, or answer them. A reply that was put off may come from the next owner
+// before the last has named it. The call is then sent again as soon as the route is known, and gets its saved outcome.
+func (t *tracker) takeAnswer(from *group, a *grid.Answer) {
+	s := t.resolver.byID[a.Service]
+	if s == nil {
+		return
+	}
+	c := s.flows.find(a.Session).call(a.Number)
+	if a.Status >= grid.Expired && a.Number != 0 && (c == nil || !slices.Contains(c.open, a.Attempt)) {
+		from.lateAttempt, from.lateAt = a.Attempt, t.now
+	}
+	backlog := s.backlog()
+	if c != nil && slices.Contains(c.sentTo, from) {
+		t.settle(c, a)
+	}
+	if from == s.group && (a.Status < grid.Expired || a.Status == grid.Taken) {
+		s.answeredAt = t.now // also if it has only answered a call again: it is working through its queue
+		t.pace(s, a.Wait, s.backlog() < backlog)
+	}
+	if from == s.group {
+		t.learnRoute(s, a.Route)
+	} else if a.Route.Epoch > s.route.Epoch {
+		t.resolver.lookUpAgain(s)
+	}
+	t.release(s)
+}
+
+func (t *tracker) settle(c *call, a *grid.Answer) {
+	c.service.era = cmp.Or(a.Era, c.service.era)
+	switch a.Status {
+	case grid.Replied:
+		t.answered(c, outcome.Replied, a)
+	case grid.Rejected:
+		t.answered(c, outcome.Rejected, a)
+	case grid.NoReply:
+		t.answered(c, outcome.NoReply, a)
+	case grid.Taken:
+		if c.state == flying && slices.Contains(c.open, a.Attempt) {
+			t.acknowledged(c)
+			if c.service.setState(c, taken); a.Onward.Wait > 0 {
+				c.ticket.waitIn(c.service.groupQueue.tenant.queue(a.Onward.Group))
+				t.admitter.noteDelay(c.ticket.queue, a.Onward.Wait)
+			}
+			c.sentAt, c.takenAt, c.outcomeMayBeLost = t.now, cmp.Or(c.takenAt, t.now), false
+			t.reviewBy(c, t.now+t.takenWait(c))
+		}
+	default:
+		if c.closeAttempt(a.Attempt) {
+			t.turnedAway(c, a)
+		}
+	}
+}
+
+func (t *tracker) turnedAway(c *call, a *grid.Answer) {
+	switch a.Status {
+	case grid.Expired:
+		t.expired(c, a)
+		return
+	case grid.Moved:
+		// Learning the route resends the whole queue once. Later bounces only close their attempts.
+	case grid.Busy:
+		t.retryLater(c, outcome.Busy)
+	case grid.OverShare:
+		if c.service.mixed {
+			t.refuse(c, outcome.Busy)
+		} else {
+			t.retryLater(c, outcome.Busy)
+		}
+	case grid.NoRoomToReply:
+		t.refuse(c, outcome.Busy)
+	case grid.Private:
+		t.resolver.lookUpAgain(c.service)
+		t.refuse(c, outcome.UnknownAddress)
+	case grid.OverQuota:
+		t.refuseForQuota(c, a)
+	case grid.Overloaded:
+		t.refuseOnward(c, a.Onward.Group)
+	case grid.Gap:
+		if c.avoided {
+			t.takeEarlyGap(c)
+		} else {
+			t.gap(c, outcome.Gap)
+		}
+	case grid.UnknownSession:
+		t.gap(c, outcome.UnknownSession)
+	case grid.BadStamp:
+		if a.Era != 0 && !c.mayRun() { // its client needs that era
+			t.answered(c, outcome.BadStamp, a)
+			return
+		}
+		t.refuse(c, outcome.BadStamp)
+	}
+	if c.state == closing && len(c.open) == 0 {
+		t.giveUp(c)
+	}
+}
+
+func (t *tracker) acknowledged(c *call) {
+	s := c.service
+	// The outcome may be that of the oldest attempt. Taking it for the latest would make all that was sent in
+	// between look overtaken, and each of those resends would do the same in its turn.
+	s.answeredAt, s.reached = t.now, max(s.reached, c.opened)
+	s.pause = 0
+	c.countAnswer()
+}
+
+func (t *tracker) answered(c *call, code outcome.Code, a *grid.Answer) {
+	t.acknowledged(c)
+	o := Outcome{Code: code, Body: a.Body, TurnedAway: !code.Ran() && !c.mayRun()}
+	if code.Ran() { // any other answer names the present owner
+		o.Route = a.Route
+	}
+	if c.eras != NoEras {
+		o.Era = a.Era
+	}
+	t.finish(c, o)
+}
+
+func (t *tracker) retryLater(c *call, why outcome.Code) {
+	if c.state != closing {
+		c.refusal = why
+		c.service.setState(c, held)
+		t.backAway(c.service)
+	}
+}
+
+// gap tells a gap that this router will fill, having lost a frame, from one that the client has left.
+func (t *tracker) gap(c *call, why outcome.Code) {
+	c.takenAt = 0
+	if before := c.flow.before(c); before != nil && before.state != closing {
+		t.retryLater(c, outcome.Gap)
+	} else {
+		t.refuse(c, why)
+	}
+	c.service.pause = 0 // it has taken a call from its queue, if only to find that the call was early
+}
+
+// closingWait is how long a refused call waits for its other attempts to be turned away too.
+func (t *tracker) closingWait() time.Duration {
+	return t.cfg.Limits.Client.MaxGapWait.Get() + t.limits.ClosingSlack.Use()
+}
+
+func (t *tracker) refuse(c *call, why outcome.Code) {
+	if c.state != closing {
+		c.service.setState(c, closing)
+		c.refusal, c.sentAt = why, t.now
+		t.reviewBy(c, t.now+t.closingWait())
+	}
+}
