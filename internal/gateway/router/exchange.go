@@ -94,8 +94,10 @@ func (a *asker) send(e *exchange) {
 	}
 	e.resendAt = a.now + e.backoff
 	var by grid.Path
-	if g := a.links.groups[e.node.Group]; g != nil && !e.direct {
-		by = g.path.Path
+	if g := a.links.groups[e.node.Group]; g != nil {
+		if e.resendAt += g.roundTrip; !e.direct {
+			by = g.path.Path
+		}
 	}
 	a.links.sendBy(by, e.node, e.frame)
 }

@@ -34,11 +34,13 @@ type group struct {
 	member      bool // it is known to have joined the grid, and was not only asked after
 	barred      bool // it is sent no calls: see lease.go
 
-	path   path
-	heard  time.Duration // from the leader, or when the group last had no work
-	backAt time.Duration // when it last came back from being down
-	probed time.Duration
-	wanted bool // some work waits for the group; each tick finds this out afresh
+	path      path
+	roundTrip time.Duration // to its leader
+	surveyed  uint16        // the follower that the last survey probed
+	heard     time.Duration // from the leader, or when the group last had no work
+	backAt    time.Duration // when it last came back from being down
+	probed    time.Duration
+	wanted    bool // some work waits for the group; each tick finds this out afresh
 
 	lateAttempt grid.AttemptID // the last that it turned away after the router had given that attempt up
 	lateAt      time.Duration
@@ -60,8 +62,11 @@ func (g *group) usable() bool { return g.leader.Known && !g.suspect }
 
 // down reports whether a group has no leader, or one that has been silent for longer than a busy one would be.
 func (l *links) down(g *group) bool {
-	return !g.usable() || l.now-g.heard >= l.limits.RelayAfter.Get()
+	return !g.usable() || g.overdue(l.now-g.heard) >= l.limits.RelayAfter.Get()
 }
+
+// overdue returns the part of a wait for the group that its distance doesn't explain. All timeouts count only that.
+func (g *group) overdue(wait time.Duration) time.Duration { return max(0, wait-g.roundTrip) }
 
 func (g *group) leaderNode() grid.NodeID { return grid.NodeID{Group: g.id, Index: g.leader.Index} }
 
@@ -98,10 +103,10 @@ func (l *links) retire(id grid.GroupID) {
 func (l *links) tend(g *group) {
 	if !g.wanted {
 		g.heard = l.now
-	} else if g.usable() && l.limits.LongSilence.Reached(l.now-g.heard) {
+	} else if g.usable() && l.limits.LongSilence.Reached(g.overdue(l.now-g.heard)) {
 		l.suspect(g)
-	} else if !g.usable() || l.limits.Silence.Reached(max(l.now-g.heard, l.unconfirmedFor(g))) {
-		if l.limits.ProbeEvery.Reached(l.now - g.probed) {
+	} else if !g.usable() || l.limits.Silence.Reached(max(g.overdue(l.now-g.heard), l.unconfirmedFor(g))) {
+		if l.limits.ProbeEvery.Reached(g.overdue(l.now - g.probed)) {
 			l.probe(g)
 		}
 	} else if l.limits.CheckPathEvery.Reached(l.now - g.probed) {
@@ -131,6 +136,9 @@ func (l *links) takeHint(g *group, from uint16, by grid.Path, hint grid.Leadersh
 			l.counts.leaders.Add(1)
 		}
 		g.suspect, g.heard, g.backAt = false, l.now, l.now
+		if news {
+			l.sendBy(g.path.Path, g.leaderNode(), l.probeFrame(g)) // its reading of this gateway's clock may be old
+		}
 		l.regained(g)
 	case g.leads(from) && !claims:
 		l.suspect(g)

@@ -9,7 +9,7 @@ import "time"
 // little into the leader's queue, and a group that keeps up has the whole window after a few round trips.
 //
 // Nothing says when a call has reached the log, and its answer may be long in coming, if its service is slow or frozen.
-// So a call stops counting when it is answered, or after one to two QueueTargets.
+// So a call stops counting when it is answered, or after one to two periods, each of QueueTarget and a round trip.
 
 // largeCalls is the window for the large calls to one group.
 type largeCalls struct {
@@ -25,9 +25,10 @@ func (t *tracker) isLarge(c *call) bool {
 }
 
 // hasRoom also ends the period, if that is due.
-func (t *tracker) hasRoom(w *largeCalls) bool {
-	if age := t.now - w.since; t.limits.QueueTarget.Reached(age) {
-		if w.recent, w.older, w.since = nil, w.recent, t.now; t.limits.QueueTarget.Reached(age / 2) {
+func (t *tracker) hasRoom(g *group) bool {
+	w := &g.large
+	if age := t.now - w.since; t.limits.QueueTarget.Reached(g.overdue(age)) {
+		if w.recent, w.older, w.since = nil, w.recent, t.now; t.limits.QueueTarget.Reached(g.overdue(age / 2)) {
 			w.older = nil
 		}
 	}
@@ -66,7 +67,7 @@ func (c *call) uncount() {
 // awaitsTurn reports whether a service's next call has to wait for the window, and if so gives the service a place.
 func (t *tracker) awaitsTurn(s *service, c *call) bool {
 	w := &s.group.large
-	if !t.isLarge(c) || len(w.waiting) == 0 && t.hasRoom(w) {
+	if !t.isLarge(c) || len(w.waiting) == 0 && t.hasRoom(s.group) {
 		return false
 	}
 	if s.awaits != w {
@@ -78,7 +79,7 @@ func (t *tracker) awaitsTurn(s *service, c *call) bool {
 
 // takeTurns lets each of a group's waiting services send one call, for as long as there is room.
 func (t *tracker) takeTurns(g *group) {
-	for w := &g.large; len(w.waiting) > 0 && t.hasRoom(w); {
+	for w := &g.large; len(w.waiting) > 0 && t.hasRoom(g); {
 		s := w.waiting[0]
 		if w.waiting[0], w.waiting = nil, w.waiting[1:]; s.awaits != w {
 			continue

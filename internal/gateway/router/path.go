@@ -54,6 +54,19 @@ func (l *links) probe(g *group) {
 	}
 }
 
+// survey probes a group that may have no work. While its leader answers, that needs only this gateway's clock, and the
+// followers only need to know whom to tell if they come to lead. So they are probed in turn.
+func (l *links) survey(g *group) {
+	if !g.usable() || g.path.awaited || g.path.Relayed {
+		l.probe(g)
+		return
+	}
+	l.checkPath(g)
+	if g.surveyed = (g.surveyed + 1) % uint16(l.cfg.Replicas); !g.leads(g.surveyed) {
+		l.sendBy(grid.Path{}, grid.NodeID{Group: g.id, Index: g.surveyed}, l.probeFrame(g))
+	}
+}
+
 func (l *links) probeBy(p grid.Path, g *group) {
 	for i := range l.cfg.Replicas {
 		l.sendBy(p, grid.NodeID{Group: g.id, Index: uint16(i)}, l.probeFrame(g))
@@ -72,12 +85,12 @@ func (l *links) noteProbe(g *group) {
 	}
 }
 
-// unconfirmedFor returns for how long the path to a group has left a probe unanswered.
+// unconfirmedFor returns for how long the path to a group has left a probe unanswered, beyond a round trip.
 func (l *links) unconfirmedFor(g *group) time.Duration {
 	if !g.path.awaited {
 		return 0
 	}
-	return l.now - g.path.awaitedSince
+	return g.overdue(l.now - g.path.awaitedSince)
 }
 
 func (l *links) broken(g *group) bool { return l.limits.RelayAfter.Reached(l.unconfirmedFor(g)) }
@@ -92,6 +105,7 @@ func (l *links) tryRelay(g *group, follower, leader uint16) {
 // confirmPath takes the path by which the leader has answered. It reports whether that replaces a broken one, so
 // that what was sent is lost.
 func (l *links) confirmPath(g *group, by grid.Path) (replaced bool) {
+	g.roundTrip = l.limits.LongestRoundTrip.Clamp(l.world.RoundTrip(by.Next(g.leaderNode())))
 	replaced = by != g.path.Path && l.broken(g)
 	if replaced || by == g.path.Path || !by.Relayed {
 		if silence := l.unconfirmedFor(g); g.path.hasWorked && l.limits.ShortestOutage.Reached(silence) {

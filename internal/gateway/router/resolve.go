@@ -239,7 +239,7 @@ func (r *resolver) consult(s *search, groups []*group, patient bool, done func(a
 		if patient && g.usable() {
 			timeout *= 4 // which allows for the registry's commit
 		}
-		r.asker.ask(&exchange{leaderOf: g}, q, timeout, func(report *control.Report, err error) {
+		r.asker.ask(&exchange{leaderOf: g}, q, timeout+2*g.roundTrip, func(report *control.Report, err error) {
 			if errors.Is(err, ErrTimeout) {
 				r.limits.LookupTimeout.Use()
 			}

@@ -221,13 +221,13 @@ func (r *Router) tick() {
 	}
 }
 
-// survey probes every group, so that each replica has a recent reading of this gateway's clock, and knows of its long waits.
+// survey probes every group, so that each leader has a recent reading of this gateway's clock, and knows of its long waits.
 func (r *Router) survey() {
 	r.tracker.holes.age()
 	r.sampleQueues()
 	r.tracker.findLongWaits()
 	for _, g := range r.links.ordered {
-		r.links.probe(g)
+		r.links.survey(g)
 	}
 	r.after(r.limits.SurveyEvery.Use(), r.survey)
 }

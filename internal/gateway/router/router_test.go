@@ -3,6 +3,7 @@ package router
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -439,5 +440,41 @@ func TestAnExpiredCallIsNotSaidToHaveRunAnywhere(t *testing.T) {
 	s.answer(0, grid.Expired, home, 5)
 	if len(got) != 1 || got[0].Code != outcome.Expired || got[0].Route != (grid.Route{}) {
 		t.Fatalf("got %+v", got)
+	}
+}
+
+func TestASurveyProbesEachLeaderAndOneFollowerInTurn(t *testing.T) {
+	s := newScript(t, func(c *Config) { c.Replicas = 7 })
+	survey := func(answered bool) (probed []uint16) {
+		s.pass(defaults.Router.SurveyEvery.Get())
+		for _, f := range s.take(grid.FrameProbe) {
+			if answered {
+				s.lead(f.to, 0, 1)
+			}
+			if f.to.Group == 1 {
+				probed = append(probed, f.to.Index)
+			}
+		}
+		return probed
+	}
+	var got [][]uint16
+	for i := range 9 {
+		got = append(got, survey(i < 7))
+	}
+	if fmt.Sprint(got) != "[[0 1] [0 2] [0 3] [0 4] [0 5] [0 6] [0] [0 1] [0 1 2 3 4 5 6]]" {
+		t.Errorf("the surveys probed %v", got)
+	}
+}
+
+func TestADistantLeaderIsNotTakenForSilent(t *testing.T) {
+	s := newScript(t)
+	s.roundTrip = 300 * time.Millisecond
+	s.lead(node(0, 0), 0, 1)
+	s.call("a", 2)
+	if s.pass(s.roundTrip); len(s.take(grid.FrameProbe)) > 0 {
+		t.Error("it was probed before it could have answered")
+	}
+	if s.pass(2 * defaults.Router.Silence.Get()); len(s.take(grid.FrameProbe)) == 0 {
+		t.Error("its silence went unnoticed")
 	}
 }

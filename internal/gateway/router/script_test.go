@@ -22,12 +22,13 @@ var defaults = limits.Default()
 type script struct {
 	testing.TB
 	*Router
-	now      time.Duration
-	events   []event // by time
-	random   uint64
-	sent     []sentFrame
-	outcomes []string
-	open     map[uint64][]grid.AttemptID // by the call's number: those sent and not yet answered
+	now       time.Duration
+	events    []event // by time
+	random    uint64
+	roundTrip time.Duration
+	sent      []sentFrame
+	outcomes  []string
+	open      map[uint64][]grid.AttemptID // by the call's number: those sent and not yet answered
 }
 
 type event struct {
@@ -56,7 +57,7 @@ func (s *script) After(d time.Duration, f func()) {
 	s.events = slices.Insert(s.events, i, event{s.now + d, f})
 }
 
-func (*script) RoundTrip(grid.NodeID) time.Duration { return 0 }
+func (s *script) RoundTrip(grid.NodeID) time.Duration { return s.roundTrip }
 
 func (s *script) Send(to grid.NodeID, _ grid.Channel, frame []byte) {
 	s.sent = append(s.sent, sentFrame{to, frame})

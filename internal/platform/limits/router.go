@@ -18,6 +18,8 @@ type Router struct {
 	// RelayAfter is how long a leader may leave probes unanswered before relays are tried. A change of path resends
 	// all of the group's calls, so it should outlast the pauses of a busy leader.
 	RelayAfter Duration `default:"1s" draw:"20ms.."`
+	// LongestRoundTrip bounds the measured round trip to a leader, which is added to the timeouts for its group.
+	LongestRoundTrip Duration `default:"1s" draw:"1us.."`
 
 	// Calls.
 
@@ -83,7 +85,7 @@ type Router struct {
 
 	// FirstAskAgain is the wait before a question is asked again. It is short because few questions cost a log entry.
 	FirstAskAgain Duration `default:"250ms" draw:"5ms.."`
-	// LookupTimeout is the wait for one group's table, after which others are asked. It must outlast a round trip.
+	// LookupTimeout is the wait for one group's table, after which others are asked.
 	LookupTimeout Duration `default:"300ms" draw:"50ms..1s"`
 	// LookupAgain is the least time between lookups of one service.
 	LookupAgain Duration `default:"500ms" draw:"1ms..1s"`
