@@ -33,10 +33,24 @@ func (s *simulation) maySurge(d time.Duration) {
 	})
 }
 
-// dropUndoneDraft takes an event. A handler whose calls lead to an overloaded group is undone after it has succeeded, so
-// the line that it has just reported is never written.
+// A lastRun is what a replica's latest handler has reported, for as long as the host may still undo it.
+type lastRun struct {
+	timings int     // how many the entry had before its calls
+	attempt *uint32 // of a client's call in a wide seed
+}
+
+// dropUndoneDraft takes an event. A handler whose calls lead to an overloaded group is undone after it has succeeded. So the line and
+// the calls that it has just reported never exist, and its attempt may be refused. The audit finds any effect that it has left.
 func (m *member) dropUndoneDraft(event string) {
 	if event == "call toward an overloaded group" {
-		m.drafts = m.drafts[:len(m.drafts)-1]
+		m.drafts, m.timings, m.lastRun.attempt = m.drafts[:len(m.drafts)-1], m.timings[:m.lastRun.timings], nil
+	}
+}
+
+// settleAttempt is called when the latest handler can no longer be undone.
+func (m *member) settleAttempt() {
+	if serial := m.lastRun.attempt; serial != nil {
+		m.lastRun.attempt = nil
+		m.s.noteAttempt(*serial, attemptBegan)
 	}
 }

@@ -24,6 +24,7 @@ func (m *member) Executed(index, trace uint64, wall grid.Time) {
 		drafts:  slices.DeleteFunc(m.drafts, func(d draft) bool { return d.step != m.s.Steps() }),
 		timings: slices.DeleteFunc(m.timings, func(t timing) bool { return t.step != m.s.Steps() }),
 	}
+	m.settleAttempt()
 	if m.drafts, m.timings = nil, nil; !m.running() {
 		return
 	}

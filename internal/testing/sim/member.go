@@ -46,6 +46,7 @@ type member struct {
 	drafts    []draft
 	begun     callID // by the handler that is running, if that is a call's
 	timings   []timing
+	lastRun   lastRun
 	held      held
 
 	regain func() // undoes its loss; nil unless it is lost for good

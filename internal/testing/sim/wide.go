@@ -57,10 +57,11 @@ type watched struct {
 
 func (p watched) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, error) {
 	s, message := p.m.s, *m
+	p.m.settleAttempt()
 	if m.Kind == sandbox.KindCall && m.Caller == "" && len(m.Body) >= serialBytes {
 		end := len(m.Body) - serialBytes
 		message.Body = m.Body[:end]
-		s.noteAttempt(binary.BigEndian.Uint32(m.Body[end:]), attemptBegan)
+		p.m.lastRun.attempt = new(binary.BigEndian.Uint32(m.Body[end:]))
 	}
 	if string(m.Method) == testservice.MethodRead && p.m.running() && p.m.agrees() && testservice.HasStrayed(h) {
 		s.fail("promise 3: %s has kept a value that only a diverged replica wrote, on replica %v", m.Self, p.m.id)

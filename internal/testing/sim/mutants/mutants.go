@@ -327,6 +327,11 @@ var wideMutants = []mutant{
 		"2*silent < all &&",
 		"silent < all &&",
 	}}},
+	{"keep-a-call-that-is-turned-back", []edit{{
+		"internal/statemachine/host/admit.go",
+		"s.countMail(message, -1)",
+		"s.clients.pushFront(message)",
+	}}},
 	{"call-a-denounced-group", []edit{{
 		"internal/gateway/router/lease.go",
 		"(!l.held || l.denounced(g))",
