@@ -74,7 +74,7 @@ func New(cfg Config, w world.World) *Router {
 	cfg.Limits = cfg.Limits.OrDefault()
 	e := &env{cfg: cfg, limits: &cfg.Limits.Router, world: w, lane: w.NewLane("router", world.Brief), wall: world.NewWallClock(w, &cfg.Limits.Clock)}
 	r := &Router{env: e}
-	e.after = func(d time.Duration, f func()) { r.lane.After(d, func() { r.run(f) }) }
+	e.after = r.after
 	r.links = &links{
 		env: e, groups: map[grid.GroupID]*group{}, regained: r.resend,
 		met:    func(g *group) { g.barred = r.lease.bars(g) },
@@ -182,6 +182,8 @@ func (r *Router) Lost(peer grid.NodeID) {
 }
 
 func (r *Router) do(f func()) { r.lane.Do(func() { r.run(f) }) }
+
+func (r *Router) after(d time.Duration, f func()) { r.lane.After(d, func() { r.run(f) }) }
 
 // run wraps all that happens on the lane. Sending queues behind whatever else is waiting there, so frames
 // grow with the load, and an idle router sends at once.
