@@ -329,8 +329,8 @@ var wideMutants = []mutant{
 	}}},
 	{"keep-a-call-that-is-turned-back", []edit{{
 		"internal/statemachine/host/admit.go",
-		"s.countMail(message, -1)",
-		"s.clients.pushFront(message)",
+		"h.desk().refuse(s.mail.TakeLast(&s.mail.Clients), grid.Busy)",
+		"for message := range s.mail.Clients.All {\n	h.desk().refuse(message, grid.Busy)\n}\nbreak",
 	}}},
 	{"call-a-denounced-group", []edit{{
 		"internal/gateway/router/lease.go",
