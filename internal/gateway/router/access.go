@@ -71,9 +71,9 @@ func (t *tracker) dismissStrangers(s *service) {
 // refuseForQuota takes the answer grid.OverQuota.
 func (t *tracker) refuseForQuota(c *call, a *grid.Answer) {
 	s, grain := c.service, t.limits.QueueTarget.Get()
-	if after := a.Wait.Truncate(grain) + grain; s.ledTo != nil || after != s.refusedByGroup.RetryAfter {
+	if after := a.Wait.Truncate(grain) + grain; !s.overQuota || after != s.refusedByGroup.RetryAfter {
 		detail := fmt.Appendf(nil, "%s: try again in %v", grid.OverQuotaOf(grid.Prefix(s.address), "cpu"), after)
-		s.ledTo, s.refusedByGroup = nil, Outcome{Code: outcome.Overloaded, RetryAfter: after, Body: detail, TurnedAway: true}
+		s.overQuota, s.refusedByGroup = true, Outcome{Code: outcome.Overloaded, RetryAfter: after, Body: detail, TurnedAway: true}
 	}
 	t.refuse(c, outcome.Overloaded)
 }

@@ -42,6 +42,8 @@ type groupQueue struct {
 	tenant     *tenant
 	group      grid.GroupID
 	controller admission.Controller
+	cap        admission.Cap
+	refusal    Outcome          // of a call that leads to it
 	sample     admission.Sample // Waiting is always up to date; the rest is of the interval so far
 	refusedAt  time.Duration    // the end of the last interval that had a refusal, or 0
 	watched    bool
@@ -74,6 +76,17 @@ func (t *tenant) queue(group grid.GroupID) *groupQueue {
 type ticket struct {
 	tenant *tenant
 	queue  *groupQueue
+	capped *groupQueue // to which it is expected to lead
+}
+
+// capBy counts a call under a queue's cap, or with nil under none.
+func (t *ticket) capBy(q *groupQueue) {
+	if t.capped != nil {
+		t.capped.cap.Open--
+	}
+	if t.capped = q; q != nil {
+		q.cap.Open++
+	}
 }
 
 // waitIn moves a call to a queue, or with nil to none.
@@ -91,6 +104,7 @@ func (t *ticket) waitIn(q *groupQueue) {
 }
 
 func (t *ticket) end() {
+	t.capBy(nil)
 	if t.waitIn(nil); t.tenant != nil {
 		t.tenant.open--
 	}
@@ -162,7 +176,9 @@ func (a *admitter) sample(now time.Duration, silent func(grid.GroupID) bool) (be
 			q.refusedAt = now
 		}
 		if q.controller.Observe(now, s, a.policy()); q.overloaded() {
+			q.cap.Adjust()
 			if q.tenant.avoid.Add(q.group); !was {
+				q.cap.Begin(s.Waiting)
 				began = append(began, q.tenant.name)
 				a.warn(now, q.tenant.name)
 			}

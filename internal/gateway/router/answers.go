@@ -64,7 +64,9 @@ func (t *tracker) settle(c *call, a *grid.Answer) {
 		t.answered(c, outcome.NoReply, a)
 	case grid.Taken:
 		if c.state == flying && slices.Contains(c.open, a.Attempt) {
-			t.acknowledged(c)
+			if t.acknowledged(c); c.avoided {
+				t.noteOnward(c, a)
+			}
 			if c.service.setState(c, taken); a.Onward.Wait > 0 {
 				c.ticket.waitIn(c.service.groupQueue.tenant.queue(a.Onward.Group))
 				t.admitter.noteDelay(c.ticket.queue, a.Onward.Wait)
@@ -102,7 +104,7 @@ func (t *tracker) turnedAway(c *call, a *grid.Answer) {
 	case grid.OverQuota:
 		t.refuseForQuota(c, a)
 	case grid.Overloaded:
-		t.refuseOnward(c, a.Onward.Group)
+		t.refuseOnward(c, a)
 	case grid.Gap:
 		if c.avoided {
 			t.takeEarlyGap(c)
@@ -133,7 +135,9 @@ func (t *tracker) acknowledged(c *call) {
 }
 
 func (t *tracker) answered(c *call, code outcome.Code, a *grid.Answer) {
-	t.acknowledged(c)
+	if t.acknowledged(c); c.avoided && !c.wasTaken {
+		t.noteOnward(c, a)
+	}
 	o := Outcome{Code: code, Body: a.Body, TurnedAway: !code.Ran() && !c.mayRun()}
 	if code.Ran() { // any other answer names the present owner
 		o.Route = a.Route

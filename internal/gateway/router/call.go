@@ -121,6 +121,9 @@ func (t *tracker) accept(in *Call, done func(Outcome)) {
 			f = s.flows.add(id)
 		}
 		c = t.newCall(f, in)
+		if !c.ack {
+			c.ticket.capBy(s.lead.expected(in.Method))
+		}
 		t.enqueue(s, c, f.insert(c))
 	} else if stampsApart(c, in) {
 		done(Outcome{Tag: in.Tag, Code: outcome.Unavailable}) // until that one has ended

@@ -5,18 +5,18 @@ import (
 	"fmt"
 	"time"
 
-	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
 )
 
 // A call is refused at the tail of its service's queue, if it would not begin in time for its caller, or if it would be held while
 // its group is overloaded (admitter.go). A service with no window is refused no call here, and neither is one whose group is down: how
-// fast it will be served then is not known. A call that would only wait at some other service is refused by its group (host/admit.go).
+// fast it will be served then is not known. A call that would only wait at some other service is refused too: see onward.go.
 
 // turnAway decides whether a new call is refused, and if so says how.
 func (t *tracker) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused bool) {
 	s := id.service
-	if !s.window.Limited() && t.holes.none() || in.Received == in.Number {
+	onward := s.lead.expected(in.Method)
+	if !s.window.Limited() && t.holes.none() && onward == nil || in.Received == in.Number {
 		return o, false
 	}
 	hole := t.holes.find(id)
@@ -28,13 +28,19 @@ func (t *tracker) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused boo
 		return o, false // calls that have been accepted wait for this one
 	}
 	behindHole := hole != 0 && in.Number > hole
-	if excess, overloaded := t.overloaded(s, in); overloaded {
-		if !behindHole {
-			t.holes.leave(id, in.Number)
-		}
-		return t.refusal(s, outcome.Overloaded, excess), true
+	switch excess, overloaded := t.overloaded(s, in); {
+	case overloaded:
+		o = t.refusal(s, outcome.Overloaded, excess)
+	case onward != nil && !onward.cap.Admits():
+		s.refused.add(t.now)
+		o = t.refusalFor(onward)
+	default:
+		return Outcome{Code: outcome.Gap}, behindHole
 	}
-	return Outcome{Code: outcome.Gap}, behindHole
+	if !behindHole {
+		t.holes.leave(id, in.Number)
+	}
+	return o, true
 }
 
 // overloaded reports whether a new call would wait too long, and by about how much.
@@ -85,37 +91,6 @@ func (t *tracker) trim(s *service) {
 func (t *tracker) refuseHeld(c *call, retryAfter time.Duration) {
 	t.holes.leave(c.flowID, c.number)
 	t.finish(c, t.refusal(c.service, outcome.Overloaded, retryAfter))
-}
-
-// refuseOnward takes the answer grid.Overloaded.
-func (t *tracker) refuseOnward(c *call, at grid.GroupID) {
-	s := c.service
-	q := s.groupQueue.tenant.queue(at)
-	if t.admitter.noteRefusal(q); s.ledTo != q {
-		after := t.limits.QueueTarget.Get()
-		detail := fmt.Appendf(nil, "the call leads to a service in group %d that has more calls than it can take in time: try again in %v", at, after)
-		s.ledTo, s.refusedByGroup = q, Outcome{Code: outcome.Overloaded, RetryAfter: after, Body: detail, TurnedAway: true}
-	}
-	t.holes.leave(c.flowID, c.number)
-	t.refuse(c, outcome.Overloaded)
-}
-
-// maxRenumbered is how many of the calls behind one that its group has refused get gap, so that their client sends them
-// again. That takes a round trip for each refusal, so a busy session would fall ever further behind if all did.
-const maxRenumbered = 1
-
-// takeEarlyGap takes the gap of an attempt that was to avoid some groups, and so has not waited for the lower number.
-func (t *tracker) takeEarlyGap(c *call) {
-	switch hole := t.holes.find(c.flowID); {
-	case hole == 0 || hole > c.number:
-		if c.awaitsLower = true; c.state != closing {
-			c.service.setState(c, held)
-		}
-	case c.flow.highest.number-c.number >= maxRenumbered && c.service.ledTo != nil:
-		t.refuse(c, outcome.Overloaded)
-	default:
-		t.refuse(c, outcome.Gap)
-	}
 }
 
 // refusal counts and describes a refusal for want of a service's capacity. A flood of them shares one description.

@@ -36,7 +36,8 @@ type service struct {
 
 	groupQueue     *groupQueue // its tenant's, at its owner
 	refusedByGroup Outcome     // the last as overloaded
-	ledTo          *groupQueue // the queue for which that was; nil if it was for a quota
+	overQuota      bool        // that was for its tenant's quota
+	lead           lead
 
 	lookingUp bool
 	lookedUp  time.Duration

@@ -36,6 +36,8 @@ func (s GroupSet) Has(g GroupID) bool { return s&(1<<(g%64)) != 0 }
 type OnwardWait struct {
 	Wait  time.Duration // to the microsecond, or 0
 	Group GroupID
+	// Crowded has the groups in which they go to a service that has had a backlog within about a second.
+	Crowded GroupSet
 }
 
 // A ClientCall is one attempt at a call from outside. Unlike a call between services it is in no group's
@@ -219,7 +221,7 @@ func (a *Answer) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.Number), a.Status), a.Attempt)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.Route.Owner), a.Route.Epoch), a.Wait.Milliseconds())
 	if a.Status == Taken || a.Status == Overloaded {
-		b = wire.Uint(wire.Uint(b, a.Onward.Wait.Microseconds()), a.Onward.Group)
+		b = wire.Uint(wire.Uint(wire.Uint(b, a.Onward.Wait.Microseconds()), a.Onward.Group), a.Onward.Crowded)
 	}
 	return wire.Bytes(wire.Uint(b, a.Era), a.Body)
 }
@@ -231,7 +233,7 @@ func (a *Answer) Read(r *wire.Reader) {
 	a.Route = Route{Owner: GroupID(r.Uint()), Epoch: Epoch(r.Uint())}
 	a.Wait = time.Duration(min(r.Uint(), uint64(MaxSpan.Milliseconds()))) * time.Millisecond
 	if a.Onward = (OnwardWait{}); a.Status == Taken || a.Status == Overloaded {
-		a.Onward = OnwardWait{time.Duration(min(r.Uint(), uint64(MaxSpan.Microseconds()))) * time.Microsecond, GroupID(min(r.Uint(), uint64(MaxGroups-1)))}
+		a.Onward = OnwardWait{time.Duration(min(r.Uint(), uint64(MaxSpan.Microseconds()))) * time.Microsecond, GroupID(min(r.Uint(), uint64(MaxGroups-1))), GroupSet(r.Uint())}
 	}
 	a.Era, a.Body = Era(r.Uint()), r.Bytes()
 }

@@ -34,6 +34,21 @@ func (t *handler) longestOnwardWait(in grid.GroupSet) (longest time.Duration, at
 	return longest, at
 }
 
+// crowdedGroups returns those in which the running handler's calls, or their outcomes, go to a service that has lately had a backlog.
+func (t *handler) crowdedGroups() (groups grid.GroupSet) {
+	s, calls := t.service, t.staged().Calls
+	h := s.shard.host
+	if len(calls) > 0 && (s.longWait() > 0 || h.rows[s.id].crowded()) {
+		groups.Add(h.env.Group)
+	}
+	for i := range calls {
+		if r := &h.rows[calls[i].Callee]; r.crowded() {
+			groups.Add(r.Owner)
+		}
+	}
+	return groups
+}
+
 // End implements executor.Rules.
 func (t *handler) End() error {
 	if err := t.checkBytes(); err != nil || t.avoid == 0 {
@@ -67,7 +82,7 @@ func (w *shard) refuseUndone(s *service, message []byte) {
 		return
 	}
 	a := w.answerToAttempt(s, &c, grid.Overloaded)
-	a.Onward.Group = w.host.rows[needs.Toward].Owner
+	a.Onward.Group, a.Onward.Crowded = w.host.rows[needs.Toward].Owner, w.handler.crowdedGroups()
 	w.tell(c.Gateway, &a)
 }
 
@@ -76,6 +91,9 @@ func (w *shard) deferred(s *service, c *grid.ClientCall) {
 	a := w.answerToAttempt(s, c, grid.Taken)
 	if wait, at := w.handler.longestOnwardWait(grid.AllGroups); wait > 0 {
 		a.Onward = grid.OnwardWait{Wait: wait, Group: w.host.rows[at].Owner}
+	}
+	if c.Avoid != 0 {
+		a.Onward.Crowded = w.handler.crowdedGroups()
 	}
 	w.tell(c.Gateway, &a)
 }

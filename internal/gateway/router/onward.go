@@ -1,0 +1,91 @@
+package router
+
+import (
+	"bytes"
+	"fmt"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+)
+
+// A call may overload a group that is not its service's, by the calls that its handler makes. Only the service's group can tell, and it
+// refuses such a call (host/admit.go). If the calls to one method keep leading there, the router expects that of the next, and caps them.
+
+// A lead is where a service's calls have lately led.
+type lead struct {
+	queue  *groupQueue // an overloaded one, or nil
+	method []byte
+}
+
+// expected returns the overloaded queue to which a call will probably lead, or nil.
+func (l *lead) expected(method []byte) *groupQueue {
+	if l.queue.overloaded() && bytes.Equal(l.method, method) {
+		return l.queue
+	}
+	return nil
+}
+
+// noteOnward takes what a group has said of a call whose handler it has just run.
+func (t *tracker) noteOnward(c *call, a *grid.Answer) {
+	s, method := c.service, c.payload[:c.methodLen]
+	if q := c.ticket.capped; q != nil {
+		q.cap.Judge(a.Onward.Crowded.Has(q.group), a.Status == grid.Overloaded)
+	}
+	tenant := s.groupQueue.tenant
+	if q := s.lead.expected(method); q != nil {
+		if a.Onward.Crowded.Has(q.group) {
+			return
+		}
+		s.lead.queue = nil
+	}
+	if a.Onward.Crowded&tenant.avoid == 0 {
+		return
+	}
+	for _, q := range tenant.queues {
+		if q.overloaded() && a.Onward.Crowded.Has(q.group) {
+			s.lead = lead{q, append(s.lead.method[:0], method...)}
+			return
+		}
+	}
+}
+
+// refusalFor counts and describes a refusal for the backlog to which a call leads.
+func (t *tracker) refusalFor(q *groupQueue) Outcome {
+	if t.admitter.noteRefusal(q); q.refusal.Body == nil {
+		after := t.limits.QueueTarget.Get()
+		detail := fmt.Appendf(nil, "the call leads to a service in group %d that has more calls than it can take in time: try again in %v", q.group, after)
+		q.refusal = Outcome{Code: outcome.Overloaded, RetryAfter: after, Body: detail, TurnedAway: true}
+	}
+	return q.refusal
+}
+
+// refuseOnward takes the answer grid.Overloaded.
+func (t *tracker) refuseOnward(c *call, a *grid.Answer) {
+	s := c.service
+	t.noteOnward(c, a)
+	s.refusedByGroup, s.overQuota = t.refusalFor(s.groupQueue.tenant.queue(a.Onward.Group)), false
+	t.holes.leave(c.flowID, c.number)
+	t.refuse(c, outcome.Overloaded)
+	// Those that are held behind it would each need a place in the window, only to be told of the gap.
+	for last := c.flow.highest; last != c && last.state == held && !last.mayRun(); last = c.flow.highest {
+		t.finish(last, s.refusedByGroup)
+	}
+}
+
+// maxRenumbered is how many of the calls behind one that its group has refused get gap, so that their client sends them
+// again. That takes a round trip for each refusal, so a busy session would fall ever further behind if all did.
+const maxRenumbered = 1
+
+// takeEarlyGap takes the gap of an attempt that was to avoid some groups, and so has not waited for the lower number.
+func (t *tracker) takeEarlyGap(c *call) {
+	switch hole := t.holes.find(c.flowID); {
+	case hole == 0 || hole > c.number:
+		if c.awaitsLower = true; c.state != closing {
+			c.service.setState(c, held)
+		}
+	case c.flow.highest.number-c.number >= maxRenumbered && c.service.refusedByGroup.Body != nil:
+		t.refuse(c, outcome.Overloaded)
+	default:
+		t.refuse(c, outcome.Gap)
+	}
+}

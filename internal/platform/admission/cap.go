@@ -1,0 +1,65 @@
+package admission
+
+// A Cap bounds the open calls that are expected to lead to an overloaded queue, so that the excess is refused before it costs anything.
+//
+// Without it each such call is refused only once it has been found to lead there, on news that is a round trip old, so work is let in
+// by waves. The cap is clocked by the calls that end. It shrinks in proportion to the calls that are still refused later, as
+// the window of DCTCP (RFC 8257) does with its marks. It holds only while the expectation nearly always comes true.
+type Cap struct {
+	Open int
+	size int
+
+	// Of the interval so far.
+	reached      bool
+	led, refused int
+
+	hits, misses int // of expectations; they fade
+}
+
+const (
+	leastCap = 16
+	// A cap needs at least this many hits for each miss, and this many in all.
+	hitsPerMiss, leastHits = 8, 32
+	// In one interval a cap shrinks by at most one in shrinkPart. It grows by one in growPart, or in quickGrowPart if no call was refused later.
+	shrinkPart, growPart, quickGrowPart = 4, 32, 8
+)
+
+// Begin starts a cap for an overload in which so many calls wait.
+func (c *Cap) Begin(waiting int) { *c = Cap{Open: c.Open, size: max(waiting, leastCap)} }
+
+// Admits reports whether another call may be opened.
+func (c *Cap) Admits() bool {
+	if c.Open < c.size || !c.trusted() {
+		return true
+	}
+	c.reached = true
+	return false
+}
+
+func (c *Cap) trusted() bool { return c.hits >= max(leastHits, hitsPerMiss*c.misses) }
+
+// Judge takes what became of an expected call: whether it did lead to the queue, and whether it was refused for that.
+func (c *Cap) Judge(led, refused bool) {
+	if !led {
+		c.misses++
+		return
+	}
+	if c.hits, c.led = c.hits+1, c.led+1; refused {
+		c.refused++
+	}
+}
+
+// Adjust ends an interval.
+func (c *Cap) Adjust() {
+	switch {
+	case c.reached && c.refused == 0:
+		c.size += c.size / quickGrowPart
+	case c.reached:
+		c.size += max(1, c.size/growPart)
+	}
+	if c.refused > 0 && c.trusted() {
+		c.size = max(leastCap, c.size-c.size*c.refused/c.led/shrinkPart)
+	}
+	c.reached, c.led, c.refused = false, 0, 0
+	c.hits, c.misses = c.hits*3/4, c.misses*3/4
+}
