@@ -330,7 +330,7 @@ var wideMutants = []mutant{
 	{"keep-a-call-that-is-turned-back", []edit{{
 		"internal/statemachine/host/admit.go",
 		"h.desk().refuse(s.mail.TakeLast(&s.mail.Clients), grid.Busy)",
-		"for message := range s.mail.Clients.All {\n	h.desk().refuse(message, grid.Busy)\n}\nbreak",
+		"h.desk().refuse(s.mail.Clients.At(0), grid.NoRoomToReply)\nbreak",
 	}}},
 	{"call-a-denounced-group", []edit{{
 		"internal/gateway/router/lease.go",
