@@ -21,7 +21,7 @@ const (
 	// A cap needs at least this many hits for each miss, and this many in all.
 	hitsPerMiss, leastHits = 8, 32
 	// In one interval a cap shrinks by at most one in shrinkPart. It grows by one in growPart, or in quickGrowPart if no call was refused later.
-	shrinkPart, growPart, quickGrowPart = 4, 32, 8
+	shrinkPart, growPart, quickGrowPart = 4, 32, 16
 )
 
 // Begin starts a cap for an overload in which so many calls wait.

@@ -72,6 +72,8 @@ type Host struct {
 	MaxTurnedBack Count `default:"1024" draw:"1.."`
 	// NoticeTTL is how long a group goes by what a callee has said, at most.
 	NoticeTTL Duration `default:"1s" draw:"1ms.."`
+	// BacklogMemory is for how long after that it tells gateways which of their calls lead to that callee.
+	BacklogMemory Duration `default:"3s" draw:"1ms.."`
 	// LongestWait is the expected wait from which a call is refused in its caller's handler, though it has no deadline.
 	LongestWait Duration `default:"10s" draw:"1us.."`
 	// UnansweredCalls is the pool of a group's unanswered calls. A caller begins no client's call while those of its

@@ -36,7 +36,7 @@ func (s GroupSet) Has(g GroupID) bool { return s&(1<<(g%64)) != 0 }
 type OnwardWait struct {
 	Wait  time.Duration // to the microsecond, or 0
 	Group GroupID
-	// Crowded has the groups in which they go to a service that has had a backlog within about a second.
+	// Crowded has the groups in which they go to a service that has had a backlog in the last seconds.
 	Crowded GroupSet
 }
 

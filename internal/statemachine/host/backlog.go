@@ -28,7 +28,7 @@ import (
 // A notice is what a group has lately heard of a callee's backlog.
 type notice struct {
 	drainedAt grid.Time // when the calls that were waiting will have run; 0 if they weren't waiting long
-	until     grid.Time // when the notice lapses; that there was one is remembered for NoticeTTL more
+	until     grid.Time // when the notice lapses; that there was one is remembered for BacklogMemory more
 	full      bool      // the callee is near its share of its group's memory
 
 	noRoomUntil grid.Time // as a caller, it has no room for large replies: see overflow.go
@@ -94,7 +94,7 @@ func (n *notice) book(now grid.Time) {
 func (h *Host) dropLapsedNotices() {
 	h.noticed = slices.DeleteFunc(h.noticed, func(id grid.ServiceID) bool {
 		r := &h.rows[id]
-		if n := r.notice; max(n.until.Add(h.limits.NoticeTTL.Get()), n.noRoomUntil) <= h.env.Now {
+		if n := r.notice; max(n.until.Add(h.limits.BacklogMemory.Use()), n.noRoomUntil) <= h.env.Now {
 			r.notice = nil
 		} else if n.until <= h.env.Now {
 			*n = notice{until: n.until, noRoomUntil: n.noRoomUntil}
