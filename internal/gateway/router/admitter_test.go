@@ -102,3 +102,35 @@ func TestACallThatComesEarlyStillWaitsForTheLowerNumberDuringAnOverload(t *testi
 		t.Errorf("it sent %+v", again)
 	}
 }
+
+func TestCallsAreCappedAtTheGatewayOnlyIfNearlyAllOfAMethodsLeadToTheBacklog(t *testing.T) {
+	for name, c := range map[string]struct {
+		missEvery uint64
+		capped    bool
+	}{"all": {1 << 30, true}, "three in four": {4, false}} {
+		s := newScript(t)
+		n := s.pileUp(time.Second, inGroupOne)
+		for end := n + 1000; n < end && len(s.outcomes) == 0; n++ {
+			if s.call("a", n); len(s.outcomes) > 0 {
+				break
+			} else if n%c.missEvery == 0 {
+				s.answerLatest(n, grid.Taken, grid.OnwardWait{})
+			} else {
+				s.answerLatest(n, grid.Taken, grid.OnwardWait{Crowded: 1 << 1})
+			}
+		}
+		if capped := len(s.outcomes) > 0; capped != c.capped {
+			t.Errorf("%s: the outcomes are %v", name, s.outcomes)
+		}
+		s.attempts()
+		s.Call([]Call{{Address: []byte("a"), Method: []byte("other"), Number: n, Timeout: scriptTimeout}}, func(Outcome) {})
+		s.pass(0)
+		s.wantAttempts(fmt.Sprintf("0/0@1[%d]", n))
+	}
+}
+
+func TestTheHeldCallsBehindOneThatItsGroupRefusesEndWithIt(t *testing.T) {
+	s := newBacklog(t)
+	s.answerLatest(4, grid.Overloaded, inGroupOne)
+	s.wantOutcomes("9:overloaded 8:overloaded 7:overloaded 6:overloaded 5:overloaded 4:overloaded")
+}

@@ -32,7 +32,6 @@ func (t *tracker) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused boo
 	case overloaded:
 		o = t.refusal(s, outcome.Overloaded, excess)
 	case onward != nil && !onward.cap.Admits():
-		s.refused.add(t.now)
 		o = t.refusalFor(onward)
 	default:
 		return Outcome{Code: outcome.Gap}, behindHole

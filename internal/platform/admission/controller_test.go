@@ -83,3 +83,21 @@ func TestAnOverloadLastsUntilNothingHasBeenRefusedForAWhile(t *testing.T) {
 		t.Error("it has not ended")
 	}
 }
+
+func TestACapShrinksWithLateRefusalsAndGrowsWithoutThem(t *testing.T) {
+	var c Cap
+	c.Begin(1000)
+	interval := func(refused bool) (admitted int) {
+		for range leastHits {
+			c.Judge(true, refused)
+		}
+		for c.Open = 0; c.Admits(); {
+			c.Open++
+		}
+		c.Adjust()
+		return c.Open
+	}
+	if got := [...]int{interval(true), interval(true), interval(false), interval(false)}; got != [...]int{1000, 774, 599, 636} {
+		t.Errorf("the caps were %v", got)
+	}
+}
