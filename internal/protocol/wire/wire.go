@@ -35,6 +35,14 @@ func Bool(b []byte, v bool) []byte {
 	return append(b, 0)
 }
 
+// Flagged appends a flag and a number as one field, which for the number 0 is a Bool.
+func Flagged(b []byte, flag bool, number uint64) []byte {
+	if flag {
+		return Uint(b, number<<1|1)
+	}
+	return Uint(b, number<<1)
+}
+
 // A Reader takes fields from a buffer. After the first error every field is zero, so a decoder reads
 // all that it expects and checks Err once. Byte fields alias the buffer.
 type Reader struct {
@@ -97,6 +105,12 @@ func (r *Reader) Bytes() []byte {
 
 // Bool reads one byte.
 func (r *Reader) Bool() bool { return r.Uint() != 0 }
+
+// Flagged reads what Flagged wrote.
+func (r *Reader) Flagged() (flag bool, number uint64) {
+	both := r.Uint()
+	return both&1 != 0, both >> 1
+}
 
 // Rest takes all that is left.
 func (r *Reader) Rest() []byte {

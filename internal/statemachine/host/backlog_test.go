@@ -230,7 +230,7 @@ func TestTheLoadNamesAServiceThatHoldsItsClients(t *testing.T) {
 	g := withTwoClientsHeld(t)
 	g.wait(500 * time.Millisecond)
 	waits := g.host.describeLoad(new(control.LoadQuestion)).LongWaits
-	if len(waits) != 1 || waits[0].Address != g.host.rows[a].address || waits[0].Calls != 2 || waits[0].Nanos < int64(500*time.Millisecond) {
+	if len(waits) != 1 || waits[0].Address != g.host.rows[a].Address || waits[0].Calls != 2 || waits[0].Nanos < int64(500*time.Millisecond) {
 		t.Errorf("the long waits are %v", waits)
 	}
 }

@@ -35,7 +35,7 @@ func (h *Host) sampleBlocked(period time.Duration, groupRan bool) {
 	add := func(id grid.ServiceID, cause control.BlockedService_Cause, calls int) {
 		key, b := blockedKey{service: id, cause: cause}, &control.BlockedService{Service: uint32(id), Cause: cause, Calls: int64(calls)}
 		if h.knows(id) {
-			key.epoch, b.Address = h.rows[id].Epoch, h.rows[id].address
+			key.epoch, b.Address = h.rows[id].Epoch, h.rows[id].Address
 		}
 		if earlier := before[key]; earlier != nil {
 			b.Nanos = earlier.Nanos + int64(period)

@@ -186,7 +186,7 @@ func (h *Host) UnloggedOvertime() (all []*control.Overtime) {
 func (h *Host) restingServices() (lines []string) {
 	for s := range h.services {
 		if left := s.restUntil.Sub(h.env.Now); left >= time.Second && !s.deleted && len(lines) < maxBlockedReported {
-			lines = append(lines, fmt.Sprintf("%s has held up the group, and rests for up to %v more", h.rows[s.id].address, left.Round(time.Second)))
+			lines = append(lines, fmt.Sprintf("%s has held up the group, and rests for up to %v more", h.rows[s.id].Address, left.Round(time.Second)))
 		}
 	}
 	return lines

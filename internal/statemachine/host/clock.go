@@ -47,7 +47,7 @@ func (h *Host) describeCalendars(at grid.Time) (worst *control.CalendarLead) {
 			worst = new(control.CalendarLead)
 		}
 		if worst.Services++; lead > worst.Nanos {
-			worst.Address, worst.Nanos = h.rows[s.id].address, lead
+			worst.Address, worst.Nanos = h.rows[s.id].Address, lead
 		}
 	}
 	return worst

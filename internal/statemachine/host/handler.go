@@ -42,7 +42,7 @@ func (w *shard) prepare(s *service, source int, kind sandbox.Kind, method, body 
 
 // from names the service that has sent the message.
 func (t *handler) from(r *row) {
-	t.message.Caller, t.message.Identity = r.address, r.access.tenant.identity
+	t.message.Caller, t.message.Identity = r.Address, r.access.tenant.identity
 }
 
 func (t *handler) isCall() bool { return t.message.Kind == sandbox.KindCall }
@@ -66,7 +66,7 @@ func (w *shard) runCall(t *handler, deadline grid.Time) int64 {
 // run runs a handler and carries out its effects, or rejects its call. Every handler ends here, however it ends.
 func (w *shard) run(t *handler) *executor.Effects {
 	s, m, mirrored := t.service, &t.message, 0
-	m.Self, m.Now, m.Largest = w.host.rows[s.id].address, int64(s.calendar), s.largest
+	m.Self, m.Now, m.Largest = w.host.rows[s.id].Address, int64(s.calendar), s.largest
 	m.Seed, s.drawn[t.source] = cmp.Or(s.drawn[t.source], s.newSeed()), 0
 	m.Uncached = w.limits.CachedBytes.Exceeded(s.data.Bytes + s.data.Keys*store.CachedKeyBytes)
 	mirror := s.mirrored()

@@ -6,7 +6,7 @@
 //
 // The state is in the packages below this one, each of which keeps and encodes one part of a service: mailbox, calls, sessions,
 // tickets and timers. They write through package record, and are charged through package budgets. Package executor runs a handler.
-// None of them knows of routes or of other services.
+// Package routes indexes the registry's table. None of them can send a message, or reach another service.
 //
 // A move's messages don't wait for a turn, so an overloaded group can still give a service away (departure.go) or take one in
 // (arrival.go). All that belongs to a service is in one space of the store (service.go), and moves as one. Messages that have not run
@@ -25,6 +25,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/mailbox"
+	"meridian/internal/statemachine/host/routes"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
@@ -62,12 +63,10 @@ type Host struct {
 	limits *limits.Host
 	moves  *limits.Move
 
-	version uint64
-	rows    []row // by ServiceID
-	ids     map[string]grid.ServiceID
-	owned   map[grid.GroupID]int // how many of the rows each group has, if any
-	own     []grid.ServiceID     // of the rows that have a service here, in order
-	living  int                  // services that run here and have not been deleted
+	routes  routes.Index
+	rows    []row            // by ServiceID
+	own     []grid.ServiceID // of the rows that have a service here, in order
+	living  int              // services that run here and have not been deleted
 	tenants tenants
 	parked  map[grid.ServiceID]parked // by the row that they wait for
 

@@ -84,16 +84,17 @@ func (h *Host) Sample(period time.Duration, busy float64) {
 func (h *Host) Answer(q *control.Question) *control.Report {
 	switch q := q.Kind.(type) {
 	case *control.Question_Resolve:
-		rows := &control.Rows{Version: h.version}
+		rows := &control.Rows{Version: h.routes.Version}
 		ids := slices.Clone(q.Resolve.Services)
 		for _, address := range q.Resolve.Addresses {
-			ids = append(ids, uint32(h.ids[address]))
+			id, _ := h.routes.Find([]byte(address))
+			ids = append(ids, uint32(id))
 		}
 		for _, id := range ids {
 			if h.knows(grid.ServiceID(id)) {
 				r := &h.rows[id]
 				rows.Rows = append(rows.Rows, &control.Row{
-					Service: id, Address: r.address, Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.deleted, Access: r.access.Access,
+					Service: id, Address: r.Address, Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.Deleted, Access: r.access.Access,
 				})
 			}
 		}
@@ -108,7 +109,7 @@ func (h *Host) Answer(q *control.Question) *control.Report {
 
 func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	load := &control.Load{
-		Version: h.version, Busy: h.meters.busy, Stuck: h.stuck(), Blocked: h.blocked.longest(),
+		Version: h.routes.Version, Busy: h.meters.busy, Stuck: h.stuck(), Blocked: h.blocked.longest(),
 		Leaving: uint32(len(h.departures)), Arriving: uint32(len(h.arrivals)), OldCopies: uint32(len(h.oldCopies)),
 		Calls: h.meters.calls, Forwarded: h.meters.forwarded, CalendarLead: h.describeCalendars(grid.Time(q.SteadyTime)),
 		Refusals: h.meters.refusals, Refused: h.meters.refused,
@@ -137,7 +138,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		wait := s.expectedWait()
 		load.LongestWaitNanos = max(load.LongestWaitNanos, int64(wait))
 		if wait > h.limits.LongWait.Get() && !s.overCPU() {
-			load.LongWaits = append(load.LongWaits, &control.LongWait{Address: h.rows[s.id].address, Calls: s.waiting(), Nanos: int64(wait)})
+			load.LongWaits = append(load.LongWaits, &control.LongWait{Address: h.rows[s.id].Address, Calls: s.waiting(), Nanos: int64(wait)})
 		}
 		if !s.deleted {
 			load.Services++
@@ -164,7 +165,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	for _, s := range listed {
 		load.Top = append(load.Top, &control.ServiceLoad{
 			Fuel: s.meter.pastFuel + s.meter.fuel, Calls: s.meter.pastCalls + s.meter.calls,
-			Service: uint32(s.id), Address: h.rows[s.id].address, Busy: s.meter.demand, Module: moduleID(s.module),
+			Service: uint32(s.id), Address: h.rows[s.id].Address, Busy: s.meter.demand, Module: moduleID(s.module),
 			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.data.Bytes, Waiting: s.waiting(),
 			WaitingBytes: int64(s.mail.Bytes()), RecordBytes: int64(s.account.Total()), WaitNanos: int64(s.expectedWait()),
 		})
@@ -198,7 +199,7 @@ func (h *Host) stuck() (reasons []string) {
 
 // SpaceOf returns the space of a service that runs here, for an export.
 func (h *Host) SpaceOf(id grid.ServiceID) (store.SpaceID, bool) {
-	if !h.knows(id) || h.rows[id].service == nil || h.rows[id].deleted {
+	if !h.knows(id) || h.rows[id].service == nil || h.rows[id].Deleted {
 		return 0, false
 	}
 	return h.rows[id].service.space, true

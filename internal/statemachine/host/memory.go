@@ -118,7 +118,7 @@ func (h *Host) fit(message []byte, held int, pool admission.Pool) []byte {
 const shed grid.Time = -2
 
 func (h *Host) reasonShed(s *service) []byte {
-	return []byte(h.rows[s.id].address + " has more calls waiting than its group's disks have room for: try again later")
+	return []byte(h.rows[s.id].Address + " has more calls waiting than its group's disks have room for: try again later")
 }
 
 // mayHold reports whether a client's call may wait for one with a lower number. Such calls get half of the service's

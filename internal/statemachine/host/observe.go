@@ -111,7 +111,7 @@ func (h *Host) Observe(to Observer) (address string, ran time.Duration) {
 			to.Held(held.service, held.time)
 		}
 		if o.heaviestFuel > fuel {
-			address, fuel = h.rows[o.heaviest].address, o.heaviestFuel
+			address, fuel = h.rows[o.heaviest].Address, o.heaviestFuel
 		}
 		*o = observations{calls: o.calls[:0], held: o.held[:0]}
 	}

@@ -101,12 +101,12 @@ func (h *Host) reportQuotas() grid.Time {
 	h.tenants.reporting = slices.DeleteFunc(h.tenants.reporting, func(t *tenant) bool {
 		q, interval := &t.quota, h.limits.QuotaReport.Use()
 		switch {
-		case !q.worthReporting(len(h.owned), interval):
+		case !q.worthReporting(h.routes.Owners(), interval):
 			return true
 		case now < q.reportAt:
 		case h.desk().stalled(grid.Registry): // it would charge the CPU of its whole outage at once
 			q.unreportedFuel, q.reportAt = 0, now.Add(interval)
-			if !q.worthReporting(len(h.owned), interval) {
+			if !q.worthReporting(h.routes.Owners(), interval) {
 				return true
 			}
 		default:

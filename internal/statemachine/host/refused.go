@@ -49,7 +49,7 @@ func (h *Host) sampleRefused(period time.Duration) {
 		r := &control.Refused{Owner: uint32(row.Owner), Cause: key.cause, PerSecond: float64(counts[key]) / period.Seconds()}
 		alike := func(o *control.Refused) bool { return o.Owner == r.Owner && o.Cause == r.Cause }
 		if len(named) < maxRefusedNamed {
-			r.Address, named = row.address, append(named, r)
+			r.Address, named = row.Address, append(named, r)
 		} else if i := slices.IndexFunc(rest, alike); i >= 0 {
 			rest[i].PerSecond += r.PerSecond
 		} else {

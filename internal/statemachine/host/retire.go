@@ -64,7 +64,7 @@ func (h *Host) onRetire(m *control.Retire) {
 	h.env.Note("dead group retired")
 	for _, lost := range m.LostServices {
 		if id := grid.ServiceID(lost); h.knows(id) {
-			h.rows[id].lost = true
+			h.rows[id].Lost = true
 			h.saveRow(id, &h.rows[id])
 		}
 	}

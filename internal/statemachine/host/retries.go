@@ -92,7 +92,7 @@ func (h *Host) describeFailures() (lines []string) {
 		} else if failing++; failing <= maxBlockedReported {
 			kind, handler, f := s.firstFailure()
 			lines = append(lines, fmt.Sprintf("%s has handlers that fail, and keeps %d outcomes and %d timers to try again: the %s handler %q has failed %d times: %q",
-				h.rows[s.id].address, s.retries.Len(), s.timers.Failed(), kind, handler, f.Tries, f.Reason))
+				h.rows[s.id].Address, s.retries.Len(), s.timers.Failed(), kind, handler, f.Tries, f.Reason))
 		}
 	}
 	if failing > len(lines) {

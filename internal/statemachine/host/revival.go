@@ -47,23 +47,23 @@ const (
 )
 
 // firstNumber returns where the counters of the service's present incarnation began.
-func (r *row) firstNumber() uint64 { return uint64(r.revivals) << incarnationBits }
+func (r *row) firstNumber() uint64 { return uint64(r.Revivals) << incarnationBits }
 
 // lostBelow returns the number below which the service's calls were made by an incarnation that will never ask about them again.
 func (r *row) lostBelow() uint64 {
-	if r.lost {
+	if r.Lost {
 		return math.MaxUint64
 	}
 	return r.firstNumber()
 }
 
-func (s *service) revived() bool { return s.shard.host.rows[s.id].revivals > 0 }
+func (s *service) revived() bool { return s.shard.host.rows[s.id].Revivals > 0 }
 
 func (h *Host) revive(id grid.ServiceID, change *control.Row) {
 	r := &h.rows[id]
 	s, first := h.newService(id, h.placeByModule(recreatedSpace(id, r.Epoch), change.Module)), r.firstNumber()
 	s.head = head{sweepAt: grid.Never, importing: true, lastCall: first, lastTicket: first, handled: first}
-	s.clock = max(h.env.Now, h.env.Wall()).Add(time.Duration(r.revivals) * incarnationGap)
+	s.clock = max(h.env.Now, h.env.Wall()).Add(time.Duration(r.Revivals) * incarnationGap)
 	s.Forgotten = sessions.StampsUpTo(h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get()))
 	s.resumeClock()
 	h.env.Note("service revived")

@@ -58,7 +58,7 @@ func (t *handler) storedBytes() int64 {
 
 func (t *handler) Call(address []byte, c *executor.Call) error {
 	s, w, e := t.service, t.service.shard, t.staged()
-	to, known := w.host.ids[string(address)]
+	to, known := w.host.routes.Find(address)
 	switch c.Callee, c.Deadline = to, s.wallDeadline(int64(c.Deadline)); {
 	case !known || !w.host.rows[to].access.admitsService(s.tenant):
 		return t.denyAddress()
@@ -124,7 +124,7 @@ func (w *shard) streamFull(to grid.GroupID, sent, unanswered int) bool {
 // If that one is down, it gets what they all hold at once when it is back, and should have memory for that. So they divide
 // a little less than its pool lends. Each of its acknowledgements is credit: it lifts this bound for CreditTTL.
 func (w *shard) hasItsPart(to grid.GroupID, sent int) bool {
-	part, held := w.limits.WaitingBytes.Get()/8*5/max(1, len(w.host.owned)-1), w.env.Streams.Backlog(to)
+	part, held := w.limits.WaitingBytes.Get()/8*5/max(1, w.host.routes.Owners()-1), w.env.Streams.Backlog(to)
 	if to == w.env.Group || held+sent <= part || w.limits.CreditTTL.Undercut(w.env.Streams.SinceAck(to)) {
 		return false
 	}

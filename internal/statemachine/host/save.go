@@ -41,7 +41,7 @@ func (h *Host) Tidy() (done bool) {
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() (parts [][]byte) {
 	b := append(make([]byte, 0, mailbox.PartBytes), savedFormat)
-	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.overdrawn))
+	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.routes.Version), h.pumpedAt), h.overdrawn))
 	h.saveTenants()
 	for s := range h.services {
 		s.save()
@@ -102,7 +102,7 @@ func (h *Host) Totals() (totals []store.Total) {
 func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
 		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, disk: unlimitedCredit, recheckAt: grid.Never, tasksChanged: true,
-		ids: map[string]grid.ServiceID{}, owned: map[grid.GroupID]int{}, parked: map[grid.ServiceID]parked{}, overflows: map[grid.ServiceID]overflow{},
+		parked: map[grid.ServiceID]parked{}, overflows: map[grid.ServiceID]overflow{},
 		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
 		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, modules: map[moduleHash]*loadedModule{}, evicted: map[moduleHash]bool{}},
 	}
@@ -120,7 +120,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	if r.Uint() != savedFormat {
 		return nil, machine.ErrFormat
 	}
-	h.version, h.pumpedAt, h.overdrawn, h.disk = r.Uint(), grid.Time(r.Uint()), int64(r.Uint()), readDiskCredit(&r)
+	h.routes.Version, h.pumpedAt, h.overdrawn, h.disk = r.Uint(), grid.Time(r.Uint()), int64(r.Uint()), readDiskCredit(&r)
 	h.loadRows()
 	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
 		s := h.newService(id, store.SpaceID(r.Uint()))

@@ -114,7 +114,7 @@ func (d *head) appendValue(b []byte) []byte {
 	if d.loaded {
 		loaded = 1
 	}
-	b = wire.Bool(appendFlagged(wire.Uint(wire.Uint(appendSum(b, d.data), d.SavedBytes), d.largest), d.importing, loaded), d.deleted)
+	b = wire.Bool(wire.Flagged(wire.Uint(wire.Uint(appendSum(b, d.data), d.SavedBytes), d.largest), d.importing, loaded), d.deleted)
 	return d.Expired.Append(b)
 }
 
@@ -126,7 +126,7 @@ func readHead(r *wire.Reader) (d head) {
 	d.standIn, d.stripped, d.Watermarks, d.Overdue, d.retainedBytes = r.Bool(), r.Bool(), sessions.ReadHistory(r), sessions.ReadHistory(r), int64(r.Uint())
 	d.drawn = readSeeds(r)
 	d.data, d.SavedBytes, d.largest = readSum(r), int64(r.Uint()), int(r.Uint())
-	importing, loaded := readFlagged(r)
+	importing, loaded := r.Flagged()
 	d.importing, d.loaded, d.deleted = importing, loaded != 0, r.Bool()
 	d.Expired = sessions.ReadExpiredCalls(r)
 	return d

@@ -6,12 +6,12 @@ import apiv1 "meridian/api/v1"
 func (h *Host) ServiceSpaces() (spaces []*apiv1.ServiceSpace) {
 	for s := range h.services {
 		if !s.deleted {
-			spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(s.id), Address: h.rows[s.id].address, Epoch: uint32(h.rows[s.id].Epoch), Space: uint64(s.space)})
+			spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(s.id), Address: h.rows[s.id].Address, Epoch: uint32(h.rows[s.id].Epoch), Space: uint64(s.space)})
 		}
 	}
 	for _, move := range inOrder(h.arrivals) {
 		if id := h.arrivals[move].service.id; h.knows(id) {
-			spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(id), Address: h.rows[id].address, Move: uint64(move)})
+			spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(id), Address: h.rows[id].Address, Move: uint64(move)})
 		}
 	}
 	for _, move := range inOrder(h.oldCopies) {

@@ -105,7 +105,7 @@ func TestAThousandServicesBuyOneShare(t *testing.T) {
 					g.wait(time.Millisecond)
 				}
 				for s := range g.host.services {
-					had[grid.Prefix(g.host.rows[s.id].address)] += timeOf(s.meter.fuel)
+					had[grid.Prefix(g.host.rows[s.id].Address)] += timeOf(s.meter.fuel)
 				}
 				g.restart()
 			}

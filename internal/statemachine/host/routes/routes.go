@@ -1,0 +1,62 @@
+// Package routes keeps a group's copy of the registry's table: which service has each address, and which group owns it.
+package routes
+
+import (
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+)
+
+// A Row is what the registry has said of one service.
+type Row struct {
+	grid.Route // Epoch is 0 until it has said anything
+	Deleted    bool
+	Lost       bool   // it was deleted on a group that was then retired as dead, perhaps with some of its calls
+	Revivals   uint32 // how often it has been brought back from a backup
+	Address    string
+}
+
+// Append encodes the row.
+func (r *Row) Append(b []byte) []byte {
+	b = wire.Bool(wire.Uint(wire.Uint(b, r.Owner), r.Epoch), r.Deleted)
+	return append(wire.Flagged(b, r.Lost, uint64(r.Revivals)), r.Address...)
+}
+
+// ReadRow reads what Append wrote.
+func ReadRow(b []byte) Row {
+	r := wire.Read(b)
+	route, deleted := grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, r.Bool()
+	lost, revivals := r.Flagged()
+	return Row{route, deleted, lost, uint32(revivals), string(r.Rest())}
+}
+
+// An Index finds services by address, and counts them by owner. The rows themselves lie beside what else the host knows of each
+// service, so that routing a message waits for one line of memory.
+type Index struct {
+	Version uint64 // of the registry's table
+	ids     map[string]grid.ServiceID
+	owned   map[grid.GroupID]int
+}
+
+// Change gives a service's row a new value. An address never changes.
+func (x *Index) Change(id grid.ServiceID, r *Row, to Row) {
+	if x.ids == nil {
+		x.ids, x.owned = map[string]grid.ServiceID{}, map[grid.GroupID]int{}
+	}
+	if r.Epoch == 0 {
+		r.Address, x.ids[to.Address] = to.Address, id
+	} else if x.owned[r.Owner]--; x.owned[r.Owner] == 0 {
+		delete(x.owned, r.Owner)
+	}
+	x.owned[to.Owner]++
+	to.Address = r.Address
+	*r = to
+}
+
+// Find returns the service with an address.
+func (x *Index) Find(address []byte) (id grid.ServiceID, known bool) {
+	id, known = x.ids[string(address)]
+	return id, known
+}
+
+// Owners counts the groups that have a service.
+func (x *Index) Owners() int { return len(x.owned) }
