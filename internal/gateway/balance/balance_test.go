@@ -212,6 +212,8 @@ func TestAWarmGroupsLargeServicesAreStagedAndJustEnoughAreFinished(t *testing.T)
 	expect(t, surge.Rebalance(Limits{Hot: DefaultHot, Moves: 9}), "c>2", "")
 	surge[2].Busy = 0.3
 	expect(t, surge.Rebalance(unlimited), "c>1", "")
+	surge[0].Busy, surge[2].Busy = 1.05, 0.2 // now there is no time for a copy
+	expect(t, surge.Rebalance(unlimited), "c>2", "")
 
 	g[0].Busy = 0.1
 	if _, needless := g.Prepare(unlimited, 8<<30); len(needless) != 3 {

@@ -29,6 +29,8 @@ const (
 	saturated      = 0.95
 	emergencySlack = 0.05
 	emergencyFill  = 0.9
+	// stagedFill is how far it may fill a group that has a service's copy ready. Its callers would suffer through any other copy.
+	stagedFill = 0.85
 )
 
 const (
@@ -115,13 +117,19 @@ func (r *rebalancing) cool(from *Group, target, ceiling float64) {
 	// When room runs out, what is left of it isn't worth a crowd of moves of next to nothing.
 	crumb := 0.0
 	for _, s := range services {
-		switch to := r.destination(from.ID, s, ceiling); {
+		to, most := r.destination(from.ID, s, ceiling), ceiling
+		if from.Busy >= saturated && s.Staged != nil && s.Staged.Ready {
+			if ready := r.destination(from.ID, s, stagedFill); ready != nil && ready.ID == s.Staged.To {
+				to, most = ready, max(ceiling, stagedFill)
+			}
+		}
+		switch {
 		case from.Busy <= target:
 			why = "the grid as a whole is that busy: add a group"
 		case s.Busy < crumb:
 		case r.left.Moves <= 0 || to != nil && s.bytesTo(to.ID) > r.left.Bytes:
 			why = "more moves would be beyond the limits"
-		case to == nil || to.Busy+s.Busy > ceiling:
+		case to == nil || to.Busy+s.Busy > most:
 			why = "no other group has room for more of its load"
 			if to != nil && crumb == 0 && s.Busy <= ceiling/4 {
 				crumb = s.Busy / 10
