@@ -29,34 +29,38 @@ const (
 	demoEnd   = 26
 )
 
-// demoRelief is how many times shorter than their peak the waits must end, to count as having fallen.
-const demoRelief = 10
+// demoRelief is how many times shorter than their peak the waits must end, to count as having fallen. Refusals keep that peak under a second.
+const demoRelief = 4
 
-// demoWorkload offers group 0 a little more work than the one core that a replica has. Even so, a
-// machine of two cores may not carry it after the moves either. The work is calibrated to the machine.
+// demoWorkload offers group 0 a little more work than the one core that a replica has. The calls are few and
+// long, so that two cores can carry them after the moves, with all else. The work is calibrated to the machine.
 const demoWorkload = `
 seed = 1
 duration = "%[1]ds"
-grid = {groups = 3, replicas = %[2]d, cores = 1}
+grid = {groups = %[5]d, replicas = %[2]d, cores = 1}
 services = [
 	{name = "shop", count = 150, state = "4KiB..64KiB", value = "128B"},
-	{name = "tickets", count = 24, state = "64KiB..1MiB", value = "256B", on = [0]},
+	{name = "tickets", count = 8, state = "64KiB..1MiB", value = "256B", on = [0]},
 ]
 traffic = [
 	{from = "shop", to = "shop", rate = 400, skew = 0.5, payload = "32B..256B", writes = 1},
-	{from = "shop", to = "tickets", rate = 1500, skew = 0.1, payload = "64B", writes = 1, work = "350us", burst = 16, at = "%[3]ds"},
-	{from = "client", to = "tickets", rate = 1500, skew = 0.1, payload = "64B", writes = 1, work = "350us", at = "%[3]ds"},
+	{from = "shop", to = "tickets", rate = 450, skew = 0.1, payload = "64B", writes = 1, work = "1200us", burst = 4, at = "%[3]ds"},
+	{from = "client", to = "tickets", rate = 450, skew = 0.1, payload = "64B", writes = 1, work = "1200us", at = "%[3]ds"},
 ]
-moves = [{at = "%[4]ds", class = "tickets", count = 15, from = 0, to = "spread"}]
+moves = [{at = "%[4]ds", class = "tickets", count = %[6]d, from = 0, to = "spread"}]
 `
 
-func demoPlan(replicas, hot int) (*workload.Plan, error) {
-	w, err := workload.Parse(fmt.Appendf(nil, demoWorkload, demoEnd, replicas, hot, demoOrder))
+// plan has the surge begin in a given second.
+func (d *demo) plan(hot int) (*workload.Plan, error) {
+	w, err := workload.Parse(fmt.Appendf(nil, demoWorkload, demoEnd, d.replicas, hot, demoOrder, d.groups, d.moves()))
 	if err != nil {
 		return nil, err
 	}
 	return workload.NewPlan(w), nil
 }
+
+// moves is how many of the eight busy services leave the groups about equally busy.
+func (d *demo) moves() int { return 8 * (d.groups - 1) / d.groups }
 
 func demoCommand() *cobra.Command {
 	var d demo
@@ -79,6 +83,7 @@ It exits with 0 if every move was done and no promise was broken.`,
 
 type demo struct {
 	stay     bool
+	groups   int
 	replicas int
 	out      io.Writer
 	client   *client.Client
@@ -89,6 +94,7 @@ type demo struct {
 func (d *demo) run(cmd *cobra.Command) error {
 	ctx := cmd.Context()
 	d.out, d.replicas = cmd.OutOrStdout(), 3
+	d.groups = min(max(runtime.GOMAXPROCS(0), 2), 3) // each needs a core
 	if wantsJSON(cmd) {
 		d.out = cmd.ErrOrStderr()
 	}
@@ -97,7 +103,7 @@ func (d *demo) run(cmd *cobra.Command) error {
 		d.replicas = 1
 		d.say("With only %s here, each group gets one replica. A real group has seven, on machines of their own.", counted(cpus, "core"))
 	}
-	plan, err := demoPlan(d.replicas, demoHot)
+	plan, err := d.plan(demoHot)
 	if err != nil {
 		return err
 	}
@@ -141,14 +147,18 @@ func (d *demo) tick(ctx context.Context, g *localgrid.Grid, t bench.Tick) {
 	second := int(t.At.Round(time.Second) / time.Second)
 	if d.telling.Store(second < demoEnd-1); second == 1 {
 		d.say("\nAll is calm. The bars show how busy each group is.\n")
-		d.say("       %-17s%-17s%-17s%9s", "group 0", "group 1", "group 2", "p99 wait")
+		var names strings.Builder
+		for group := range d.groups {
+			fmt.Fprintf(&names, "group %-11d", group)
+		}
+		d.say("       %s%9s", &names, "p99 wait")
 	}
 	d.say("%4ds  %s%9s", second, d.bars(ctx, g), durationText(t.P99))
 	switch {
 	case second == demoHot:
 		d.say("\nTickets go on sale. Group 0 is now offered more work than it can do.\n")
 	case second == demoOrder:
-		d.say("\nThe operator moves its 15 busiest services to the other groups, while they run.\n")
+		d.say("\nThe operator moves its %d busiest services away, while they run.\n", d.moves())
 	case !d.moved && t.Moves > 0 && t.MovesEnded == t.Moves:
 		d.moved = true
 		d.say("\nThe moves have ended. Each service has its address, its state and its unanswered calls.\n")
@@ -157,7 +167,7 @@ func (d *demo) tick(ctx context.Context, g *localgrid.Grid, t bench.Tick) {
 
 // bars draws each group's load as the grid itself reports it.
 func (d *demo) bars(ctx context.Context, g *localgrid.Grid) string {
-	cells := slices.Repeat([]string{fmt.Sprintf("%-17s", "?")}, 3)
+	cells := slices.Repeat([]string{fmt.Sprintf("%-17s", "?")}, d.groups)
 	if d.client == nil {
 		d.client, _ = client.New(client.Config{Gateways: g.Gateways(), Token: g.Token()}) // the traffic runs on the same
 	}
@@ -178,10 +188,13 @@ func (d *demo) conclude(r *bench.Report) {
 	calm, hot, end := slices.Max(p99[:demoHot]).D(), slices.Max(p99[demoHot:]).D(), slices.Max(p99[demoEnd-last:]).D()
 	d.say("\nWaits, at p99:  %s when calm, %s when overloaded, %s in the last %d s", durationText(calm), durationText(hot), durationText(end), last)
 	d.say("Moves:          %d of %d done in %s, with %s of state", r.Moves.Done, r.Moves.Ordered, durationText(r.Moves.SlowestOrder.D()), sizeText(r.Moves.Bytes))
+	if r.Cooled != nil {
+		d.say("Cooled:         %s after the order: no call refused, and a p99 under 100ms", durationText(r.Cooled.D()))
+	}
 	d.say("Calls:          %s answered of %s, and %s rejected", countText(float64(r.Calls.Answered)), countText(float64(r.Calls.Offered)), countText(float64(r.Calls.Rejected)))
 	var misses []string
 	if end > hot/demoRelief {
-		misses = append(misses, "The waits did not fall to a tenth of their peak. The groups share this machine's cores, and moves add none.")
+		misses = append(misses, "The waits did not fall to a quarter of their peak. The groups share this machine's cores, and moves add none.")
 	}
 	if r.Moves.Done < r.Moves.Ordered {
 		misses = append(misses, "Some moves were not done.")
@@ -235,7 +248,7 @@ func (d *demo) explainRejects(r *bench.Report) bool {
 var refusedAsOverloaded = (&client.Error{Kind: client.ErrRefused, Code: outcome.Overloaded.String()}).Error()
 
 func (d *demo) linger(ctx context.Context, g *localgrid.Grid, r *bench.Report) error {
-	plan, err := demoPlan(d.replicas, 0)
+	plan, err := d.plan(0)
 	if err != nil {
 		return err
 	}
