@@ -39,6 +39,29 @@ The tables' bounds alone would not do, since a checkpoint's table spans every se
 
 Ranges keep the last backup's bounds, so no rolling hash is needed to find them again.
 
+## Speed
+
+One group of 7 with 1.0 GiB that doesn't compress, at 30,000 calls/s, all on a quiet machine of 32 cores. The times include the cut. The p99 is the mean of each second's, in ms.
+
+| the place | first backup | p99 before | p99 during | worst second | second backup, 9 s later |
+|---|---|---|---|---|---|
+| the replicas' disk | 5.4 s | 8.2 | 10.4 | 13.9 | 1.6 s, 60 MiB |
+| | 5.3 s | 8.3 | 9.3 | 10.4 | 1.7 s, 56 MiB |
+| | 5.4 s | 7.7 | 10.6 | 14.3 | 1.6 s, 58 MiB |
+| memory | 7.6 s | 7.7 | 15.2 | 24.1 | 1.6 s, 57 MiB |
+| | 5.1 s | 8.4 | 9.9 | 10.5 | 1.8 s, 56 MiB |
+| | 4.8 s | 7.4 | 9.1 | 10.2 | 1.6 s, 58 MiB |
+
+The slow run was the machine's first, and is not explained. The worst second is usually that of the cut, in which the two followers each write two checkpoints.
+
+These were measured once each, on four cores of a busy machine, and only show a direction:
+
+- Not compressing what doesn't shrink, with one sync of the folder in place of one for each chunk, took the command from 7.1 to 4.4 s of CPU for a GiB.
+- The follower spent about 2.5 s of CPU on a GiB when it read through Pebble's iterator, so it now reads large services past the block cache, as a move does. That gain was not measured by itself,
+  nor were those of decoding pages off the router's lane, and of the command's lower priority.
+
+A page is still copied three times in the gateway. Reading it straight from the replica would spare those, but the operator's machine would need a way to every node.
+
 ## Lost calls
 
 A call that ran after the backup must not run again when its client resends it. Adding its stamp to each service's `forgotten` would change services that are frozen, whose seals then

@@ -75,7 +75,7 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string) (
 		return nil, err
 	} else if parent.ID != "" && parent.Grid != begun.Status.Grid {
 		return nil, fmt.Errorf("%v holds the backups of another grid: choose another place", p)
-	} else if o.Full {
+	} else if o.Full || parent.Formats != begun.Formats { // its digests may be of another kind
 		parent = new(Manifest)
 	}
 	m := &Manifest{
