@@ -58,6 +58,7 @@ func (s *Server) turnedAway(ctx context.Context, loads []*control.Load) map[uint
 			byOwner[r.Owner] = append(byOwner[r.Owner], r)
 		}
 	}
+	countCapped(byOwner, s.cfg.Router.Overloaded(), loads)
 	return byOwner
 }
 

@@ -26,7 +26,7 @@ type admitter struct {
 
 	excusedFrom, excusedUntil time.Duration
 
-	overloaded atomic.Pointer[[]grid.GroupID] // for other goroutines
+	overloaded atomic.Pointer[map[grid.GroupID]float64] // for other goroutines
 }
 
 // A tenant is the calls to one tenant's services. Those that have none count as one tenant.
@@ -168,7 +168,7 @@ func (a *admitter) sample(now time.Duration, silent func(grid.GroupID) bool) (be
 	for _, q := range a.watched {
 		q.tenant.avoid = 0
 	}
-	var overloaded []grid.GroupID
+	overloaded := map[grid.GroupID]float64{}
 	a.watched = slices.DeleteFunc(a.watched, func(q *groupQueue) bool {
 		s, was := q.sample, q.overloaded()
 		s.Open, s.Excused = q.tenant.open, now < a.excusedUntil || silent(q.group)
@@ -185,12 +185,11 @@ func (a *admitter) sample(now time.Duration, silent func(grid.GroupID) bool) (be
 		}
 		refuses := q.overloaded() || q.refusedAt != 0 && now-q.refusedAt < a.limits.OverloadLinger.Get()
 		if refuses {
-			overloaded = append(overloaded, q.group)
+			overloaded[q.group] = max(overloaded[q.group], q.cap.Excess())
 		}
 		q.watched = refuses || q.controller.State() != admission.Calm
 		return !q.watched
 	})
-	slices.Sort(overloaded)
-	a.overloaded.Store(new(slices.Compact(overloaded)))
+	a.overloaded.Store(&overloaded)
 	return began
 }

@@ -40,7 +40,7 @@ var inGroupOne = grid.OnwardWait{Wait: long, Group: 1}
 func TestTheGroupInWhichCallsWaitIsTheOneThatIsOverloaded(t *testing.T) {
 	s := newScript(t, func(c *Config) { c.Gateways = 2 })
 	n := s.pileUp(time.Second, inGroupOne)
-	if avoid := s.avoided("a", n); avoid != 1<<1 || fmt.Sprint(s.Overloaded()) != "[1]" || len(s.take(grid.FrameOverload)) != 1 {
+	if avoid := s.avoided("a", n); avoid != 1<<1 || fmt.Sprint(s.Overloaded()) != "map[1:0]" || len(s.take(grid.FrameOverload)) != 1 {
 		t.Fatalf("it avoids %b, and finds %v overloaded", avoid, s.Overloaded())
 	}
 	s.call("a", n+1, n+2)
@@ -119,8 +119,14 @@ func TestCallsAreCappedAtTheGatewayOnlyIfNearlyAllOfAMethodsLeadToTheBacklog(t *
 				s.answerLatest(n, grid.Taken, grid.OnwardWait{Crowded: 1 << 1})
 			}
 		}
+		if s.call("a", n, n, n); !c.capped {
+			n++
+		}
 		if capped := len(s.outcomes) > 0; capped != c.capped {
 			t.Errorf("%s: the outcomes are %v", name, s.outcomes)
+		}
+		if s.passLed(defaults.Router.SampleEvery.Get()); s.Overloaded()[1] > 0 != c.capped {
+			t.Errorf("%s: the excess is %v", name, s.Overloaded())
 		}
 		s.attempts()
 		s.Call([]Call{{Address: []byte("a"), Method: []byte("other"), Number: n, Timeout: scriptTimeout}}, func(Outcome) {})

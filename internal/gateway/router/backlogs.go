@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -105,10 +106,11 @@ func (r *Router) Backlogs(done func([]Backlog)) {
 	})
 }
 
-// Overloaded returns the groups for whose backlogs calls are being refused, in order. It doesn't wait for the lane.
-func (r *Router) Overloaded() []grid.GroupID {
+// Overloaded returns the groups for whose backlogs calls are being refused. Each comes with how many calls that lead there this gateway has
+// lately kept out, for each that it has sent: no group counts those. It doesn't wait for the lane.
+func (r *Router) Overloaded() map[grid.GroupID]float64 {
 	if groups := r.admitter.overloaded.Load(); groups != nil {
-		return slices.Clone(*groups)
+		return maps.Clone(*groups)
 	}
 	return nil
 }

@@ -13,7 +13,9 @@ type Cap struct {
 	reached      bool
 	led, refused int
 
-	hits, misses int // of expectations; they fade
+	// These fade.
+	hits, misses int // of expectations
+	keptOut      int
 }
 
 const (
@@ -32,11 +34,14 @@ func (c *Cap) Admits() bool {
 	if c.Open < c.size || !c.trusted() {
 		return true
 	}
-	c.reached = true
+	c.reached, c.keptOut = true, c.keptOut+1
 	return false
 }
 
 func (c *Cap) trusted() bool { return c.hits >= max(leastHits, hitsPerMiss*c.misses) }
+
+// Excess returns how many calls it has lately kept out, for each that it has let in.
+func (c *Cap) Excess() float64 { return float64(c.keptOut) / float64(max(1, c.hits+c.misses)) }
 
 // Judge takes what became of an expected call: whether it did lead to the queue, and whether it was refused for that.
 func (c *Cap) Judge(led, refused bool) {
@@ -61,5 +66,5 @@ func (c *Cap) Adjust() {
 		c.size = max(leastCap, c.size-c.size*c.refused/c.led/shrinkPart)
 	}
 	c.reached, c.led, c.refused = false, 0, 0
-	c.hits, c.misses = c.hits*3/4, c.misses*3/4
+	c.hits, c.misses, c.keptOut = c.hits*3/4, c.misses*3/4, c.keptOut*3/4
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ func TestCallsThatLeadToAnOverloadedGroupAreRefusedAndOthersAreNot(t *testing.T)
 		}
 		overloaded := func() (groups []grid.GroupID) {
 			for _, g := range s.gateways {
-				groups = append(groups, g.router.Overloaded()...)
+				groups = slices.AppendSeq(groups, maps.Keys(g.router.Overloaded()))
 			}
 			return slices.Compact(groups)
 		}
