@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/mailbox"
+	"meridian/internal/statemachine/host/sessions"
 )
 
 // A gateway decides which groups are overloaded (router/admitter.go), but only a call's handler knows where the call leads.
@@ -98,13 +99,15 @@ func (w *shard) deferred(s *service, c *grid.ClientCall) {
 	w.tell(c.Gateway, &a)
 }
 
-// nextClientAvoids returns the groups that the first call in the clients' mailbox is to avoid.
-func (s *service) nextClientAvoids() grid.GroupSet {
+// nextClient returns the groups that the first attempt in the clients' mailbox is to avoid, and whether it may begin a call.
+// A resend doesn't, and neither does one that has come early.
+func (s *service) nextClient() (avoid grid.GroupSet, begins bool) {
 	var c grid.ClientCall
 	if s.mail.Clients.Len() == 0 || c.Decode(s.mail.Clients.At(0)) != nil {
-		return 0
+		return 0, false
 	}
-	return c.Avoid
+	known, _ := s.sessions.Get(sessions.ID(c.Session))
+	return c.Avoid, c.Number == known.Ran+1
 }
 
 // returnExcess turns back the newest of the clients' calls, if they would wait very long. A gateway sends all that it has until

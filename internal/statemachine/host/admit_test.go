@@ -69,3 +69,14 @@ func TestTheClientsCallsThatWouldWaitVeryLongAreTurnedBack(t *testing.T) {
 		t.Errorf("the answers, by status, are %v", count)
 	}
 }
+
+func TestAResendIsNotHeld(t *testing.T) {
+	g := newBench(t)
+	stamp := g.now
+	for n := range uint64(10) {
+		g.client(n+1, stamp, "ask")
+	}
+	g.hearOfBacklog(5 * time.Second)
+	g.expect(g.client(10, stamp, "ask"), "10 replied 9")
+	g.expect(g.client(11, stamp, "set"), "")
+}

@@ -144,7 +144,11 @@ func (s *service) holdsClients() bool {
 // backloggedCalls counts the service's unanswered calls that wait long in a mailbox, or whose outcomes will. It leaves out
 // the groups that the next client's call is to avoid: that call is refused if it adds to their backlogs, so it needn't be held.
 func (s *service) backloggedCalls() (n int) {
-	h, avoid := s.shard.host, s.nextClientAvoids()
+	h := s.shard.host
+	avoid, begins := s.nextClient()
+	if !begins {
+		return 0 // if resends were held too, they could take every turn that LongestHold gives
+	}
 	if s.longWait() > 0 && !avoid.Has(h.env.Group) {
 		return s.outgoing.Unanswered().Calls
 	}

@@ -44,6 +44,8 @@ type lastRun struct {
 func (m *member) dropUndoneDraft(event string) {
 	if event == "call toward an overloaded group" {
 		m.drafts, m.timings, m.lastRun.attempt = m.drafts[:len(m.drafts)-1], m.timings[:m.lastRun.timings], nil
+	} else if event == "trial cut short" { // that run is undone too, and the next may be the one that is refused
+		m.lastRun.attempt = nil
 	}
 }
 
