@@ -17,6 +17,7 @@ func (s *simulation) maySurge(d time.Duration) {
 		if grid.Prefix(hot.address) != "" {
 			return // a tenant's quota of CPU may take minutes to pay for it
 		}
+		work := 2 * s.shared.Host.DefaultWork.Get() // a seed may draw entries so short that any fixed time would take hours
 		from := s.newSession(door)
 		s.often(10*time.Millisecond, func() bool {
 			if !s.lively || s.Now() >= end {
@@ -26,7 +27,7 @@ func (s *simulation) maySurge(d time.Duration) {
 				from = s.newSession(door)
 			}
 			s.perform(from, testservice.Task{
-				Keys: s.setup.keys, Writes: 1, Path: []string{hot.address}, Fan: 12, CalleeWork: 4 * time.Millisecond, Ending: testservice.AfterCalls,
+				Keys: s.setup.keys, Writes: 1, Path: []string{hot.address}, Fan: 12, CalleeWork: work, Ending: testservice.AfterCalls,
 			})
 			return true
 		})
