@@ -32,6 +32,9 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [pages-in-flight](pages-in-flight.md): filling a long link, though only the sender knows where each page starts.
 - [two-senders](two-senders.md): filling two links with one copy, which is still written in order.
 - [background-threads](background-threads.md): why a copy slowed a leader that had idle cores.
+- [verify-first](verify-first.md): knowing a copy's sum before its mirror starts, and what else keeps a mirror short.
+- [staged-moves](staged-moves.md): keeping a copy fresh ahead of its order, and what that costs.
+- [one-rate](one-rate.md): pacing copies by the callers' waits, and what a wave shares at its two ends.
 - [pacing-on-separate-machines](pacing-on-separate-machines.md): switching each mechanism off, and how fast a mirror is sent.
 - [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.
 - [warming-the-destination](warming-the-destination.md): giving a service its cache without holding up calls.

@@ -100,11 +100,13 @@ func (m *mirror) append(b []byte) []byte {
 	return b
 }
 
+func readBatches(r *wire.Reader, space store.SpaceID) *mirror {
+	return &mirror{space: space, first: r.Uint(), next: r.Uint(), storedBytes: int64(r.Uint()), open: slices.Clone(r.Bytes()), delta: readSum(r)}
+}
+
 func readMirror(r *wire.Reader, space store.SpaceID) *mirror {
-	m := &mirror{
-		space: space, first: r.Uint(), next: r.Uint(), storedBytes: int64(r.Uint()), open: slices.Clone(r.Bytes()),
-		delta: readSum(r), notedDelta: readSum(r), recordsFrom: r.Uint(),
-	}
+	m := readBatches(r, space)
+	m.notedDelta, m.recordsFrom = readSum(r), r.Uint()
 	if r.Bool() {
 		m.noted = map[string]struct{}{}
 		for range r.Count() {

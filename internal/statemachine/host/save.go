@@ -208,9 +208,28 @@ func appendByMove[V any](b []byte, moves map[grid.MoveID]V, encode func(V, []byt
 	return b
 }
 
+// appendEnds is appendByMove with a 0 before each record: see save_unstaged.go.
+func appendEnds[V any](b []byte, moves map[grid.MoveID]V, encode func(V, []byte) []byte) []byte {
+	b = wire.Uint(b, len(moves))
+	for _, move := range inOrder(moves) {
+		b = encode(moves[move], wire.Uint(append(b, 0), move))
+	}
+	return b
+}
+
+func readEnds(r *wire.Reader, read, readUnstaged func(grid.MoveID, *wire.Reader)) {
+	for range r.Count() {
+		if move := grid.MoveID(r.Uint()); move != 0 {
+			readUnstaged(move, r)
+		} else {
+			read(grid.MoveID(r.Uint()), r)
+		}
+	}
+}
+
 func (h *Host) appendMoves(b []byte) []byte {
-	b = appendByMove(b, h.departures, (*departure).append)
-	b = appendByMove(b, h.arrivals, (*arrival).append)
+	b = appendEnds(b, h.departures, (*departure).append)
+	b = appendEnds(b, h.arrivals, (*arrival).append)
 	b = appendByMove(b, h.heldCopies, h.appendHeldCopies)
 	b = appendByMove(b, h.settling, func(index uint64, b []byte) []byte { return wire.Uint(b, index) })
 	return appendByMove(b, h.oldCopies, func(old *oldCopy, b []byte) []byte {
@@ -219,12 +238,8 @@ func (h *Host) appendMoves(b []byte) []byte {
 }
 
 func (h *Host) readMoves(r *wire.Reader) {
-	for range r.Count() {
-		h.readDeparture(grid.MoveID(r.Uint()), r)
-	}
-	for range r.Count() {
-		h.readArrival(grid.MoveID(r.Uint()), r)
-	}
+	readEnds(r, h.readDeparture, h.readUnstagedDeparture)
+	readEnds(r, h.readArrival, h.readUnstagedArrival)
 	for range r.Count() {
 		h.readHeldCopies(grid.MoveID(r.Uint()), r)
 	}
@@ -266,18 +281,23 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 		paused: r.Bool(), offer: readOffer(r), credit: r.Int(), slowed: r.Bool(), sentBytes: int64(r.Uint()), reportAt: grid.Time(r.Uint()),
 		unacked: int64(r.Uint()), mark: r.Uint(), mirroredAt: grid.Time(r.Uint()),
 	}
+	if h.loadDeparture(d, r) && r.Bool() {
+		d.mirror = readMirror(r, backlogSpace(d))
+	}
+}
+
+// loadDeparture reads a departure's held messages, and reports false if it has no service.
+func (h *Host) loadDeparture(d *departure, r *wire.Reader) bool {
 	if d.service == nil {
 		r.Fail()
-		return
+		return false
 	}
 	for _, message := range mailbox.ReadMessages(r) {
 		d.copied.add(message)
 		d.service.mail.Count(message, +1)
 	}
-	if r.Bool() {
-		d.mirror = readMirror(r, backlogSpace(d))
-	}
-	h.departures[move], d.service.leaving = d, d
+	h.departures[d.move], d.service.leaving = d, d
+	return true
 }
 
 func (a *arrival) append(b []byte) []byte {
@@ -288,12 +308,16 @@ func (a *arrival) append(b []byte) []byte {
 }
 
 func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
-	a := &arrival{
+	h.loadArrival(&arrival{
 		move: move, source: grid.GroupID(r.Uint()), bytes: int64(r.Uint()), bytesPerSecond: int64(r.Uint()), load: math.Float64frombits(r.Fixed()),
 		urgent: r.Bool(), paused: r.Bool(), inRounds: r.Bool(), state: min(movestate.Destination(r.Uint()), movestate.Refused), inLog: r.Bool(), through: r.Uint(), recordsFrom: r.Uint(),
-		service: h.newService(grid.ServiceID(r.Uint()), h.loadPin(move)),
-	}
+	}, r)
+}
+
+// loadArrival reads an arrival's service and its copy.
+func (h *Host) loadArrival(a *arrival, r *wire.Reader) {
+	a.service = h.newService(grid.ServiceID(r.Uint()), h.loadPin(a.move))
 	a.service.sum, a.recordBytes = readSum(r), int(r.Uint())
-	h.arrivals[move] = a
+	h.arrivals[a.move] = a
 	h.loadCopy(a, r)
 }
