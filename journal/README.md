@@ -56,6 +56,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [pacing-streams](pacing-streams.md): how often and how much a leader sends to other groups, and how round trips are measured.
 - [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
 - [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
+- [gateway-cost](gateway-cost.md): the CPU of each protocol, by the size of the body.
 - [overload](overload.md): finishing old work first, and moving a backlog back to where it comes from.
 - [after-an-outage](after-an-outage.md): four reasons why calls stuck or crawled when a group came back.
 - [short-hot-path](short-hot-path.md): the host in parts, cheap copies of outcomes, and what is left of a call's bookkeeping.

@@ -27,6 +27,26 @@ The first gateway to refuse stops the growth for all. At twice the capacity a se
 A refusal leaves a hole in a session, and the calls behind it are already in the group. They used to wait there for the missing number. Now an attempt that names groups to avoid gets `gap` at once.
 If all of them were sent again, a session would get through one refusal in each round trip, and a busy one would fall ever further behind. So all but the last are refused with it.
 
+## The cap
+
+Refusing in the group alone was not enough. A callee's wait is a round trip old, so all calls were let in, and then none. And each refused call had been logged and run on every replica.
+These are single runs of `throughput` with groups of 3, on four cores of a busy machine that carried about 60,000 calls/s. It was offered 105,000; the figures are of the seconds 4 to 8.
+
+| | calls/s | p99 |
+|---|---|---|
+| refusals in the group alone | 43,000 to 49,000 | 0.8 to 1.3 s |
+| and a cap at the gateway, with backlogs remembered for 1 s | 39,000 to 56,000 | 0.2 to 1.0 s |
+| **remembered for 3 s, and the cap grows half as fast** | 48,000 to 54,000 | 167 to 315 ms |
+
+In the second row the cap undid itself: once it worked, no callee had a backlog, its expectations failed, and it was lifted. In one run some calls waited for 6 s. By reading, they were held at the gateway behind a refused one, and were
+sent one by one, only to hear of the gap. They now end with it, and no later run had such waits.
+
+## What the simulation found
+
+- A service that holds its clients let in one *attempt* a second. With calls being turned back and sent again, resends took those turns, and a session starved for a minute. Resends are no longer held.
+- Three checks took a handler that had begun, or had succeeded, for one that had taken effect. They now forget a run that the host says it has undone. The mutant `keep-a-call-that-is-turned-back` shows that a refused attempt which runs is still caught.
+- The surge that seeds now draw was at first more work than a tenant's quota, or the smallest drawn entries, could do in the time that a seed allows. It spares tenants, and is sized by the entries.
+
 ## What stayed
 
 I meant to delete the holding of clients' calls by a caller with many unanswered ones. It is what keeps a backlog that *is* tolerated out of the groups, where [it made calls dearer](overload.md), and
