@@ -57,6 +57,7 @@ type node struct {
 	lock                *os.File // of the folder; a stand-in has none
 	peers               net.Listener
 	forward             func(context.Context) // ends the connections of a gateway whose sockets another process serves
+	standInLingers      atomic.Bool           // it has been relieved, and still has connections, which would not survive another exec
 }
 
 // A life is a world, and what it delivers to.

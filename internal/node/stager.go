@@ -64,7 +64,7 @@ func (s *stager) answer(ctx context.Context, instruction *apiv1.SignedStaging) *
 	case a.Order != 0:
 		a.State, a.Detail = apiv1.NodeRollout_STATE_WORKING, "it has yet to switch"
 	case instruction == nil:
-	case a.StandingIn:
+	case a.StandingIn || n.standInLingers.Load():
 		a.State, a.Detail = apiv1.NodeRollout_STATE_WORKING, "it still has calls from before the last rollout"
 	default:
 		a.State, err = apiv1.NodeRollout_STATE_REHEARSED, s.obey(ctx, instruction)

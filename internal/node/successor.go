@@ -149,8 +149,10 @@ func (n *node) relieveStandIn() {
 	if _, err := link.Write([]byte{standInHandBack}); err == nil {
 		link.Read(make([]byte, 1)) // an error means that it has ended
 	}
+	n.standInLingers.Store(true)
 	go func() {
 		child.Wait()
+		n.standInLingers.Store(false)
 		link.Close()
 	}()
 }
