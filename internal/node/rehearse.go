@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/program"
@@ -91,7 +92,7 @@ func copyState(from, to string, tables bool) error {
 		case entry.IsDir() || isTable != tables || strings.HasSuffix(name, ".staged") || strings.HasSuffix(name, store.IncrementSuffix):
 			continue
 		case tables:
-			err = os.Link(source, target)
+			err = linkTable(source, target)
 		default:
 			var data []byte
 			if data, err = os.ReadFile(source); err == nil {
@@ -103,4 +104,17 @@ func copyState(from, to string, tables bool) error {
 		}
 	}
 	return nil
+}
+
+// linkTable makes do with a symbolic link if the state is mounted by itself. A compaction can then spoil the copy until the
+// rehearsal ends.
+func linkTable(source, target string) error {
+	err := os.Link(source, target)
+	if !errors.Is(err, syscall.EXDEV) {
+		return err
+	}
+	if source, err = filepath.Abs(source); err != nil {
+		return err
+	}
+	return os.Symlink(source, target)
 }

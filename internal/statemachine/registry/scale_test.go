@@ -160,6 +160,9 @@ func TestAGroupThatIsLongAwayIsSentOnlyItsOwnRows(t *testing.T) {
 	if got := h.heard(2); got != "s3 " {
 		t.Errorf("while away, it was told of %s", got)
 	}
+	if len(h.responses[other.ID]) != 1 {
+		t.Error("the deploy waits for a group that has no part in it")
+	}
 	h.twin.restart(t)
 	h.down[2], h.acked[2] = false, h.taken[2]
 	h.apply(machine.Inputs(nil).Ack(2, h.taken[2]))
