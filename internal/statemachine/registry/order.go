@@ -269,6 +269,7 @@ func (r *Registry) cancel(c *request.Command, q *apiv1.CancelRequest) (*apiv1.Ca
 				continue
 			}
 			r.moves.Abort(m, "cancelled by %.64s", c.Subject)
+			r.markOrdered(v.Address, c.AsOf)
 		}
 		response.Moves = append(response.Moves, v)
 	}
@@ -298,6 +299,7 @@ func (r *Registry) steer(c *request.Command, q *apiv1.SteerRequest) (*apiv1.Stee
 			continue
 		}
 		m.SteeredAsOf = max(m.SteeredAsOf, c.AsOf)
+		r.markOrdered(v.Address, c.AsOf)
 		r.moves.Steer(m, q.Paused, q.BytesPerSecond)
 		response.Moves = append(response.Moves, r.moves.View(m))
 	}

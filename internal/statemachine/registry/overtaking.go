@@ -20,7 +20,7 @@ func checkAsOf(c *request.Command, set uint64, format string, args ...any) error
 	return nil
 }
 
-// placedAsOf is the latest index that has said where a service is to be. An order says that, and so do a pin and the end of
+// placedAsOf is the latest index that has said where a service is to be. An order says that, and so do a cancel, a pin and the end of
 // its group's draining.
 func (r *Registry) placedAsOf(s *record.Service) uint64 {
 	asOf := max(s.OrderedAsOf, r.state.OrderedAsOf)
@@ -41,9 +41,14 @@ func (d *draft) shutOutOlderOrders(keepOthers bool) {
 		r.state.OrderedAsOf = max(r.state.OrderedAsOf, asOf)
 	}
 	for _, address := range d.addresses {
-		if s, err := r.live(address); err == nil && asOf > s.OrderedAsOf {
-			s.OrderedAsOf = asOf
-			r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
-		}
+		r.markOrdered(address, asOf)
+	}
+}
+
+// markOrdered also follows a cancel or a pause, since the order that was to finish a staged move may be on its way.
+func (r *Registry) markOrdered(address string, asOf uint64) {
+	if s, err := r.live(address); err == nil && asOf > s.OrderedAsOf {
+		s.OrderedAsOf = asOf
+		r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
 	}
 }

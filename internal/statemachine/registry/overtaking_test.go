@@ -39,6 +39,7 @@ func TestACommandThatWasHeldUpDoesNotUndoALaterOne(t *testing.T) {
 		later   []command
 		refusal proto.Message // has it, unless the whole command is refused
 		passes  bool
+		staged  bool // move 1 is
 	}{
 		"unpin, pin":            {late: pinOf(1, false), later: []command{pinOf(1, true)}},
 		"pin, a needless unpin": {late: pinOf(1, true), later: []command{pinOf(1, false)}},
@@ -46,6 +47,8 @@ func TestACommandThatWasHeldUpDoesNotUndoALaterOne(t *testing.T) {
 		"delete, upgrade":       {late: remove(), later: []command{upgrade("new")}},
 		"delete, pin":           {late: remove(), later: []command{pinOf(1, true)}},
 		"move, another move":    {late: moveOf(1, 1), later: []command{moveOf(1, 2), cancel(2)}, refusal: new(apiv1.OrderResponse)},
+		"finish, cancel":        {staged: true, late: moveOf(3, 0), later: []command{cancel(1)}, refusal: new(apiv1.OrderResponse)},
+		"finish, pause":         {staged: true, late: moveOf(3, 0), later: []command{pause(true)}, refusal: new(apiv1.OrderResponse)},
 		"move, pin":             {late: moveOf(1, 1), later: []command{pinOf(1, true)}, refusal: new(apiv1.OrderResponse)},
 		"a drain's move, undo":  {late: moveOf(1, 1), later: []command{{Kind: &request.Command_Drain{Drain: &apiv1.DrainRequest{Group: 0, Undo: true}}}}, refusal: new(apiv1.OrderResponse)},
 		"pause, resume":         {late: pause(true), later: []command{pause(false)}, refusal: new(apiv1.SteerResponse)},
@@ -64,7 +67,9 @@ func TestACommandThatWasHeldUpDoesNotUndoALaterOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, true)
 			h.found(4, 3)
-			must(0, h.do(moveOf(3, 0), nil))(t)
+			first := moveOf(3, 0)
+			first.GetOrder().Request.Stage = c.staged
+			must(0, h.do(first, nil))(t)
 			asOf := func() uint64 {
 				h.apply(nil)
 				return h.listMoves(&apiv1.ListMovesRequest{Limit: 1}).Sequence
