@@ -10,6 +10,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [consensus-model](consensus-model.md): checking those rules in every state of a small group, and the four flaws that it showed.
 - [upgrades-across-formats](upgrades-across-formats.md): halting each group at one entry, and when a replica may leave for the next build.
 - [checking-upgrades](checking-upgrades.md): taking the real old build through a rollout, under load and faults.
+- [trying-fixes-tenants-and-zones](trying-fixes-tenants-and-zones.md): an outside trial of the fixes of wrong answers, of tenants, zones and rollouts.
 - [unknown-addresses](unknown-addresses.md): how a deploy can go on without a group, and that group still never denies the new address.
 - [zones](zones.md): why each node reports its own zone, and how leaders prefer one without oscillating.
 - [backups](backups.md): a consistent cut with no pause, why ranges of pairs are stored and not files, and pruning without locks.
