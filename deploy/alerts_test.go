@@ -18,6 +18,7 @@ import (
 	"meridian/client"
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/node/provision"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox/guestbuild"
 )
@@ -82,7 +83,7 @@ func failGroupsAndLinks(d drill) []string {
 	d.each((*localgrid.Node).Resume, group(4)...)
 	d.each((*localgrid.Node).Restart, group(3)...)
 	d.awaitMove(move, apiv1.Phase_PHASE_DONE)
-	must(d.api.RetireGroup(d.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: 2, Dead: true})))
+	must(d.api.RetireGroup(d.Context(), connect.NewRequest(must(provision.SignRetirement(d.grid.Dir(), &apiv1.RetireGroupRequest{Group: 2, Dead: true})))))
 	return pages
 }
 

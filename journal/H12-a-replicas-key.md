@@ -20,6 +20,6 @@ runs until it reaches its own or the registry.
 
 **Attacked.** A gateway takes a service's new route from any group's answer, so a stolen replica can draw other services' calls to its group. That is [H16](H16-a-replicas-key-draws-calls.md), and open.
 
-The key of a registry replica can still end any node: [H80](H80-a-registry-replicas-key.md).
+The key of a registry replica could still end any node: [H80](H80-a-registry-replicas-key.md).
 
 **Found by** the independent reviews of `f65167d`.

@@ -296,7 +296,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [H60](H60-a-former-owners-key-keeps-calls.md): the key of a service's former group kept a gateway's calls.
 - [H61](H61-a-tokens-pings.md): a token's pings had no bound.
 - [H62](H62-a-gateway-knows-only-retired-groups.md): a gateway that restarted without the registry knew only retired groups.
-- [H80](H80-a-registry-replicas-key.md): one registry replica's stolen key ends any node for good.
+- [H80](H80-a-registry-replicas-key.md): one registry replica's stolen key ended any node for good.
 - [H81](H81-a-key-grew-other-nodes-directories.md): any replica's key grew the memory and disks of other groups' nodes.
 - [H82](H82-a-replaced-gateways-key-lived-on.md): a replaced gateway's key was an operator's for up to 90 s more.
 - [P1](P1-a-granted-pause-commits.md): a pause was granted, and the move was committed.

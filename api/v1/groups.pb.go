@@ -1462,7 +1462,8 @@ type Group struct {
 	Services      uint32                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"`
 	Draining      bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
 	Retired       bool                   `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
-	Backup        string                 `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"` // from which its services were revived, if they were
+	Backup        string                 `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"`       // from which its services were revived, if they were
+	Signature     []byte                 `protobuf:"bytes,360,opt,name=signature,proto3" json:"signature,omitempty"` // of its retirement, once that has begun
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1532,12 +1533,20 @@ func (x *Group) GetBackup() string {
 	return ""
 }
 
+func (x *Group) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type Replica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"` // its number, "registry" or "gateway"
 	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`        // host:port
 	Generation    uint32                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // of its credentials; lower ones are no longer accepted
+	Signature     []byte                 `protobuf:"bytes,360,opt,name=signature,proto3" json:"signature,omitempty"`  // the authority's, for any generation but the first: see docs/security.md
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1598,6 +1607,13 @@ func (x *Replica) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Replica) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 type AddGroupRequest struct {
@@ -1837,6 +1853,7 @@ type RetireGroupRequest struct {
 	Erased bool `protobuf:"varint,41,opt,name=erased,proto3" json:"erased,omitempty"`
 	// With dead: the group may own services, which are to be revived from this backup. Other groups get them, empty: see `meridian revive`.
 	Backup        string `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"`
+	Signature     []byte `protobuf:"bytes,360,opt,name=signature,proto3" json:"signature,omitempty"` // the authority's: see docs/security.md
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1897,6 +1914,13 @@ func (x *RetireGroupRequest) GetBackup() string {
 		return x.Backup
 	}
 	return ""
+}
+
+func (x *RetireGroupRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 type RetireGroupResponse struct {
@@ -2370,20 +2394,22 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x11DirectoryResponse\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x120\n" +
 	"\breplicas\x18\x02 \x03(\v2\x14.meridian.v1.ReplicaR\breplicas\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x88\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa7\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12\x17\n" +
-	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\"o\n" +
+	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
+	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\"\x8e\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"_\n" +
+	"generation\x12\x1d\n" +
+	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\"_\n" +
 	"\x0fAddGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x18\n" +
@@ -2398,12 +2424,13 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x12\n" +
 	"\x04safe\x18\x03 \x01(\bR\x04safe\x12\x1f\n" +
 	"\vwaiting_for\x18\x04 \x03(\tR\n" +
-	"waitingFor\"o\n" +
+	"waitingFor\"\x8e\x01\n" +
 	"\x12RetireGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18( \x01(\bR\x04dead\x12\x16\n" +
 	"\x06erased\x18) \x01(\bR\x06erased\x12\x17\n" +
-	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\"\x15\n" +
+	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
+	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\"\x15\n" +
 	"\x13RetireGroupResponse\"\x88\x01\n" +
 	"\x11SetReplicaRequest\x12.\n" +
 	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\x12+\n" +

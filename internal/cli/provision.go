@@ -364,13 +364,13 @@ func (c hold) replace(ctx context.Context, id grid.NodeID, host string) (topolog
 		if m.ID() == id {
 			continue
 		}
-		if err := provision.AnnounceReplacement(ctx, c.api, m, version, true); err != nil {
+		if err := c.plan.AnnounceReplacement(ctx, c.api, m, version, true); err != nil {
 			return m, fmt.Errorf("telling the registry of the earlier replacement of %v: %w", m.ID(), apiError{err})
 		}
 		version++
 	}
 	approve := func(m topology.Member) error {
-		err := provision.AnnounceReplacement(ctx, c.api, m, version, false)
+		err := c.plan.AnnounceReplacement(ctx, c.api, m, version, false)
 		if mayHaveHappened(err) {
 			return advise(fmt.Errorf("the old machine may or may not have been ended, and no folder was written: %w", apiError{err}), "Run the command again.")
 		} else if err != nil {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/node/provision"
 )
 
 func rebalanceCommand() *cobra.Command {
@@ -138,7 +139,8 @@ func retireCommand() *cobra.Command {
 		Use:   "retire GROUP",
 		Short: "Take a drained group, or a dead one, out of the grid for good",
 		Long: `Retire is refused until "meridian drain" says that it is safe. Afterwards the group's
-replicas stop by themselves, and refuse to start again.
+replicas stop by themselves, and refuse to start again. It needs the authority's key,
+which is in the grid's folder: see --dir.
 
 A group that is down can't be drained. If it owns no service and won't come back, --dead
 retires it anyway. It may still have held calls between services that had moved off it.
@@ -158,7 +160,11 @@ If one of them does run again, calls can be answered from stale copies.`,
 			if err != nil {
 				return err
 			}
-			answer, err := ask(ctx, r, r.api.RetireGroup, &apiv1.RetireGroupRequest{Group: group, Dead: dead, Erased: erased})
+			q, err := signRetirement(r.cmd, &apiv1.RetireGroupRequest{Group: group, Dead: dead, Erased: erased})
+			if err != nil {
+				return err
+			}
+			answer, err := ask(ctx, r, r.api.RetireGroup, q)
 			if err != nil {
 				return err
 			}
@@ -174,6 +180,14 @@ If one of them does run again, calls can be answered from stale copies.`,
 	// journal/L31-a-retired-group-answers.md.
 	cmd.Flags().BoolVar(&erased, "erased", false, "with --dead: no machine that is gone will ever run again")
 	return cmd
+}
+
+func signRetirement(cmd *cobra.Command, q *apiv1.RetireGroupRequest) (*apiv1.RetireGroupRequest, error) {
+	q, err := provision.SignRetirement(gridDir(cmd), q)
+	if err != nil {
+		return nil, fmt.Errorf("the grid's authority must sign a retirement, and %w", err)
+	}
+	return q, nil
 }
 
 func pinCommand() *cobra.Command {

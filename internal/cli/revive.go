@@ -80,6 +80,10 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 	if err != nil {
 		return err
 	}
+	retirement, err := signRetirement(v.cmd, &apiv1.RetireGroupRequest{Group: v.group, Dead: true, Erased: v.erased})
+	if err != nil {
+		return err
+	}
 	group, m, err := v.findBackup(ctx, from)
 	if err != nil {
 		return adviseOnDamage(err)
@@ -92,7 +96,8 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 		return adviseOnDamage(err)
 	}
 	v.note("Retiring group %d, which takes about 16 s.", v.group)
-	if _, err := ask(ctx, v.remote, v.api.RetireGroup, &apiv1.RetireGroupRequest{Group: v.group, Dead: true, Erased: v.erased, Backup: m.ID}); err != nil {
+	retirement.Backup = m.ID
+	if _, err := ask(ctx, v.remote, v.api.RetireGroup, retirement); err != nil {
 		return err
 	}
 	services, err := v.list(ctx, &apiv1.ListServicesRequest{RevivedFrom: &v.group})

@@ -51,7 +51,7 @@ type Config struct {
 	// Learn, Generation, Retire, Known and Upgrader are those of admin.Config.
 	Learn      func(*apiv1.DirectoryResponse) error
 	Generation func(grid.NodeID) uint32
-	Retire     func([]grid.GroupID)
+	Retire     func([]*apiv1.Group)
 	Known      func() []grid.GroupID
 	Upgrader   admin.Upgrader
 

@@ -19,11 +19,12 @@ import (
 
 var (
 	errReplaced = errors.New("this node has been replaced")
+	errUnsigned = errors.New("a replacement in this node's group was named without the authority's signature")
 	errRetired  = errors.New("this node's group has been retired: it must not be started again")
 )
 
 // A directory knows the newest member for each node: from the configuration, from the certificates of
-// those who connect, from a group's word about itself, and from the registry.
+// those who connect, from a group's word about itself, and from the registry. Those two must bring the authority's signature.
 //
 // A generation only rises, and is on disk before anyone is told that it was accepted. A replacement
 // opens its replica once a majority of the others in its group have accepted it. From then on every
@@ -35,13 +36,14 @@ var (
 //
 // Peers take a node's word on its group, so it must never believe a damaged file. One counts as lost, and the own group is in both.
 type directory struct {
-	path     string
-	self     topology.Member
-	log      *slog.Logger
-	notes    rate.Sometimes // or a peer that keeps raising a generation would fill the log
-	changed  func()         // called under mu
-	replaced func(error)    // called when self turns out to be old
-	doubts   chan struct{}  // some peer is unknown or unreachable
+	path      string
+	self      topology.Member
+	log       *slog.Logger
+	notes     rate.Sometimes // or a peer that keeps raising a generation would fill the log
+	changed   func()         // called under mu
+	replaced  func(error)    // called when self turns out to be old
+	authority grid.SignatureCheck
+	doubts    chan struct{} // some peer is unknown or unreachable
 
 	members atomic.Pointer[map[grid.NodeID]topology.Member] // read without mu, and never changed in place
 
@@ -66,7 +68,7 @@ func openDirectory(folder topology.Folder, configured []topology.Member, self to
 		log.Warn("can't read the reserve's list of peers", "error", err)
 	}
 	for _, m := range reserved {
-		if m.Generation > d.learned[m.Node].Generation {
+		if m.Supersedes(d.learned[m.Node]) {
 			d.learned[m.Node], d.unsaved = m, true
 		}
 	}
@@ -75,7 +77,7 @@ func openDirectory(folder topology.Folder, configured []topology.Member, self to
 	}
 	members := map[grid.NodeID]topology.Member{self.ID(): self}
 	for _, m := range slices.Concat(configured, slices.Collect(maps.Values(d.learned))) {
-		if m.Generation > members[m.ID()].Generation {
+		if m.Supersedes(members[m.ID()]) {
 			members[m.ID()] = m
 		}
 	}
@@ -109,18 +111,34 @@ func (d *directory) Replacements(group grid.GroupID) (members []topology.Member)
 	}
 }
 
+// Hear implements transport.Directory. It ignores a replacement that is not signed. That may yet be true, if an older build has made
+// it. So for one in the own group it fails: whoever knows of it must not be in a quorum with a node that doesn't.
+func (d *directory) Hear(told ...topology.Member) (err error) {
+	var believed []topology.Member
+	for _, m := range told {
+		switch known, _ := d.Find(m.ID()); {
+		case !m.Supersedes(known):
+		case m.Generation == 1 && m.Signature == "" || d.authority(m.Statement(), []byte(m.Signature)) == nil:
+			believed = append(believed, m)
+		case d.sharesLog(m):
+			err = errUnsigned
+		}
+	}
+	return errors.Join(d.Learn(believed...), err)
+}
+
 // Learn implements transport.Directory.
 func (d *directory) Learn(heard ...topology.Member) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	old := *d.members.Load()
-	if !slices.ContainsFunc(heard, func(m topology.Member) bool { return m.Generation > old[m.ID()].Generation }) {
+	if !slices.ContainsFunc(heard, func(m topology.Member) bool { return m.Supersedes(old[m.ID()]) }) {
 		d.unsaved = d.unsaved && d.save(d.learned) != nil
 		return nil
 	}
 	members, learned, ownGroup := maps.Clone(old), maps.Clone(d.learned), false
 	for _, m := range heard {
-		if m.Generation > members[m.ID()].Generation {
+		if m.Supersedes(members[m.ID()]) {
 			members[m.ID()], learned[m.Node] = m, m
 			ownGroup = ownGroup || d.sharesLog(m)
 			d.notes.Do(func() {

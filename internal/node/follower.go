@@ -34,7 +34,7 @@ type follower struct {
 	replicas  int
 	id        uint64 // of all its questions; an answer that comes late is as good as any
 	answers   chan []byte
-	retired   func([]grid.GroupID) // told of the groups that are retired
+	retired   func([]*apiv1.Group) // told of the groups whose retirement is said to have begun
 }
 
 func newFollower(d *directory, network process.Network, replicas int) *follower {
@@ -90,8 +90,8 @@ func (f *follower) ask(ctx context.Context, replica uint16) bool {
 	case answer := <-f.answers:
 		members, retired, ok := decodeDirectory(answer)
 		f.retired(retired)
-		if err := f.directory.Learn(members...); err != nil {
-			f.directory.log.Error("can't save the registry's directory", "error", err)
+		if err := f.directory.Hear(members...); err != nil {
+			f.directory.log.Error("can't take all of the registry's directory", "error", err)
 		}
 		return ok
 	case <-time.After(directoryTimeout):
@@ -101,7 +101,7 @@ func (f *follower) ask(ctx context.Context, replica uint16) bool {
 }
 
 // decodeDirectory leaves out any member that could not be saved, or reached.
-func decodeDirectory(answer []byte) (members []topology.Member, retired []grid.GroupID, ok bool) {
+func decodeDirectory(answer []byte) (members []topology.Member, retired []*apiv1.Group, ok bool) {
 	report, listed := new(control.Report), new(apiv1.DirectoryResponse)
 	if proto.Unmarshal(answer, report) != nil || report.Error != "" {
 		return nil, nil, false
@@ -110,8 +110,9 @@ func decodeDirectory(answer []byte) (members []topology.Member, retired []grid.G
 		return nil, nil, false
 	}
 	for _, g := range listed.Groups {
-		if g.Retired && g.Group < grid.MaxGroups && !slices.Contains(retired, grid.GroupID(g.Group)) {
-			retired = append(retired, grid.GroupID(g.Group))
+		again := func(other *apiv1.Group) bool { return other.Group == g.Group }
+		if g.Signature != nil && g.Group < grid.MaxGroups && !slices.ContainsFunc(retired, again) {
+			retired = append(retired, g)
 		}
 	}
 	return slices.DeleteFunc(provision.Listed(listed), func(m topology.Member) bool { return !m.Possible() }), retired, true

@@ -3,6 +3,7 @@ package node
 import (
 	"log/slog"
 	"maps"
+	"slices"
 	"testing"
 
 	apiv1 "meridian/api/v1"
@@ -50,7 +51,7 @@ func FuzzDirectory(f *testing.F) {
 
 func TestTheRegistryCannotNameMembersThatNoGridHas(t *testing.T) {
 	listed := &apiv1.DirectoryResponse{
-		Groups: []*apiv1.Group{{Group: 3, Retired: true}, {Group: 3, Retired: true}},
+		Groups: slices.Repeat([]*apiv1.Group{{Group: 3, Retired: true, Signature: []byte("any")}}, 2),
 		Replicas: []*apiv1.Replica{
 			{Group: "0", Index: 1, Address: "b:1"}, {Group: "0", Index: 100, Address: "c:1"}, {Group: "0", Address: string(make([]byte, 60_000))},
 		},

@@ -34,7 +34,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		return err
 	}
 	config.Check = engine.CheckApart
-	config.Learn = func(listed *apiv1.DirectoryResponse) error { return n.directory.Learn(provision.Listed(listed)...) }
+	config.Learn = func(listed *apiv1.DirectoryResponse) error { return n.directory.Hear(provision.Listed(listed)...) }
 	config.Generation = func(id grid.NodeID) uint32 {
 		known, _ := n.directory.Find(id)
 		return known.Generation
@@ -57,10 +57,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	config.Router = router.New(router.Config{
 		Gateway: n.self.Node.Index, Gateways: len(n.config.Grid.Group(grid.Gateways)),
 		Groups: len(config.Groups), Replicas: config.Replicas, Lease: lease, Timeline: n.timeline,
-		Keep: func(groups []grid.GroupID) bool {
-			n.follower.retired(groups)
-			return n.retirees.allSaved()
-		},
+		Keep: n.keptRetirees,
 	}, w)
 	for _, group := range n.retirees.all() { // or it could still reach them through a gateway that has not heard
 		config.Router.Retire(group)

@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/identity/pki"
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/program"
@@ -247,9 +248,10 @@ func (n *node) connect(stop func(error)) error {
 		Formats:     formats.Current,
 		Credentials: credentials, Directory: n.directory, Retired: n.retirees.has, Node: n, Foreign: n.upgrader.greet, Log: n.log,
 	})
-	n.directory.changed, n.directory.replaced = n.transport.Refresh, stop
+	n.directory.changed, n.directory.replaced, n.directory.authority = n.transport.Refresh, stop, credentials.CheckSignature
 	n.follower = newFollower(n.directory, n.transport, n.config.Grid.Replicas)
-	n.follower.retired = func(groups []grid.GroupID) {
+	n.follower.retired = func(told []*apiv1.Group) {
+		groups := n.newlyRetired(told)
 		if slices.Contains(groups, n.self.ID().Group) {
 			stop(errors.Join(errRetired, topology.WriteFile(n.folder.Path(topology.RetiredFile), nil)))
 		} else if n.retirees.add(groups) {

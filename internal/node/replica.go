@@ -177,7 +177,7 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 		}
 	}
 	config.Timeline, config.Memory = k.timeline, &k.memory
-	config.Upgrade = k.upgrader.agent.Load()
+	config.Upgrade, config.Authority = k.upgrader.agent.Load(), k.directory.authority
 	var w *process.World
 	var r *replica.Replica
 	err = k.whenSpace(ctx, func() (err error) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/identity/topology"
 	"meridian/internal/protocol/grid"
 )
@@ -33,6 +34,26 @@ func openRetirees(folder topology.Folder, log *slog.Logger) *retirees {
 	}
 	r.saved = len(r.groups)
 	return r
+}
+
+// newlyRetired returns the groups whose retirement is news, and signed. A gateway gives one up as soon as it is condemned.
+func (n *node) newlyRetired(told []*apiv1.Group) (groups []grid.GroupID) {
+	for _, g := range told {
+		id := grid.GroupID(g.Group)
+		if (g.Retired || n.isGateway()) && !n.retirees.has(id) && n.directory.authority(grid.RetirementStatement(id), g.Signature) == nil {
+			groups = append(groups, id)
+		}
+	}
+	return groups
+}
+
+// keptRetirees returns those of some groups that a restart would find retired. It has the registry asked about the others.
+func (n *node) keptRetirees(groups []grid.GroupID) []grid.GroupID {
+	n.directory.doubt()
+	if n.retirees.add(nil); !n.retirees.allSaved() {
+		return nil
+	}
+	return slices.DeleteFunc(groups, func(g grid.GroupID) bool { return !n.retirees.has(g) })
 }
 
 func (r *retirees) has(group grid.GroupID) bool {

@@ -25,6 +25,8 @@ type Config struct {
 	Replicas int // in every group
 	// OldDisks is how many old disks a group tolerates when most of its replicas restart at once.
 	OldDisks int
+	// Authority, if set, is what the registry asks about each replacement and retirement.
+	Authority grid.SignatureCheck
 	// Zone names the machines that can fail together with this one. Preferred says that leaders should be in it.
 	Zone      string
 	Preferred bool

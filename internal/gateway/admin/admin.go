@@ -107,7 +107,7 @@ type Config struct {
 	// Generation, if set, returns that of the machine which the Router takes for a node. The registry may not know of it.
 	Generation func(grid.NodeID) uint32
 	// Retire, if set, is told of retired groups, again and again, so that the node can refuse them after a restart too.
-	Retire func([]grid.GroupID)
+	Retire func([]*apiv1.Group)
 	// Known, if set, returns the groups that the node has addresses of, without those that it knows to be retired.
 	// They stand in for the registry's list while that doesn't answer.
 	Known func() []grid.GroupID

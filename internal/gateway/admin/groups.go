@@ -249,7 +249,7 @@ func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.Retir
 	c := &request.Command{CheckedVersion: &version, Kind: &request.Command_RetireGroup{RetireGroup: r.Msg}}
 	response, err := checked[apiv1.RetireGroupResponse](ctx, s, c, verdict)
 	if err == nil {
-		s.shun(grid.GroupID(r.Msg.Group))
+		s.shun(r.Msg.Group, r.Msg.Signature)
 	}
 	return response, err
 }
@@ -259,11 +259,11 @@ func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.Retir
 // is told that a service is gone while the group could still answer for it. At that the other groups close their streams to it.
 func (s *Server) retireDead(ctx context.Context, q *apiv1.RetireGroupRequest) error {
 	id := q.Group
-	condemn := &request.Command{RevivalBackup: q.Backup, Kind: &request.Command_CondemnGroup{CondemnGroup: id}}
+	condemn := &request.Command{RevivalBackup: q.Backup, RetirementSignature: q.Signature, Kind: &request.Command_CondemnGroup{CondemnGroup: id}}
 	if _, err := checked[apiv1.RetireGroupResponse](ctx, s, condemn, s.checkDead(ctx, q)); err != nil {
 		return err
 	}
-	s.shun(grid.GroupID(id))
+	s.shun(id, q.Signature)
 	ctx, cancel := context.WithTimeout(WithKey(ctx, ""), deployTimeout) // the key is the first step's, and the second may be repeated
 	defer cancel()
 	informed, err := s.awaitHeard(ctx, id, func(r *control.Report) bool {
@@ -390,11 +390,11 @@ func (s *Server) gateways(listed *apiv1.DirectoryResponse) int {
 const gatewayTimeout = 20 * time.Second
 
 // shun has this gateway ignore a retired group, now and after a restart.
-func (s *Server) shun(id grid.GroupID) {
+func (s *Server) shun(id uint32, signature []byte) {
 	if s.cfg.Retire != nil {
-		s.cfg.Retire([]grid.GroupID{id})
+		s.cfg.Retire([]*apiv1.Group{{Group: id, Signature: signature}})
 	}
-	s.cfg.Router.Retire(id)
+	s.cfg.Router.Retire(grid.GroupID(id))
 }
 
 // checkDrained returns the version of the table for which its verdict holds.

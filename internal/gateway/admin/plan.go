@@ -40,7 +40,7 @@ func (s *Server) survey(ctx context.Context, services bool, timeout time.Duratio
 	}
 	for _, g := range survey.Groups {
 		if g.Retired {
-			s.shun(grid.GroupID(g.Group))
+			s.shun(g.Group, g.Signature)
 		} else {
 			s.cfg.Router.Meet(grid.GroupID(g.Group))
 		}

@@ -140,10 +140,13 @@ func (r *Router) takeFromGateway(from grid.NodeID, frame []byte) {
 		report := new(control.Report)
 		for _, g := range r.links.ordered {
 			if g.retired {
-				groups, report.Retired = append(groups, g.id), append(report.Retired, uint32(g.id))
+				groups = append(groups, g.id)
 			}
 		}
-		if body, err := proto.Marshal(report); err == nil && r.cfg.Keep(groups) {
+		for _, kept := range r.cfg.Keep(groups) {
+			report.Retired = append(report.Retired, uint32(kept))
+		}
+		if body, err := proto.Marshal(report); err == nil {
 			r.world.Send(from, grid.Urgent, grid.AppendExchange(nil, grid.FrameResponse, id, body))
 		}
 	}

@@ -44,8 +44,8 @@ type Config struct {
 	// Lease, if set, is for how long calls are sent after the last word on which groups are retired: see lease.go.
 	// Routes are checked as often.
 	Lease time.Duration
-	// Keep, if set, reports whether it has saved that some groups are retired. It is called on the lane, and rarely.
-	Keep func([]grid.GroupID) bool
+	// Keep, if set, returns those of some retired groups whose retirement it has saved. It is called on the lane, and rarely.
+	Keep func([]grid.GroupID) []grid.GroupID
 	// Timeline, if set, records slow calls and late attempts.
 	Timeline *timeline.Recorder
 	Limits   *limits.Set // nil for the defaults

@@ -61,7 +61,14 @@ func (a *Authority) Certificate() []byte {
 
 // Issue returns a new certificate and private key for a member, as PEM.
 func (a *Authority) Issue(m topology.Member) ([]byte, error) {
+	m, err := a.Vouch(m)
+	if err != nil {
+		return nil, err
+	}
 	details := url.Values{"generation": {strconv.Itoa(int(m.Generation))}, "address": {m.Address}}
+	if m.Signature != "" { // whoever meets the machine can then convince others
+		details.Set("signature", string(m.Signature))
+	}
 	return sign(&x509.Certificate{
 		Subject:     pkix.Name{CommonName: m.ID().String()},
 		URIs:        []*url.URL{{Scheme: "meridian", Host: "node", Path: "/" + m.ID().String(), RawQuery: details.Encode()}},
@@ -173,5 +180,6 @@ func Member(certificate *x509.Certificate) (topology.Member, error) {
 	if err != nil {
 		return topology.Member{}, fmt.Errorf("the certificate's generation: %w", err)
 	}
-	return topology.Member{Node: topology.Name(id), Address: name.Query().Get("address"), Generation: uint32(generation)}, nil
+	signature := topology.Signature(name.Query().Get("signature"))
+	return topology.Member{Node: topology.Name(id), Address: name.Query().Get("address"), Generation: uint32(generation), Signature: signature}, nil
 }

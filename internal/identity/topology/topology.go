@@ -7,6 +7,7 @@ package topology
 
 import (
 	"cmp"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
@@ -61,6 +62,31 @@ type Member struct {
 	Address string `json:"address"` // host:port, at which its peers reach it
 	// Generation counts the machines that have played this node, from 1.
 	Generation uint32 `json:"generation"`
+	// Signature is the authority's, of Statement. A founder has none, and neither has any member in a Topology.
+	Signature Signature `json:"signature,omitempty"`
+}
+
+// A Signature holds bytes, and can be compared.
+type Signature string
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Signature) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, []byte(s)), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Signature) UnmarshalText(text []byte) error {
+	raw, err := base64.StdEncoding.AppendDecode(nil, text)
+	*s = Signature(raw)
+	return err
+}
+
+// Statement is what the authority signs for a replacement.
+func (m Member) Statement() []byte { return grid.ReplacementStatement(m.ID(), m.Generation, m.Address) }
+
+// Supersedes reports whether m is a later machine than the one that is known for its node, or brings that one's signature.
+func (m Member) Supersedes(known Member) bool {
+	return m.Generation > known.Generation || m.Generation == known.Generation && m.Address == known.Address && m.Signature != "" && known.Signature == ""
 }
 
 // ID returns the node that m plays.

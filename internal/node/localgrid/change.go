@@ -127,7 +127,7 @@ func (g *Grid) Replace(ctx context.Context, id grid.NodeID) (*Node, error) {
 		return nil, err
 	}
 	return g.Node(id), g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) error {
-		return provision.AnnounceReplacement(ctx, api, m, 0, true)
+		return g.plan.AnnounceReplacement(ctx, api, m, 0, true)
 	})
 }
 

@@ -44,9 +44,13 @@ func (p *Plan) AnnounceGroup(ctx context.Context, api apiv1connect.GridClient, g
 // AnnounceReplacement tells the registry of a node's new machine. It may be repeated. It is refused if the group
 // can't spare the old one, or if the directory is no longer of the given version, unless that is 0.
 // Unless its credentials have been issued, it is also refused if the gateway has met a machine of that generation.
-func AnnounceReplacement(ctx context.Context, api apiv1connect.GridClient, m topology.Member, version uint64, issued bool) error {
-	replica := &apiv1.Replica{Group: m.Node.Group.String(), Index: uint32(m.Node.Index), Address: m.Address, Generation: m.Generation}
-	_, err := api.SetReplica(ctx, connect.NewRequest(&apiv1.SetReplicaRequest{Replica: replica, DirectoryVersion: version, Issued: issued}))
+func (p *Plan) AnnounceReplacement(ctx context.Context, api apiv1connect.GridClient, m topology.Member, version uint64, issued bool) error {
+	m, err := p.authority.Vouch(m)
+	if err != nil {
+		return err
+	}
+	replica := &apiv1.Replica{Group: m.Node.Group.String(), Index: uint32(m.Node.Index), Address: m.Address, Generation: m.Generation, Signature: []byte(m.Signature)}
+	_, err = api.SetReplica(ctx, connect.NewRequest(&apiv1.SetReplicaRequest{Replica: replica, DirectoryVersion: version, Issued: issued}))
 	return err
 }
 
@@ -69,7 +73,7 @@ func Listed(listed *apiv1.DirectoryResponse) (members []topology.Member) {
 	for _, r := range listed.Replicas {
 		if group, err := grid.ParseGroup(r.Group); err == nil && r.Index <= math.MaxUint16 && r.Address != "" {
 			name := topology.Name{Group: group, Index: uint16(r.Index)}
-			members = append(members, topology.Member{Node: name, Address: r.Address, Generation: max(r.Generation, 1)})
+			members = append(members, topology.Member{Node: name, Address: r.Address, Generation: max(r.Generation, 1), Signature: topology.Signature(r.Signature)})
 		}
 	}
 	return members
@@ -84,6 +88,7 @@ func (p *Plan) CatchUp(listed *apiv1.DirectoryResponse, replacing ...grid.NodeID
 		own, _ := p.Grid.Find(m.ID())
 		switch {
 		case m.Generation > own.Generation:
+			m.Signature = ""
 			p.Grid.Put(m)
 			_, portText, _ := net.SplitHostPort(m.Address)
 			port, _ := strconv.Atoi(portText)

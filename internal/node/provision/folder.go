@@ -35,6 +35,9 @@ func (p *Plan) writeFolder(m topology.Member, with ...string) error {
 	if err := writeFiles(string(folder), files); err != nil {
 		return err
 	}
+	if err := p.writeReplacements(folder); err != nil {
+		return err
+	}
 	return topology.WriteJSON(folder.Path(topology.ConfigFile), config)
 }
 

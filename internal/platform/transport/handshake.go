@@ -149,12 +149,9 @@ func (l *link) greet(c *conn) error {
 	case err != nil:
 		return err
 	case answer.kind == kindMembers:
-		return t.learnMembers(l.peer, answer.data)
-	case answer.kind == kindReplaced && l.peer.Group != t.self.Group && l.peer.Group != grid.Registry:
-		// On another group's word, one stolen key could end any node for good. The registry is asked instead.
-		return errors.New("the peer says that this node has been replaced")
+		return t.hearMembers(c, l.peer.Group, answer.data)
 	case answer.kind == kindReplaced:
-		return errors.Join(errors.New("this node has been replaced"), t.learnMembers(t.self, answer.data))
+		return errors.Join(errors.New("the peer says that this node has been replaced"), t.hearMembers(c, t.self.Group, answer.data))
 	}
 	return errDamaged
 }
@@ -174,7 +171,7 @@ func (t *Transport) accept(socket *net.TCPConn) error {
 	}
 	if err := t.admit(c); err != nil {
 		if newest, _ := t.config.Directory.Find(c.peer.ID()); t.replaced(c.peer) {
-			_ = c.encrypt(packet{kindReplaced, appendMembers(nil, newest)}) // a courtesy
+			_ = c.encrypt(c.membersPacket(kindReplaced, newest)) // a courtesy
 		}
 		return err
 	}

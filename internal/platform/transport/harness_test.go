@@ -122,6 +122,8 @@ func (p *peer) Learn(members ...topology.Member) error {
 	return nil
 }
 
+func (p *peer) Hear(members ...topology.Member) error { return p.Learn(members...) }
+
 func (p *peer) Replacements(grid.GroupID) (members []topology.Member) {
 	for _, v := range p.members.Range {
 		if m := v.(topology.Member); m.Generation > 1 {

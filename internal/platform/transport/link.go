@@ -117,7 +117,7 @@ func (l *link) attach(c *conn) bool {
 	l.conn, l.backoff, l.nextDial = c, 0, time.Time{}
 	c.attached, c.writing = time.Now(), true
 	c.begin()
-	welcome := packet{kindMembers, t.appendMembers(nil)}
+	welcome := c.membersPacket(kindMembers, t.config.Directory.Replacements(t.self.Group)...)
 	l.queue = append([]packet{welcome}, l.queue...)
 	t.workers.Go(func() { l.drain(c) })
 	t.workers.Go(func() { l.read(c) })
@@ -170,7 +170,7 @@ func (l *link) deliver(c *conn, p packet) error {
 			t.config.Node.Receive(l.peer, p.data)
 		}
 	case kindMembers:
-		return t.learnMembers(c.peer.ID(), p.data)
+		return t.hearMembers(c, c.peer.Node.Group, p.data)
 	case kindPing:
 		c.onPing(p.data)
 	case kindPong:

@@ -4,11 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"math"
 
-	"meridian/internal/identity/topology"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/wire"
 )
 
 var errDamaged = errors.New("damaged frame")
@@ -75,41 +72,4 @@ func (d *decoder) fill(r io.Reader, b []byte) error {
 		d.filled = 0
 	}
 	return err
-}
-
-func appendMembers(b []byte, members ...topology.Member) []byte {
-	for _, m := range members {
-		b = wire.Bytes(wire.Uint(wire.Uint(b, m.Node.Index), m.Generation), m.Address)
-	}
-	return b
-}
-
-// decodeMembers takes the group from its caller: a packet has no way to name one.
-func decodeMembers(group grid.GroupID, data []byte) (members []topology.Member, err error) {
-	for r := wire.Read(data); r.More(); {
-		index, generation, address := r.Uint(), r.Uint(), r.Bytes()
-		if r.Err() != nil || index > math.MaxUint16 || generation > math.MaxUint32 {
-			return nil, errDamaged
-		}
-		name := topology.Name{Group: group, Index: uint16(index)}
-		m := topology.Member{Node: name, Address: string(address), Generation: uint32(generation)}
-		if !m.Possible() {
-			return nil, errDamaged
-		}
-		members = append(members, m)
-	}
-	return members, nil
-}
-
-func (t *Transport) appendMembers(b []byte) []byte {
-	return appendMembers(b, t.config.Directory.Replacements(t.self.Group)...)
-}
-
-// learnMembers takes a peer's word about its own group.
-func (t *Transport) learnMembers(from grid.NodeID, data []byte) error {
-	members, err := decodeMembers(from.Group, data)
-	if err != nil {
-		return err
-	}
-	return t.config.Directory.Learn(members...)
 }

@@ -58,6 +58,8 @@ type Directory interface {
 	// Learn takes members, and has any news of this node's own group on its disk before it returns. It then calls
 	// Transport.Refresh, and no other Learn returns before that has.
 	Learn(members ...topology.Member) error
+	// Hear is Learn for members that a peer has only named. If it fails, nothing more is taken from that peer's connection.
+	Hear(members ...topology.Member) error
 	// Replacements returns the members of a group whose generation is not the first.
 	Replacements(group grid.GroupID) []topology.Member
 	// Unreachable says that a node is unknown, or was not found at its address.
@@ -183,10 +185,10 @@ func (t *Transport) Accepted(peer grid.NodeID) bool {
 // the other peers, ahead of any frame that is sent later. So whoever hears from a node that has accepted
 // a replacement has stopped listening to its predecessor.
 func (t *Transport) Refresh() {
-	news := packet{kindMembers, t.appendMembers(nil)}
+	news := t.config.Directory.Replacements(t.self.Group)
 	for _, l := range t.allLinks() {
 		l.mu.Lock()
-		if c := l.conn; c != nil && (t.replaced(c.peer) || t.retired(c.peer) || t.fences(c) || len(news.data) > 0 && !l.enqueue(news)) {
+		if c := l.conn; c != nil && (t.replaced(c.peer) || t.retired(c.peer) || t.fences(c) || len(news) > 0 && !l.enqueue(c.membersPacket(kindMembers, news...))) {
 			l.detach()
 		}
 		l.mu.Unlock()

@@ -274,7 +274,7 @@ func TestAPeerCannotNameMembersThatNoGridHas(t *testing.T) {
 		{2, grid.MaxReplicas, 20, false}, {2, 0, 60_000, false}, {grid.Gateways, grid.MaxGroups, 20, false},
 	} {
 		m := topology.Member{Node: topology.Name{Group: c.group, Index: c.index}, Address: string(make([]byte, c.addressBytes)), Generation: 2}
-		err := a.learnMembers(grid.NodeID{Group: c.group}, appendMembers(nil, m))
+		err := a.hearMembers(new(conn), c.group, new(conn).membersPacket(kindMembers, m).data)
 		if _, known := a.Find(m.ID()); known != c.taken || (err == nil) != c.taken {
 			t.Errorf("%+v: known: %v, error: %v", c, known, err)
 		}
@@ -341,10 +341,11 @@ func FuzzDecoder(f *testing.F) {
 }
 
 func FuzzMembers(f *testing.F) {
-	f.Add(appendMembers(nil, topology.Member{Node: topology.Name{Index: 3}, Address: "host:1", Generation: 2}))
+	c := new(conn)
+	f.Add(c.membersPacket(kindMembers, topology.Member{Node: topology.Name{Index: 3}, Address: "host:1", Generation: 2, Signature: "any"}).data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		members, _ := decodeMembers(7, data)
-		if again, err := decodeMembers(7, appendMembers(nil, members...)); err != nil || !slices.Equal(members, again) {
+		members, _ := c.decodeMembers(7, data)
+		if again, err := c.decodeMembers(7, c.membersPacket(kindMembers, members...).data); err != nil || !slices.Equal(members, again) {
 			t.Fatalf("%v came back as %v, %v", members, again, err)
 		}
 	})

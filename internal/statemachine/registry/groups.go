@@ -195,6 +195,10 @@ func (r *Registry) setReplica(c *request.Command, set *apiv1.SetReplicaRequest) 
 	if err := vetAddress(replica.Address); err != nil {
 		return err
 	}
+	statement := grid.ReplacementStatement(grid.NodeID{Group: group, Index: uint16(replica.Index)}, replica.Generation, replica.Address)
+	if err := r.checkSigned(statement, replica.Signature, "replace"); err != nil {
+		return err
+	}
 	replica.Group = group.String()
 	i := slices.IndexFunc(r.state.Replicas, func(old *apiv1.Replica) bool { return old.Group == replica.Group && old.Index == replica.Index })
 	generation := uint32(1) // which a founder has, whether it is listed or not
@@ -203,6 +207,7 @@ func (r *Registry) setReplica(c *request.Command, set *apiv1.SetReplicaRequest) 
 	}
 	switch {
 	case i >= 0 && replica.Generation == generation && replica.Address == r.state.Replicas[i].Address:
+		r.state.Replicas[i].Signature = replica.Signature
 		return nil
 	case replica.Generation <= generation: // two machines of one generation would both be counted
 		return conflict("replica %v/%d already has credentials of generation %d", group, replica.Index, generation)
@@ -281,7 +286,7 @@ func (r *Registry) deletedOn(group uint32) (deleted []*record.Service) {
 func (r *Registry) directory() *apiv1.DirectoryResponse {
 	d := &apiv1.DirectoryResponse{Replicas: r.state.Replicas, Version: r.state.DirectoryVersion}
 	for _, g := range r.state.Groups {
-		d.Groups = append(d.Groups, &apiv1.Group{Group: g.Id, Services: g.Services, Draining: g.Draining, Retired: g.Retired, Backup: g.Backup})
+		d.Groups = append(d.Groups, &apiv1.Group{Group: g.Id, Services: g.Services, Draining: g.Draining, Retired: g.Retired, Backup: g.Backup, Signature: g.Signature})
 	}
 	return d
 }

@@ -51,6 +51,8 @@ type Registry struct {
 	records record.Store
 	state   *record.State
 
+	authority grid.SignatureCheck // or nil
+
 	services  []*record.Service // by id, less one
 	addresses btree.Map[string, *record.Service]
 	moves     *moves.Coordinator

@@ -14,12 +14,12 @@ import (
 // condemn has gateways give up a dead group, for good. Its deleted services get an heir only when they all have, or the two
 // could both answer. So it refuses what retire would, and sees to it that the group is given no service meanwhile.
 func (r *Registry) condemn(c *request.Command, id uint32) error {
-	if g := r.group(id); g.GetRetired() || g.GetCondemned() {
-		return nil
-	}
-	g, err := r.member(id)
-	if err != nil {
+	g, err := r.toRetire(id, c.RetirementSignature)
+	if g == nil {
 		return err
+	} else if g.Condemned {
+		g.Signature = c.RetirementSignature
+		return nil
 	}
 	if err := checkAsOf(c, g.DrainingAsOf, "group %d", id); err != nil && !g.Draining {
 		return err
@@ -35,7 +35,7 @@ func (r *Registry) condemn(c *request.Command, id uint32) error {
 			r.moves.Abort(m, "group %d was retired", id)
 		}
 	}
-	g.Condemned, g.Draining = true, true
+	g.Condemned, g.Draining, g.Signature = true, true, c.RetirementSignature
 	for _, other := range r.state.Groups {
 		if !other.Retired && other != g {
 			r.tell(other.Id, &control.Message{Kind: &control.Message_Retire{Retire: &control.Retire{Group: id, Condemned: true}}})
@@ -62,11 +62,8 @@ func (r *Registry) Condemned() (groups []uint32) {
 // has no call left in its custody, or that a dead one is really down. host/retire.go says what becomes of the
 // calls that a dead one held.
 func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error {
-	if r.group(q.Group).GetRetired() {
-		return nil
-	}
-	g, err := r.member(q.Group)
-	if err != nil {
+	g, err := r.toRetire(q.Group, q.Signature)
+	if g == nil {
 		return err
 	}
 	notice := &control.Retire{Group: g.Id, Dead: q.Dead}
@@ -79,7 +76,7 @@ func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error
 		return err
 	}
 	g.Retired, g.Draining, g.Modules, g.MissedFrom = true, true, nil, 0
-	g.LostServices = notice.LostServices
+	g.LostServices, g.Signature = notice.LostServices, q.Signature
 	r.forgetQuotaUse(g.Id)
 	r.env.Streams.Close(grid.GroupID(g.Id))
 	for _, other := range r.state.Groups {

@@ -45,7 +45,7 @@ func (r *run) meridianUntil(ctx context.Context, args ...any) (string, error) {
 	first := int(r.asked.Add(1)) % len(r.gateways)
 	cmd := exec.CommandContext(ctx, r.Binary, words...)
 	cmd.Dir = r.Dir
-	cmd.Env = append(os.Environ(), "MERIDIAN_TOKEN="+r.grid.Token(), "MERIDIAN_ENDPOINT="+strings.Join(slices.Concat(r.gateways[first:], r.gateways[:first]), ","))
+	cmd.Env = append(os.Environ(), "MERIDIAN_DIR="+r.grid.Dir(), "MERIDIAN_TOKEN="+r.grid.Token(), "MERIDIAN_ENDPOINT="+strings.Join(slices.Concat(r.gateways[first:], r.gateways[:first]), ","))
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	stdout, err := cmd.Output()

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
+	"meridian/internal/node/provision"
 	"meridian/internal/protocol/grid"
 )
 
@@ -235,12 +236,12 @@ func retireDead(t *target) {
 	moveAll(t.targets[(int(t.id)+1)%t.Groups].id)
 	spare.kill(spare.nodes()...)
 	t.orders.Unlock()
-	var err error
+	retirement, err := provision.SignRetirement(t.grid.Dir(), &apiv1.RetireGroupRequest{Group: uint32(id), Dead: true})
 	var asked time.Duration
-	for {
+	for retirement.Signature != nil {
 		asked = t.now()
 		// It watches the group for longer than invoke would wait.
-		_, err = t.api[0].RetireGroup(ctx, connect.NewRequest(&apiv1.RetireGroupRequest{Group: uint32(id), Dead: true}))
+		_, err = t.api[0].RetireGroup(ctx, connect.NewRequest(retirement))
 		if connect.CodeOf(err) != connect.CodeFailedPrecondition || !sleep(ctx, 200*time.Millisecond) {
 			break
 		}

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/node/provision"
 )
 
 // withKey makes one copy of a request. Which of two copies was sent first is nothing that the grid can see.
@@ -30,12 +31,16 @@ func TestWhatAGatewayHasRefusedIsNotDoneByAnotherCopy(t *testing.T) {
 	u.run("up --detach --groups 2 --replicas 3 --port 0")
 	api := u.dialGrid().Grid()
 	retire := func(key string) error {
-		_, err := api.RetireGroup(u.Context(), withKey(key, &apiv1.RetireGroupRequest{Group: 1, Dead: true}))
+		_, err := api.RetireGroup(u.Context(), withKey(key, u.deadRetirement(1)))
 		return err
 	}
 	replace := func() error {
 		replica := &apiv1.Replica{Group: "0", Index: 2, Address: "127.0.0.1:1", Generation: 2}
-		_, err := api.SetReplica(u.Context(), withKey("replace", &apiv1.SetReplicaRequest{Replica: replica}))
+		plan, err := provision.Open(u.gridDir())
+		u.must(err)
+		replica.Signature, err = plan.Sign([]byte("Meridian: generation 2 of node 0/2 is at 127.0.0.1:1"))
+		u.must(err)
+		_, err = api.SetReplica(u.Context(), withKey("replace", &apiv1.SetReplicaRequest{Replica: replica}))
 		return err
 	}
 	refused := func(err error, why string) {

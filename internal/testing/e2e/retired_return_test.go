@@ -15,6 +15,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/localgrid"
+	"meridian/internal/node/provision"
 	"meridian/internal/protocol/grid"
 )
 
@@ -164,7 +165,7 @@ func TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows(t *testing.T) {
 		return !strings.Contains(u.run("services"), "visits")
 	})
 	u.waitUntil("the retirement is held up by the gateway", func() bool {
-		_, err := u.dialGrid().Grid().RetireGroup(u.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: 1, Dead: true}))
+		_, err := u.dialGrid().Grid().RetireGroup(u.Context(), connect.NewRequest(u.deadRetirement(1)))
 		if err == nil {
 			u.Fatal("the group was retired, and a gateway doesn't know")
 		}
@@ -186,6 +187,12 @@ func TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows(t *testing.T) {
 	u.expectNoStaleReply(1, "10s")
 }
 
+func (u *user) deadRetirement(group uint32) *apiv1.RetireGroupRequest {
+	q, err := provision.SignRetirement(u.gridDir(), &apiv1.RetireGroupRequest{Group: group, Dead: true})
+	u.must(err)
+	return q
+}
+
 // The old machine may be running, cut off with the groups that are gone.
 func TestAGatewayThatIsReplacedDuringARetirementDoesNotAnswerForTheOldOne(t *testing.T) {
 	t.Parallel()
@@ -194,9 +201,9 @@ func TestAGatewayThatIsReplacedDuringARetirementDoesNotAnswerForTheOldOne(t *tes
 	first, api := u.through(0), u.dialGrid().Grid()
 	u.fault("kill", "1", "2")
 	u.must(u.gateway(1).Kill())
-	ended := make(chan error, 1)
+	ended, retirement := make(chan error, 1), u.deadRetirement(1)
 	go func() {
-		_, err := api.RetireGroup(u.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: 1, Dead: true}))
+		_, err := api.RetireGroup(u.Context(), connect.NewRequest(retirement))
 		ended <- err
 	}()
 	u.waitUntil("the group is condemned", func() bool { return strings.Contains(u.run("audit%s", first), "condemn-group") })

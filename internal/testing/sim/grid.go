@@ -83,7 +83,7 @@ func (s *simulation) startGateway(g *gateway) {
 			Repeats: s.setup.wide == nil, Limits: s.newLimits(),
 		}
 		if s.setup.wide != nil {
-			config.Lease, config.Keep = gatewayLease, func(retired []grid.GroupID) bool { g.saved = retired; return true }
+			config.Lease, config.Keep = gatewayLease, func(retired []grid.GroupID) []grid.GroupID { g.saved = retired; return retired }
 		}
 		g.router = router.New(config, g.life)
 		for _, id := range g.saved {

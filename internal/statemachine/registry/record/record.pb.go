@@ -288,7 +288,8 @@ func (x *State) GetDiskCompaction() int64 {
 
 type Group struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	Backup           string                 `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"` // see v1.Group
+	Backup           string                 `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"`       // see v1.Group
+	Signature        []byte                 `protobuf:"bytes,360,opt,name=signature,proto3" json:"signature,omitempty"` // likewise
 	Id               uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Services         uint32                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"` // not counting deleted ones
 	Draining         bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -343,6 +344,13 @@ func (x *Group) GetBackup() string {
 		return x.Backup
 	}
 	return ""
+}
+
+func (x *Group) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 func (x *Group) GetId() uint32 {
@@ -1678,9 +1686,10 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +
 	"\fdisk_reserve\x18+ \x01(\x03R\vdiskReserve\x12'\n" +
-	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\x83\x04\n" +
+	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\xa2\x04\n" +
 	"\x05Group\x12\x17\n" +
-	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x0e\n" +
+	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
+	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x18\n" +

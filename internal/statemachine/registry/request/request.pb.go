@@ -91,13 +91,14 @@ func (Response_Code) EnumDescriptor() ([]byte, []int) {
 // A Command goes through the registry's log. The gateway has checked who gives it, and the code in it;
 // the registry checks the rest. Each line names the body of its Response.
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`                                    // who gives it, for the audit trail
-	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                                        // the id of the token that was shown
-	Operator      bool                   `protobuf:"varint,30,opt,name=operator,proto3" json:"operator,omitempty"`                                // that token has the role operate, so it may change any subject's service
-	Tenant        string                 `protobuf:"bytes,70,opt,name=tenant,proto3" json:"tenant,omitempty"`                                     // of that token, if it has one
-	RevivalBackup string                 `protobuf:"bytes,341,opt,name=revival_backup,json=revivalBackup,proto3" json:"revival_backup,omitempty"` // with condemn_group: see v1.RetireGroupRequest
-	ToChange      bool                   `protobuf:"varint,31,opt,name=to_change,json=toChange,proto3" json:"to_change,omitempty"`                // with where: refuse it unless the subject may change the service
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Subject             string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`                                                      // who gives it, for the audit trail
+	Token               string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                                                          // the id of the token that was shown
+	Operator            bool                   `protobuf:"varint,30,opt,name=operator,proto3" json:"operator,omitempty"`                                                  // that token has the role operate, so it may change any subject's service
+	Tenant              string                 `protobuf:"bytes,70,opt,name=tenant,proto3" json:"tenant,omitempty"`                                                       // of that token, if it has one
+	RevivalBackup       string                 `protobuf:"bytes,341,opt,name=revival_backup,json=revivalBackup,proto3" json:"revival_backup,omitempty"`                   // with condemn_group: see v1.RetireGroupRequest
+	RetirementSignature []byte                 `protobuf:"bytes,360,opt,name=retirement_signature,json=retirementSignature,proto3" json:"retirement_signature,omitempty"` // likewise
+	ToChange            bool                   `protobuf:"varint,31,opt,name=to_change,json=toChange,proto3" json:"to_change,omitempty"`                                  // with where: refuse it unless the subject may change the service
 	// The same in all resends of the client's request, through whichever gateway. A Deploy's or an Order's own key comes first.
 	Key            string   `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
 	Down           []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"`                                          // groups that the gateway can't reach, and that a Deploy shouldn't choose
@@ -199,6 +200,13 @@ func (x *Command) GetRevivalBackup() string {
 		return x.RevivalBackup
 	}
 	return ""
+}
+
+func (x *Command) GetRetirementSignature() []byte {
+	if x != nil {
+		return x.RetirementSignature
+	}
+	return nil
 }
 
 func (x *Command) GetToChange() bool {
@@ -1907,13 +1915,14 @@ var File_internal_statemachine_registry_request_request_proto protoreflect.FileD
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xa8\x0e\n" +
+	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xdc\x0e\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
 	"\boperator\x18\x1e \x01(\bR\boperator\x12\x16\n" +
 	"\x06tenant\x18F \x01(\tR\x06tenant\x12&\n" +
-	"\x0erevival_backup\x18\xd5\x02 \x01(\tR\rrevivalBackup\x12\x1b\n" +
+	"\x0erevival_backup\x18\xd5\x02 \x01(\tR\rrevivalBackup\x122\n" +
+	"\x14retirement_signature\x18\xe8\x02 \x01(\fR\x13retirementSignature\x12\x1b\n" +
 	"\tto_change\x18\x1f \x01(\bR\btoChange\x12\x10\n" +
 	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
 	"\x04down\x18\x15 \x03(\rR\x04down\x12\x18\n" +

@@ -29,7 +29,6 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/replica/formats"
 	"meridian/internal/statemachine/registry/request"
-	"meridian/internal/testing/knownbug"
 )
 
 // directoryAge is the time within which every node has asked the registry for its directory.
@@ -73,6 +72,7 @@ func (t *thief) Find(id grid.NodeID) (topology.Member, bool) {
 	}
 	return m, ok
 }
+func (*thief) Hear(...topology.Member) error               { return nil }
 func (*thief) Learn(...topology.Member) error              { return nil }
 func (*thief) Replacements(grid.GroupID) []topology.Member { return nil }
 func (*thief) Unreachable(grid.NodeID)                     {}
@@ -135,9 +135,11 @@ func TestARetiredGroupsKeyReadsNothing(t *testing.T) {
 	s := open(t)
 	group, err := s.grid.AddGroup(t.Context())
 	s.must(err)
+	retirement, err := provision.SignRetirement(s.grid.Dir(), &apiv1.RetireGroupRequest{Group: uint32(group)})
+	s.must(err)
 	s.await("the group is retired", func() bool {
 		s.api.Drain(t.Context(), connectRequest(&apiv1.DrainRequest{Group: uint32(group)}))
-		_, err := s.api.RetireGroup(t.Context(), connectRequest(&apiv1.RetireGroupRequest{Group: uint32(group)}))
+		_, err := s.api.RetireGroup(t.Context(), connectRequest(retirement))
 		return err == nil
 	})
 	for _, n := range s.grid.Group(group) {
@@ -226,24 +228,37 @@ func TestOneReplicasKeyCannotStopTheNodesOfOtherGroups(t *testing.T) {
 
 // The thief poses as a gateway's relay, so the registry's honest replicas all agree on what it says. It names only the next generation.
 func TestARegistryReplicasKeyCannotEndTheNodesOfOtherGroups(t *testing.T) {
-	if knownbug.Open(t, "H80", `has ended for good`) {
-		return
-	}
 	s := open(t)
 	stolen, victim := s.grid.Node(grid.NodeID{Group: grid.Registry}), s.grid.Node(grid.NodeID{Group: 1})
 	s.must(stolen.Kill())
 	thief := s.steal(s.credentials(stolen.ID), false)
 	successor := &apiv1.Replica{Group: "1", Address: "127.0.0.1:1", Generation: 2}
-	command := &request.Command{Operator: true, Kind: &request.Command_SetReplica{SetReplica: &apiv1.SetReplicaRequest{Replica: successor}}}
-	listed := false
-	for began := time.Now(); !listed && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+	other, err := provision.SignRetirement(s.grid.Dir(), &apiv1.RetireGroupRequest{Group: 7})
+	s.must(err)
+	commands := []*request.Command{
+		{Kind: &request.Command_SetReplica{SetReplica: &apiv1.SetReplicaRequest{Replica: successor}}},
+		{RevivalBackup: "any", RetirementSignature: other.Signature, Kind: &request.Command_CondemnGroup{CondemnGroup: 1}},
+		{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: 1, Dead: true, Backup: "any"}}},
+		{Kind: &request.Command_Drain{Drain: &apiv1.DrainRequest{Group: 1}}}, // shows that its commands arrive
+	}
+	s.await("the thief has had a group drained", func() bool {
 		for _, m := range thief.grid.Group(grid.Registry)[1:] {
-			submit := grid.AppendExchange(nil, grid.FrameSubmit, 1, command.Encode())
-			thief.Send(m.ID(), grid.Urgent, grid.Relay{From: grid.NodeID{Group: grid.Gateways, Index: 1}, To: m.ID(), Inner: submit}.Frame())
+			for i, command := range commands {
+				command.Operator = true
+				submit := grid.AppendExchange(nil, grid.FrameSubmit, uint64(i+1), command.Encode())
+				thief.Send(m.ID(), grid.Urgent, grid.Relay{From: grid.NodeID{Group: grid.Gateways, Index: 1}, To: m.ID(), Inner: submit}.Frame())
+			}
 		}
 		directory, err := s.api.Directory(t.Context(), connectRequest(new(apiv1.DirectoryRequest)))
-		listed = err == nil && slices.ContainsFunc(directory.Msg.Replicas, func(r *apiv1.Replica) bool { return proto.Equal(r, successor) })
-	}
+		if err != nil {
+			return false
+		}
+		listed := slices.ContainsFunc(directory.Msg.Replicas, func(r *apiv1.Replica) bool { return proto.Equal(r, successor) })
+		if g := directory.Msg.Groups[1]; listed || g.Retired || g.Signature != nil {
+			t.Fatalf("the registry has believed the thief: %v", directory.Msg)
+		}
+		return directory.Msg.Groups[1].Draining
+	})
 	thief.Close()
 	s.must(victim.Kill())
 	_ = victim.Restart() // it asks the registry at once, and may have ended by now
@@ -263,7 +278,9 @@ func TestAReplacedGatewaysKeyEndsWithTheCommand(t *testing.T) {
 	time.Sleep(5 * time.Second) // a node that has just started asks the registry often, which would hide the bug
 	old := grid.NodeID{Group: grid.Gateways, Index: 2}
 	next := topology.Member{Node: topology.Name(old), Address: "127.0.0.1:1", Generation: 2}
-	s.must(provision.AnnounceReplacement(t.Context(), c.Grid(), next, 0, false))
+	plan, err := provision.Open(s.grid.Dir())
+	s.must(err)
+	s.must(plan.AnnounceReplacement(t.Context(), c.Grid(), next, 0, false))
 
 	// The wait is for their disks. Left to themselves, nodes first ask the registry 30 s after their start, and then as seldom.
 	began := time.Now()
@@ -271,7 +288,7 @@ func TestAReplacedGatewaysKeyEndsWithTheCommand(t *testing.T) {
 		for n.ID != old {
 			var peers map[topology.Name]topology.Member
 			err := topology.ReadSealed(filepath.Join(s.grid.Dir(), "nodes", topology.FolderName(n.ID), topology.PeersFile), &peers)
-			if peers[next.Node] == next {
+			if got := peers[next.Node]; got.Generation == next.Generation && got.Address == next.Address {
 				break
 			} else if time.Since(began) > 20*time.Second {
 				t.Fatalf("node %v still takes the old key (%v)", n.ID, err)
@@ -282,6 +299,6 @@ func TestAReplacedGatewaysKeyEndsWithTheCommand(t *testing.T) {
 
 	// A gateway that is asked to replace itself answers before it ends.
 	next.Node.Index = 0
-	s.must(provision.AnnounceReplacement(t.Context(), c.Grid(), next, 0, false))
+	s.must(plan.AnnounceReplacement(t.Context(), c.Grid(), next, 0, false))
 	s.await("it has ended", func() bool { return !s.grid.Node(next.ID()).Running() })
 }

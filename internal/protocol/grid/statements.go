@@ -1,0 +1,19 @@
+package grid
+
+import "fmt"
+
+// A replacement and a retirement end machines for good. So nodes believe them only if the grid's authority has signed a statement.
+// Those signatures are stored, so the statements' words never change.
+
+// A SignatureCheck fails unless the grid's authority has signed a statement.
+type SignatureCheck func(statement, signature []byte) error
+
+// ReplacementStatement says that a machine plays a node from now on.
+func ReplacementStatement(id NodeID, generation uint32, address string) []byte {
+	return fmt.Appendf(nil, "Meridian: generation %d of node %v is at %s", generation, id, address)
+}
+
+// RetirementStatement says that a group may leave the grid.
+func RetirementStatement(group GroupID) []byte {
+	return fmt.Appendf(nil, "Meridian: retire group %v", group)
+}
