@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -222,13 +224,10 @@ func (r *remote) load(ctx context.Context, path string, summary archive.Summary,
 // open ends an import. The service takes calls from the first copy of the request on, so a resend may find that it has
 // changed. That is a success, if it is this command that has filled it.
 func (r *remote) open(ctx context.Context, address string, digest uint64, filled bool) error {
-	copies := 0
-	attempt := func(ctx context.Context, request *connect.Request[apiv1.ImportRequest]) (*connect.Response[apiv1.ImportResponse], error) {
-		copies++
-		return r.api.Import(ctx, request)
-	}
-	_, err := ask(ctx, r, attempt, &apiv1.ImportRequest{Address: address, Digest: &digest})
-	if filled && copies > 1 && connect.CodeOf(err) == connect.CodeAlreadyExists {
+	var copies atomic.Int32 // net/http too resends a request that has a key
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { copies.Add(1) }})
+	_, err := ask(ctx, r, r.api.Import, &apiv1.ImportRequest{Address: address, Digest: &digest})
+	if filled && copies.Load() > 1 && connect.CodeOf(err) == connect.CodeAlreadyExists {
 		return nil
 	}
 	return err
