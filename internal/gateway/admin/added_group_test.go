@@ -36,7 +36,7 @@ func TestAGatewayMeetsAnAddedGroupWithoutTheRegistry(t *testing.T) {
 			if retire {
 				eventually(t, "group 1 has retired", func() bool {
 					first.Drain(t.Context(), connect.NewRequest(&apiv1.DrainRequest{Group: 1}))
-					_, err := first.RetireGroup(t.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: 1}))
+					_, err := first.RetireGroup(t.Context(), connect.NewRequest(signed(t, g, &apiv1.RetireGroupRequest{Group: 1})))
 					return err == nil
 				})
 				first.kill(t, 1)
@@ -89,7 +89,7 @@ func TestAGatewayThatHasNotHeardTheRegistryKnowsTodaysGroups(t *testing.T) {
 	}
 	eventually(t, "group 1 has retired", func() bool {
 		o.Drain(t.Context(), connect.NewRequest(&apiv1.DrainRequest{Group: 1}))
-		_, err := o.RetireGroup(t.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: 1}))
+		_, err := o.RetireGroup(t.Context(), connect.NewRequest(signed(t, g, &apiv1.RetireGroupRequest{Group: 1})))
 		return err == nil
 	})
 	eventually(t, "the gateway has reached group 2", func() bool {

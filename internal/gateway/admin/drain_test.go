@@ -39,7 +39,7 @@ func TestADrainIsNotSafeWhileTheRegistryWouldRefuseToRetire(t *testing.T) {
 		eventually(t, "the drain waits for nothing but itself", func() bool {
 			state := resend()
 			if state.Safe {
-				_, err := d.RetireGroup(t.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: group}))
+				_, err := d.RetireGroup(t.Context(), connect.NewRequest(signed(t, d.grid, &apiv1.RetireGroupRequest{Group: group})))
 				t.Errorf("group %d is called safe, and retiring it gives: %v", group, err)
 			}
 			return state.Safe || state.WaitingFor[0] == "it to be drained again"

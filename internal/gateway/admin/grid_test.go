@@ -17,6 +17,7 @@ import (
 	"meridian/api/v1/apiv1connect"
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/node/provision"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox/guestbuild"
 )
@@ -62,6 +63,14 @@ func eventually(t *testing.T, what string, holds func() bool) {
 type day struct {
 	apiv1connect.GridClient
 	grid *localgrid.Grid
+}
+
+func signed(t *testing.T, g *localgrid.Grid, q *apiv1.RetireGroupRequest) *apiv1.RetireGroupRequest {
+	q, err := provision.SignRetirement(g.Dir(), q)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return q
 }
 
 func TestAnOperatorsDay(t *testing.T) {
@@ -174,13 +183,13 @@ func (d day) drain(t *testing.T) {
 	if drain.Safe || len(drain.Plan.Moves) != 2 {
 		t.Fatal(drain)
 	}
-	refused(t, connect.CodeFailedPrecondition, d.RetireGroup, &apiv1.RetireGroupRequest{Group: 0})
+	refused(t, connect.CodeFailedPrecondition, d.RetireGroup, signed(t, d.grid, &apiv1.RetireGroupRequest{Group: 0}))
 	d.follow(t, ask(t, d.Order, &apiv1.OrderRequest{Moves: drain.Plan.Moves}))
 	eventually(t, "the group has retired", func() bool {
 		if !ask(t, d.Drain, &apiv1.DrainRequest{Group: 0}).Safe {
 			return false
 		}
-		_, err := d.RetireGroup(t.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: 0}))
+		_, err := d.RetireGroup(t.Context(), connect.NewRequest(signed(t, d.grid, &apiv1.RetireGroupRequest{Group: 0})))
 		return err == nil
 	})
 	d.kill(t, 0)
@@ -227,7 +236,7 @@ func TestACheckThatIsCutShortRefusesNothing(t *testing.T) {
 	eventually(t, "the registry lists the groups", func() bool { return len(ask(t, d.Directory, new(apiv1.DirectoryRequest)).Groups) == 2 })
 	d.kill(t, 1)
 	retire := func(ctx context.Context) error {
-		request := connect.NewRequest(&apiv1.RetireGroupRequest{Group: 1, Dead: true})
+		request := connect.NewRequest(signed(t, d.grid, &apiv1.RetireGroupRequest{Group: 1, Dead: true}))
 		request.Header().Set(apiv1.KeyHeader, "once")
 		_, err := d.RetireGroup(ctx, request)
 		return err

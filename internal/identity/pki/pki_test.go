@@ -20,7 +20,7 @@ func TestCredentialsNameTheirMemberAndNeedTheirAuthority(t *testing.T) {
 	ours, theirs := must(ParseAuthority(must(NewAuthority()))), must(ParseAuthority(must(NewAuthority())))
 	member := topology.Member{Node: topology.Name{Group: grid.Registry, Index: 6}, Address: "[::1]:8100", Generation: 3}
 	key := must(ours.Issue(member))
-	if c, err := ParseCredentials(ours.Certificate(), key); err != nil || c.Self != member {
+	if c, err := ParseCredentials(ours.Certificate(), key); err != nil || c.Self != must(ours.Vouch(member)) {
 		t.Errorf("got %+v, %v", c, err)
 	}
 	for name, files := range map[string][2][]byte{

@@ -246,7 +246,7 @@ func TestAcceptingAReplacementCutsOffItsPredecessorThroughoutTheGroup(t *testing
 	fresh.know(a.member)
 	eventually(t, "a accepted the replacement", func() bool { return fresh.Accepted(a.id()) })
 	a.reach(t, b, "afterwards")
-	if m, _ := b.Find(old.id()); m != fresh.member || b.conn(old, grid.Urgent) != nil {
+	if m, _ := b.Find(old.id()); m != must(authority.Vouch(fresh.member)) || b.conn(old, grid.Urgent) != nil {
 		t.Fatalf("b has heard from a, and still listens to %+v", m)
 	}
 	eventually(t, "the old machine was told", func() bool {
