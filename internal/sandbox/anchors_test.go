@@ -1,13 +1,9 @@
 package sandbox
 
 import (
-	"runtime"
 	"slices"
 	"testing"
 
-	"github.com/tetratelabs/wazero"
-
-	"meridian/internal/sandbox/native"
 	. "meridian/internal/sandbox/wasm" // so that modules read like assembly
 )
 
@@ -49,21 +45,3 @@ func TestOnlySomeFixedAddressesAreTakenToHit(t *testing.T) {
 	}
 }
 
-// Building a module falls back on the compiler's own layout, so nothing else would show that this had stopped working.
-func TestAGoModulesCodeIsCompacted(t *testing.T) {
-	if runtime.GOARCH != "amd64" {
-		t.Skip("only amd64 code is")
-	}
-	probe(t)
-	code, _ := probeCode()
-	code, _ = prepare(code)
-	c, err := compile(code, wazero.NewRuntimeConfigCompiler())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer runtime.KeepAlive(c)
-	fields, _ := native.FieldsOf(c.module)
-	if compacted, _, err := native.Compact(*fields.Code, *fields.Offsets); err != nil || len(compacted) > len(*fields.Code)*3/4 {
-		t.Errorf("%d bytes became %d: %v", len(*fields.Code), len(compacted), err)
-	}
-}

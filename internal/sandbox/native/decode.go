@@ -67,7 +67,7 @@ func (f *function) decodePiece(code []byte, at int) (piece, error) {
 	}
 	form := f.forms.of(code)
 	if form.length == 0 || int(form.length) > len(code) {
-		return piece{}, unknownCode(at, "not an instruction that can be moved")
+		return piece{}, unknownCode(at, fmt.Sprintf("%.15x is no instruction that can be moved", code))
 	}
 	p := piece{code: code[:form.length], at: at, kind: form.kind}
 	if p.kind != plain {
@@ -88,6 +88,8 @@ type forms [1 << formBits]form
 
 const formBits = 13
 
+var prefixes = []byte{opEscape, 0x26, 0x2e, 0x36, 0x3e, 0x62, 0x64, 0x65, 0x66, 0x67, 0xc4, 0xc5, 0xf0, 0xf2, 0xf3}
+
 func (known *forms) of(code []byte) form {
 	if len(code) < 8 {
 		return decodeForm(code)
@@ -96,7 +98,7 @@ func (known *forms) of(code []byte) form {
 	if opcode&^15 == 0x40 { // REX
 		opcode = code[1]
 	}
-	if !slices.Contains([]byte{opEscape, 0x66, 0xc4, 0xc5, 0xf0, 0xf2, 0xf3}, opcode) {
+	if bytes.IndexByte(prefixes, opcode) < 0 {
 		start = uint64(uint32(start)) // REX, the opcode, ModRM and SIB
 	}
 	f := &known[start*0x9e3779b97f4a7c15>>(64-formBits)]
