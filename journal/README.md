@@ -68,6 +68,8 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [many-modules](many-modules.md): hundreds of modules in a group: mapped code, a shared image, a budget, and what cold code costs.
 - [loaded-modules](loaded-modules.md): keeping more modules busy than fit in memory, with no neighbour waiting for a load.
 - [metering](metering.md): fuel and a stack limit that are the same on every replica.
+- [cheaper-metering](cheaper-metering.md): halving a handler's time without a second copy of its code, and laying machine code out anew.
+- [cache-without-garbage](cache-without-garbage.md): short-lived keys, scans that step, large values, and two ways in which open files grew.
 - [guest-reset](guest-reset.md): putting a guest's memory back after each message.
 
 ## Disks, links and processes

@@ -44,4 +44,3 @@ func TestOnlySomeFixedAddressesAreTakenToHit(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
-
