@@ -13,7 +13,7 @@ The machine was busy, so the times are only bounds.
 
 ## Found and left
 
-- `up` waits only for the nodes that it starts. Run in the instant after `kill -9` of a group, it took the dying processes for running ones, and said that the grid was ready.
+- `up` waited only for the nodes that it started. Run in the instant after `kill -9` of a group, it took the dying processes for running ones, and said that the grid was ready. That has since been mended: it first lets those end.
 - `close` has no effect while the service's group, or a caller's, has not heard of it: with the caller's group cut off from the registry the command timed out, and that group's services could still call. That is as documented.
 - While the registry is out of reach, a call to a new address fails with the text "no room for another unanswered call", which doesn't name the cause.
 

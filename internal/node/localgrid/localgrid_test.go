@@ -289,3 +289,21 @@ func TestAPanicOrADivergenceInALogIsAnAlarm(t *testing.T) {
 		}
 	}
 }
+
+func TestUpStartsTheNodesThatWereKilledAMomentAgo(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 3})
+	killed := map[*localgrid.Node]int{}
+	for _, n := range g.Group(0) {
+		killed[n] = n.PID()
+		check(t, syscall.Kill(killed[n], syscall.SIGKILL))
+	}
+	again, err := localgrid.Start(patient(t), localgrid.Options{Dir: g.Dir()})
+	check(t, err)
+	defer again.Stop()
+	for n, pid := range killed {
+		if now := n.PID(); now == 0 || now == pid {
+			t.Errorf("node %v has the process %d, after %d was killed", n.ID, now, pid)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/program"
 	"meridian/internal/node/provision"
+	"meridian/internal/platform/process"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/formats"
 )
@@ -45,6 +47,7 @@ func (g *Grid) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	g.awaitDying(ctx)
 	idle := slices.DeleteFunc(g.Nodes(), (*Node).Running)
 	undo := func() error { return nil }
 	// Only Roll and a rollout change the program of a grid that runs.
@@ -70,6 +73,21 @@ func (g *Grid) start(ctx context.Context) error {
 		return errors.Join(err, each(idle, (*Node).Kill), undo())
 	}
 	return nil
+}
+
+// awaitDying lets the nodes that have just been killed end, so that they aren't taken to be running. A request to one fails once it has.
+func (g *Grid) awaitDying(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second) // one that is paused never answers
+	defer cancel()
+	_ = each(g.Nodes(), func(n *Node) error {
+		for n.Running() {
+			_, err := n.get(ctx, "/readyz")
+			if _, silent := errors.AsType[*url.Error](err); !silent || !process.Sleep(ctx, readyPoll) {
+				break
+			}
+		}
+		return nil
+	})
 }
 
 // restTimeout bounds the wait for the other nodes once one has failed, since they may be waiting for that one.
