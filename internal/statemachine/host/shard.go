@@ -77,9 +77,6 @@ type shard struct {
 	observed      observations
 }
 
-// undone reports whether this step's handler is to run again, as if it never had.
-func (w *shard) undone() bool { return w.verdict == executor.CutShort || w.verdict == executor.NoRoom }
-
 // An outbox is a list of encoded messages, each with the number of its receiver.
 type outbox struct {
 	data  []byte
