@@ -65,8 +65,8 @@ A page is still copied three times in the gateway. Reading it straight from the 
 ## Lost calls
 
 A call that ran after the backup must not run again when its client resends it. Adding its stamp to each service's `forgotten` would change services that are frozen, whose seals then
-don't match. So each group keeps one time, that of the restore, for the five minutes after which such calls are too old anyway. A group that is added in those minutes lacks it.
-A lost call to a service that has moved there could then run, for the first time in the restored grid.
+don't match. So each group keeps one time, that of the restore, for the five minutes after which such calls are too old anyway.
+The registry [tells it to a group that is added](lost-calls-on-a-new-group.md) in those minutes.
 
 ## Pruning without locks
 

@@ -400,6 +400,7 @@ type Message struct {
 	//	*Message_DropModule
 	//	*Message_ModuleGone
 	//	*Message_ModuleBudget
+	//	*Message_RestoredAt
 	//	*Message_Quota
 	//	*Message_QuotaUse
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
@@ -669,6 +670,15 @@ func (x *Message) GetModuleBudget() int64 {
 	return 0
 }
 
+func (x *Message) GetRestoredAt() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_RestoredAt); ok {
+			return x.RestoredAt
+		}
+	}
+	return 0
+}
+
 func (x *Message) GetQuota() *Quota {
 	if x != nil {
 		if x, ok := x.Kind.(*Message_Quota); ok {
@@ -791,6 +801,10 @@ type Message_ModuleBudget struct {
 	ModuleBudget int64 `protobuf:"varint,52,opt,name=module_budget,json=moduleBudget,proto3,oneof"` // from the registry: bytes, or 0 for the default
 }
 
+type Message_RestoredAt struct {
+	RestoredAt int64 `protobuf:"varint,400,opt,name=restored_at,json=restoredAt,proto3,oneof"` // from the registry, to a group that is added just after a restore: see machine.Env.BeforeRestore
+}
+
 type Message_Quota struct {
 	Quota *Quota `protobuf:"bytes,70,opt,name=quota,proto3,oneof"`
 }
@@ -848,6 +862,8 @@ func (*Message_DropModule) isMessage_Kind() {}
 func (*Message_ModuleGone) isMessage_Kind() {}
 
 func (*Message_ModuleBudget) isMessage_Kind() {}
+
+func (*Message_RestoredAt) isMessage_Kind() {}
 
 func (*Message_Quota) isMessage_Kind() {}
 
@@ -6210,8 +6226,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\"\xec\n" +
-	"\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\"\x90\v\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -6240,7 +6255,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"dropModule\x12?\n" +
 	"\vmodule_gone\x183 \x01(\v2\x1c.meridian.control.ModuleGoneH\x00R\n" +
 	"moduleGone\x12%\n" +
-	"\rmodule_budget\x184 \x01(\x03H\x00R\fmoduleBudget\x12/\n" +
+	"\rmodule_budget\x184 \x01(\x03H\x00R\fmoduleBudget\x12\"\n" +
+	"\vrestored_at\x18\x90\x03 \x01(\x03H\x00R\n" +
+	"restoredAt\x12/\n" +
 	"\x05quota\x18F \x01(\v2\x17.meridian.control.QuotaH\x00R\x05quota\x129\n" +
 	"\tquota_use\x18G \x01(\v2\x1a.meridian.control.QuotaUseH\x00R\bquotaUseB\x06\n" +
 	"\x04kind\"K\n" +
@@ -6969,6 +6986,7 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Message_DropModule)(nil),
 		(*Message_ModuleGone)(nil),
 		(*Message_ModuleBudget)(nil),
+		(*Message_RestoredAt)(nil),
 		(*Message_Quota)(nil),
 		(*Message_QuotaUse)(nil),
 	}

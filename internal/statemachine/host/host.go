@@ -138,6 +138,8 @@ func (h *Host) obey(m *control.Message) {
 		h.onRows(m.Rows)
 	case *control.Message_LookUp:
 		h.onLookedUp(m.LookUp)
+	case *control.Message_RestoredAt:
+		h.env.NoteRestore(grid.Time(m.RestoredAt))
 	case *control.Message_Quota:
 		h.onQuota(m.Quota)
 	case *control.Message_Retire:

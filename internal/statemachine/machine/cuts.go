@@ -40,8 +40,8 @@ type restoration struct {
 
 // Restored turns the state of a backup into that of a new group, whose log begins in term 1. It must then be checkpointed.
 func (m *Machine) Restored(at grid.Time) {
-	m.Term, m.env.restored = 1, restoration{at, m.env.Now}
-	m.env.saveCuts()
+	m.Term = 1
+	m.env.NoteRestore(at)
 	if l, ok := m.logic.(interface{ Restored() }); ok {
 		l.Restored()
 	}
@@ -51,6 +51,17 @@ func (m *Machine) Restored(at grid.Time) {
 // after the backup. Once such calls are all too old to run anyway it says no, so a wrong clock at the restore does no lasting harm.
 func (e *Env) BeforeRestore(firstSent grid.Time) bool {
 	return firstSent <= e.restored.wall && e.Now.Sub(e.restored.steady) <= e.Limits.Client.OutcomeTTL.Get()
+}
+
+// RecentRestore returns the time of the restore, for as long as BeforeRestore heeds it.
+func (e *Env) RecentRestore() (at grid.Time, ok bool) {
+	return e.restored.wall, e.restored.wall != 0 && e.BeforeRestore(e.restored.wall)
+}
+
+// NoteRestore takes the time at which the grid was restored.
+func (e *Env) NoteRestore(at grid.Time) {
+	e.restored = restoration{at, e.Now}
+	e.saveCuts()
 }
 
 func (e *Env) saveCuts() {

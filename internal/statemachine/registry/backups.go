@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -57,4 +58,11 @@ func (r *Registry) Restored() {
 	r.state.DirectoryVersion++
 	r.forgetTokens(func(*apiv1.Token) bool { return true })
 	r.audit(new(request.Command), 0, "restore", "the grid was restored to this moment, and all its tokens ended")
+}
+
+// tellOfRestore keeps a new group from running calls that the restore has lost. It comes before any service does.
+func (r *Registry) tellOfRestore(group uint32) {
+	if at, ok := r.env.RecentRestore(); ok {
+		r.tell(group, &control.Message{Kind: &control.Message_RestoredAt{RestoredAt: int64(at)}})
+	}
 }

@@ -71,7 +71,7 @@ func (r *Registry) sendMissedRows(g *record.Group) {
 	}
 }
 
-// sendTable tells a group the rows of others' services that have changed since a version, and the quotas.
+// sendTable tells a group the rows of others' services that have changed since a version, the quotas, and of any recent restore.
 func (r *Registry) sendTable(group uint32, from uint64) {
 	var rows []*control.Row
 	for _, s := range r.services {
@@ -81,6 +81,7 @@ func (r *Registry) sendTable(group uint32, from uint64) {
 	}
 	r.tellRows(group, rows, true)
 	r.sendQuotas(group)
+	r.tellOfRestore(group)
 }
 
 func (r *Registry) tellRows(group uint32, rows []*control.Row, urgent bool) {

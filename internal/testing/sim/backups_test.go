@@ -8,7 +8,9 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/grid"
+	said "meridian/internal/protocol/outcome"
 	"meridian/internal/sandbox"
 	"meridian/internal/sandbox/guestbuild"
 	"meridian/internal/testing/sim/testservice"
@@ -140,5 +142,35 @@ func TestALaterBuildRestoresABackup(t *testing.T) {
 		b.restoreOn = build{number: 1, formats: 1}
 		b.checkRestore((*simulation).callAll)
 		s.expect(s.reached["event: rollout: converted"] == 9, "%d states were converted", s.reached["event: rollout: converted"])
+	})
+}
+
+func TestALostCallDoesNotRunAgainEvenOnAGroupThatIsNewerThanTheRestore(t *testing.T) {
+	code, engine := bankCode(t)
+	scenario(t, calm(1, 3), func(s *simulation) {
+		s.load = engine.Load
+		address, b := s.create(code, 0)[0].address, s.newBackups()
+		s.await(waitLimit, s.operator.pending)
+		s.services = nil // it keeps no diary
+		deposit := func(s *simulation, session uint64, firstSent grid.Time, want said.Code) {
+			o := s.attemptOnce(router.Call{
+				Address: []byte(address), Method: []byte("deposit"), Body: []byte("ann 5"), Session: grid.SessionID{session}, Number: 1, FirstSent: firstSent,
+			})
+			s.expect(o.Code == want, "the call of session %d was told %v %q, not %v", session, o.Code, o.Body, want)
+		}
+		b.mustTake()
+		lost := s.TrueTime()
+		deposit(s, 1, lost, said.Replied)
+		deposit(s, 2, lost, said.Replied)
+		b.checkRestore(func(s *simulation) {
+			deposit(s, 1, lost, said.Expired)
+			s.groups = append(s.groups, s.found(1))
+			s.announce(s.groups[1])
+			s.await(waitLimit, s.operator.pending)
+			s.move(&service{address: address}, 1)
+			deposit(s, 1, lost, said.Expired)
+			deposit(s, 2, lost, said.Expired)
+			deposit(s, 3, s.TrueTime(), said.Replied)
+		})
 	})
 }
