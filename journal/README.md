@@ -174,6 +174,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L240](L240-a-backup-over-a-replica-erased-a-service.md): a backup that was unpacked over a replica's folder erased a service.
 - [L241](L241-a-wrong-state-spread-by-catch-up.md): a wrong state spread by catch-up.
 - [lost calls on a new group](lost-calls-on-a-new-group.md): a call that a restore had lost ran again on a group that was added after it.
+- [a backup in a revival](a-backup-in-a-revival.md): a schedule pruned the backup from which services were being revived.
 - [L242](L242-tables-of-two-branches.md): a backup's table could take the place of another.
 - [L243](L243-frames-of-two-branches.md): frames of two branches could make one log.
 - [L250](L250-calls-rejected-for-their-replies-room.md): accepted calls were rejected for want of room for their replies.

@@ -603,6 +603,8 @@ type GroupSnapshot struct {
 	Spaces        []*ServiceSpace        `protobuf:"bytes,3,rep,name=spaces,proto3" json:"spaces,omitempty"`
 	Splits        [][]byte               `protobuf:"bytes,4,rep,name=splits,proto3" json:"splits,omitempty"`         // keys that divide the state into parts which can be read side by side
 	Groups        []uint32               `protobuf:"varint,5,rep,packed,name=groups,proto3" json:"groups,omitempty"` // from the registry: those that are not retired
+	Revivals      uint64                 `protobuf:"varint,400,opt,name=revivals,proto3" json:"revivals,omitempty"`  // of all services in its table
+	Unloaded      []string               `protobuf:"bytes,401,rep,name=unloaded,proto3" json:"unloaded,omitempty"`   // its revived services that have yet to get their state
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,20 @@ func (x *GroupSnapshot) GetSplits() [][]byte {
 func (x *GroupSnapshot) GetGroups() []uint32 {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *GroupSnapshot) GetRevivals() uint64 {
+	if x != nil {
+		return x.Revivals
+	}
+	return 0
+}
+
+func (x *GroupSnapshot) GetUnloaded() []string {
+	if x != nil {
+		return x.Unloaded
 	}
 	return nil
 }
@@ -871,13 +887,15 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\tunchanged\x18\x03 \x01(\bR\tunchanged\x12\x14\n" +
 	"\x05pairs\x18\x04 \x01(\fR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\fR\aversion\"\xbf\x01\n" +
+	"\aversion\x18\x06 \x01(\fR\aversion\"\xf9\x01\n" +
 	"\rGroupSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x125\n" +
 	"\astreams\x18\x02 \x03(\v2\x1b.meridian.v1.StreamPositionR\astreams\x121\n" +
 	"\x06spaces\x18\x03 \x03(\v2\x19.meridian.v1.ServiceSpaceR\x06spaces\x12\x16\n" +
 	"\x06splits\x18\x04 \x03(\fR\x06splits\x12\x16\n" +
-	"\x06groups\x18\x05 \x03(\rR\x06groups\"x\n" +
+	"\x06groups\x18\x05 \x03(\rR\x06groups\x12\x1b\n" +
+	"\brevivals\x18\x90\x03 \x01(\x04R\brevivals\x12\x1b\n" +
+	"\bunloaded\x18\x91\x03 \x03(\tR\bunloaded\"x\n" +
 	"\x0eStreamPosition\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x04R\x04sent\x12\"\n" +

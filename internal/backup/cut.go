@@ -202,8 +202,23 @@ func (c *cut) check() error {
 			}
 		}
 	}
+	return c.checkRevivals()
+}
+
+// checkRevivals refuses a cut that lacks a revived service's state. Only an earlier backup has that, which this one would let be pruned.
+func (c *cut) checkRevivals() error {
+	registry := c.groups[len(c.groups)-1]
+	for _, g := range c.groups {
+		if unloaded := g.snapshot.Unloaded; len(unloaded) > 0 {
+			return fmt.Errorf("%w: %q has yet to be loaded. Let \"meridian revive\" end, or run it again. If it can't load that service, delete it", errReviving, unloaded[0])
+		} else if g.snapshot.Revivals < registry.snapshot.Revivals {
+			return setback{fmt.Errorf("%w: group %v has yet to hear of it from the registry", errReviving, g.id)}
+		}
+	}
 	return nil
 }
+
+var errReviving = errors.New("no backup is taken in the middle of a revival")
 
 // ErrInconsistent means that the groups' snapshots don't fit together, which is a bug.
 var ErrInconsistent = errors.New("the cut is not consistent")

@@ -139,8 +139,10 @@ func (b *backups) describe() *apiv1.GroupSnapshot {
 	}
 	if a.host != nil {
 		d.Spaces = a.host.ServiceSpaces()
+		d.Revivals, d.Unloaded = a.host.Revivals()
 	} else {
 		d.Groups, _ = a.registry.Membership()
+		d.Revivals = a.registry.Revivals()
 	}
 	return d
 }

@@ -155,6 +155,19 @@ func (s *service) inheritOutcome(id timers.RetryID, r timers.Retry) error {
 	return nil
 }
 
+// Revivals returns how many the group has heard of, and which of its services have yet to be loaded.
+func (h *Host) Revivals() (known uint64, unloaded []string) {
+	for i := range h.rows {
+		known += uint64(h.rows[i].Revivals)
+	}
+	for s := range h.services {
+		if s.importing && s.revived() && !s.loaded && !s.deleted {
+			unloaded = append(unloaded, h.rows[s.id].Address)
+		}
+	}
+	return known, unloaded
+}
+
 // describeRevivals is for status.
 func (h *Host) describeRevivals() []string {
 	waiting := 0

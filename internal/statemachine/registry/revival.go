@@ -68,3 +68,11 @@ func (r *Registry) revive(g *record.Group, revivals []revival) {
 		r.publish(s, g.Id)
 	}
 }
+
+// Revivals returns how many there have been, of all services together.
+func (r *Registry) Revivals() (n uint64) {
+	for _, s := range r.services {
+		n += uint64(s.Revivals)
+	}
+	return n
+}

@@ -41,8 +41,10 @@ func (s *simulation) expectReply(c *service, method, body, want string) {
 }
 
 // reviveLast retires the last group, which is down, and loads its services from the last backup. It returns those.
-func (b *backups) reviveLast() []*apiv1.Service {
-	s, ctx := b.s, context.Background()
+func (b *backups) reviveLast() []*apiv1.Service { return b.loadServicesOf(b.retireLast()) }
+
+func (b *backups) retireLast() *group {
+	s := b.s
 	g := s.groups[len(s.groups)-1]
 	retire := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: uint32(g.id), Dead: true, Backup: b.last.ID}}}
 	s.await(waitLimit, func() (refusal string) {
@@ -54,6 +56,11 @@ func (b *backups) reviveLast() []*apiv1.Service {
 	for _, gateway := range s.gateways {
 		gateway.router.Retire(g.id)
 	}
+	return g
+}
+
+func (b *backups) loadServicesOf(g *group) []*apiv1.Service {
+	s, ctx := b.s, context.Background()
 	list := new(apiv1.ListServicesResponse)
 	s.query(&request.Query{Kind: &request.Query_Services{Services: &apiv1.ListServicesRequest{RevivedFrom: new(uint32(g.id))}}}, list)
 	catalog, err := backup.ReadCatalog(ctx, b.place, b.last.Manifest)
@@ -205,4 +212,27 @@ func TestSurvivorsAreUntouchedByARevival(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Such a backup would lack the service's state, and count for a prune that removes the one which has it.
+func TestNoBackupIsTakenUntilARevivedServiceIsLoaded(t *testing.T) {
+	scenario(t, calm(3, 3), func(s *simulation) {
+		lost, b := s.deployOn(0, 1, 2)[2], s.newBackups()
+		refused := func(why string) {
+			err := b.take(waitLimit)
+			s.expect(err != nil && strings.Contains(err.Error(), why), "the backup ended with %v", err)
+		}
+		b.mustTake()
+		s.killGroup(s.groups[2])
+		mend := s.cutLinks(grid.Registry, 0)
+		dead := b.retireLast()
+		refused("has yet to hear")
+		mend()
+		s.pass(5 * time.Second)
+		refused(lost.address)
+		b.loadServicesOf(dead)
+		b.mustTake()
+		lost.doomed = true // so that its moves may begin at its heir
+		s.expectReply(lost, grid.MethodResume, "", grid.RevivalOver)
+	})
 }
