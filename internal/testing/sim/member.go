@@ -336,6 +336,7 @@ func (m *member) checkLines(drafts []draft) {
 	for _, d := range drafts {
 		id, here := lineID{d.service, d.head.Line}, authorship{m.id.Group, d.head}
 		switch first, ok := m.s.lines[id]; {
+		case m.s.lostLines[id] == here:
 		case !ok:
 			if m.s.lines[id], m.s.handled[d.call] = here, true; m.group.retired {
 				m.s.stale[id] = true

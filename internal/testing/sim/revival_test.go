@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"fmt"
-	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -195,10 +194,16 @@ func TestSurvivorsAreUntouchedByARevival(t *testing.T) {
 				s.pass(100 * time.Millisecond)
 				going = false
 
+				s.lostLines = map[lineID]authorship{}
 				for _, revived := range b.reviveLast() {
 					c := services[revived.Id-1]
 					c.doomed = true // its diary has lost lines
-					maps.DeleteFunc(s.lines, func(id lineID, _ authorship) bool { return id.service == c.address })
+					for id, written := range s.lines {
+						if id.service == c.address {
+							s.lostLines[id] = written
+							delete(s.lines, id)
+						}
+					}
 					s.expectReply(c, grid.MethodResume, "", grid.RevivalOver)
 					s.await(waitLimit, func() string {
 						page, err := testservice.DecodePage(testservice.Mark{}, s.asOperator(c.address, testservice.MethodRead, testservice.ReadRequest(testservice.Mark{})).Body)

@@ -148,8 +148,9 @@ type simulation struct {
 	handled   map[callID]bool // see audit
 	deadlines deadlines
 	lines     map[lineID]authorship
-	stale     map[lineID]bool // those that a retired group wrote
-	stopped   atomic.Bool     // some replica has asked to be stopped
+	lostLines map[lineID]authorship // those that a service wrote before it was revived, which a replay writes again
+	stale     map[lineID]bool       // those that a retired group wrote
+	stopped   atomic.Bool           // some replica has asked to be stopped
 	reached   map[string]int
 	err       error
 }
