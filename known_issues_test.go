@@ -10,15 +10,13 @@ import (
 	"testing"
 )
 
-// The README's known issues name exactly the tests that are expected to fail, and each of those bugs has a page in the journal.
+// The known issues name exactly the tests that are expected to fail, and each of those bugs has a page in the journal.
 func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
-	readme, err := os.ReadFile("README.md")
+	issues, err := os.ReadFile("docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, issues, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
-	listed := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(issues, -1)
+	listed := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(issues), -1)
 
 	var marked []string
 	testOrMark := regexp.MustCompile(`(?m)^func (Test\w+)\(|^\t+if .*knownbug\.Open\(t, "(\w+)"`)
@@ -35,7 +33,7 @@ func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 				continue
 			}
 			if marked = append(marked, test); !slices.Contains(listed, test) {
-				t.Errorf("%s (%s) is expected to fail, and is not among the README's known issues", test, bug)
+				t.Errorf("%s (%s) is expected to fail, and is not in docs/known-issues.md", test, bug)
 			}
 			if pages, _ := filepath.Glob("journal/" + bug + "-*.md"); len(pages) == 0 {
 				t.Errorf("%s has no page in the journal", bug)
@@ -48,7 +46,7 @@ func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	}
 	for _, test := range listed {
 		if !slices.Contains(marked, test) {
-			t.Errorf("the README's known issues name %s, which is not expected to fail", test)
+			t.Errorf("docs/known-issues.md names %s, which is not expected to fail", test)
 		}
 	}
 }

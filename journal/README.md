@@ -123,7 +123,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 ## Bugs
 
 One page for each. L: data was lost, or an answer was wrong. S: something stopped. H: a hole in security. P: another broken promise.
-Those that are still open are in [the known issues](../README.md#known-issues).
+Those that are still open are in [the known issues](../docs/known-issues.md).
 
 - [L1](L1-late-copy-loses-records.md): a late copy that was opened as it landed loaded none of its records.
 - [L2](L2-full-disks-erase-every-state.md): with full disks, restarts alone made every replica erase its state.

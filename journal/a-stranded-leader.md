@@ -1,6 +1,6 @@
 # A leader that can't reach another group
 
-**The problem.** On [separate machines](../docs/performance-grid.md), a leader whose followers heard it stayed in office though it had lost its links
+**The problem.** On [separate machines](earlier-full-grid.md), a leader whose followers heard it stayed in office though it had lost its links
 to other groups. Calls between them waited until the links were back.
 
 **Options.** *Relay the stream through a follower* was only reasoned: it needs a second path for every frame. *Give way at any silence* was only

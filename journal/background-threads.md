@@ -37,7 +37,7 @@ An earlier series had run each entry's crews on one core, so that there would be
 
 On slower machines the destination of the hottest service still falls behind. In a profile of that leader, at the worst moment of a shortened `eight-groups`, the machine lane was 91% busy and the process used 1.8 cores:
 0.45 for handlers and the rest of their calls, 0.3 to read copies back, 0.1 to write others, and under 0.1 to apply the mirror. No one part stands out. In a full run the same moment put the group
-[2.8 s behind](../docs/performance.md#on-separate-machines).
+[2.8 s behind](earlier-figures.md#on-separate-machines).
 
 Nothing yet slows a leader's copies when its own calls begin to wait. That is the next thing to try: a rest for the puller and the verifier that follows the lane's load, at the destination only.
 The rests that were [removed](overload.md#copies-no-longer-rest) followed the whole host's idle time, and also slowed the source.

@@ -58,7 +58,7 @@ Rounds go on only while each halves what is left. After that the mirror takes ov
 - A key that was made and deleted between two checkpoints of one replica left no tombstone there, though another replica's checkpoint had served it. Tracked spaces now keep such deletions.
 - Neighbours' mirrors could take the whole window toward a destination, and starve one move.
 - I expected a fresh copy to need no cache, and [it does](warming-the-destination.md).
-- I expected the stall to go with the reads. It shrank for some workloads and not for others: copies compete with calls [for CPUs and the disk](pacing-copies.md), and [the targets are missed](../docs/performance.md#moves-by-rounds).
+- I expected the stall to go with the reads. It shrank for some workloads and not for others: copies compete with calls [for CPUs and the disk](pacing-copies.md), and [the targets are missed](earlier-figures.md#moves-by-rounds).
 
 ## What is left
 

@@ -5,7 +5,7 @@ seven replicas read, seven write and seven read back, all on one host in the ben
 
 Each figure is one run, of a drawn workload cut to 15 to 24 s, and is good for choosing, not for quoting. *EPYC* is a quiet 32-core machine.
 *Xeon* is another, on which other work took 3 or 4 cores throughout. Seeds 1 to 5 were used for choosing, and others for the
-[results](../docs/performance.md).
+[results](earlier-figures.md).
 
 ## The disk
 

@@ -63,7 +63,7 @@ took a third of that lane while callers were waiting, so now it begins afterward
 | `two-down`, on 32 cores | 75 | about 2 s | 25.5 |
 
 On that loaded machine the aim for `healed_s`, which is 10, was missed. In the last run all but the large service's calls were answered within 4 s. Then its leader
-answered about 6,500 calls a second, at 150 µs each against 25 µs when all is cached. On quiet machines the aim is [met](../docs/performance.md#after-an-outage).
+answered about 6,500 calls a second, at 150 µs each against 25 µs when all is cached. On quiet machines the aim is [met](earlier-figures.md#after-an-outage).
 
 ## On a quiet machine, and under heavy traffic
 

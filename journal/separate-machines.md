@@ -1,7 +1,7 @@
 # Climbing from 3 groups to 48
 
 Machines are paid by the minute, so the grid ran at 3 groups, then 8, then 48, at the same mean load for each group.
-[performance-grid.md](../docs/performance-grid.md) has the results. This is what was chosen on the way, and what was guessed wrong.
+[performance-grid.md](earlier-full-grid.md) has the results. This is what was chosen on the way, and what was guessed wrong.
 
 ## Keep the hot spots when shrinking
 

@@ -1,7 +1,7 @@
 # Who carries the streams
 
 **The problem.** A leader sends a frame to every peer group, so it batches more the more peers it has: the p50 was
-[18 ms at 8 groups and 62 ms at 48](../docs/performance-grid.md). Every replica derives the same slices, so followers could send them.
+[18 ms at 8 groups and 62 ms at 48](earlier-full-grid.md). Every replica derives the same slices, so followers could send them.
 
 **Options.**
 

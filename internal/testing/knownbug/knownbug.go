@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// The README's known issues list exactly these tests.
+// docs/known-issues.md lists exactly these tests.
 package knownbug
 
 import (

@@ -127,7 +127,7 @@ func TestATimerThatBurnsItsFuel(t *testing.T) {
 }
 
 // A client offers 300 calls a second, with a timeout of 5 s, to a service that can do about 185 on the machine of
-// docs/performance.md. The client's own tests check what becomes of those calls.
+// journal/earlier-figures.md. The client's own tests check what becomes of those calls.
 func TestAServiceThatIsTooSlow(t *testing.T) {
 	try(t, 2, 1, func(r *trial) {
 		r.flood(300, 5*time.Second, "work", padded(0, 4_000_000))

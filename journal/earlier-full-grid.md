@@ -65,7 +65,7 @@ Most replicas peaked near 0.8 GiB of memory, and those that received the 4 GB se
 ### The commands
 
 Each run had a new grid, provisioned with `--block-cache-bytes 268435456`. Loading took 30 s, and reading back 33 s. These runs were made stage by
-stage, with commands that [`prepare` and `play`](bench.md#on-separate-machines) have since replaced. Now, with eight hosts for generators:
+stage, with commands that [`prepare` and `play`](../docs/bench.md#on-separate-machines) have since replaced. Now, with eight hosts for generators:
 
 ```sh
 meridian bench prepare full-grid.toml --hosts-file hosts --out series
@@ -112,13 +112,13 @@ run and in its control, and the run's first 4 s had a p99 of up to 3.6 s.
 1. **Following a large service that is being written.** What changed during the copy, by estimate 170,000 values of 2 KiB, goes through
    both groups' logs, and each value is a read from disk on both. At 8 groups, before index blocks were made smaller, those reads were 53% of the source leader's CPU and
    37% of the destination's. At 48 the phase took 36 s with no traffic at all. A second bulk copy, of the changed keys, would keep them out of the logs.
-   Since these runs a slowed writer pays only for keys that lengthen its journal, which was [one cause of the stall](../journal/quiet-moves.md).
+   Since these runs a slowed writer pays only for keys that lengthen its journal, which was [one cause of the stall](quiet-moves.md).
 2. **Packets.** A leader has 47 streams, and the more it has, the more it batches. The p50 is 18 ms at 8 groups and 62 ms at 48, so
    a p99 of 100 ms leaves no room for a checkpoint or a move.
 3. **Lost links between groups.** In these runs a leader that some groups couldn't reach kept the lead, and calls between them waited. Since `2310c98`
    it [gives way](../internal/replica/reach.go) to a follower that can reach them. That is shown in the simulation only, where the call waits under 3 s.
 4. **One service runs on one core.** In these runs one lane applied all of a group's entries, and was 72% busy at 83,000 calls/s. Since `4dcb85c` a group's
-   services run [side by side](../journal/crews.md).
+   services run [side by side](crews.md).
 
 **Ten times the load** is reasoned here, not measured. With one lane a group topped out near 100,000 calls/s, so 15 million would need some 300 groups
 with room to spare. How many fewer will do now was not measured. With 300 groups a leader's streams would carry a call or two a frame,
