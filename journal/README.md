@@ -44,6 +44,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [held-calls](held-calls.md): sending copies of a frozen service's calls behind the seal, so that they wait for three hops and not four.
 - [forward-or-return](forward-or-return.md): what an old owner does with a call that isn't for it any more.
 - [admitting-moves](admitting-moves.md): running hundreds of moves with no deadlock, and no small one stuck behind a giant.
+- [an-autopilot-that-is-ready](an-autopilot-that-is-ready.md): staged moves, and noticing an overload in half a second.
 - [choosing-moves](choosing-moves.md): cooling a hot group with little copying, and no going back and forth.
 - [registry-state](registry-state.md): keeping the registry's other work out of a commit's way.
 

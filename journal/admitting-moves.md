@@ -34,3 +34,19 @@ giant's reservation would have closed it to everyone.
 The registry doesn't know how large a service is. The gateway asks the sources, but for only 150 ms, since the source
 is often the overloaded group that the order is meant to relieve. A move of unknown size starts in the small lane; if
 `Begun` shows that it belongs in another, it waits for room there before anything is copied.
+
+## Waves
+
+The three lanes above refilled slot by slot, and each new mirror cost its source a checkpoint: 374 for 256 services of 64 KiB, against 3 when all started together. `moves/schedule` replaces them. A source now
+starts nothing until three quarters of its room is free. Leaving and arriving have separate room, since links carry both at once.
+
+| `TestWaves`, of 2 MiB each | lanes | waves |
+|---|---|---|
+| 40 off one group | 2 | 1 |
+| 500 in a cycle | 4 | 1 |
+| 500 at random | 5 | 1 |
+| 500 off one group, then 1,000 among the rest | 16 | 4 |
+
+- **Relief for each byte is the wrong rank among small moves.** An idle service of 4 KiB outranks a busy one of 4 MiB, so a drain would stand ahead of a cooling. Busy services have a class of their own instead.
+- **A hot move used to pass a full lane,** and the senders then starved the others. Now the registry pauses the lesser copy, with the message that an operator's pause uses. So one place decides.
+- **A destination keeps its room until it has checked the state,** but for 12 s at most. One that died just after a commit owes the registry nothing, so it isn't silent, and the moves behind it would never have timed out.
