@@ -76,7 +76,7 @@ func (r *Registry) launch(c *request.Command, order *record.Order, wanted []*rec
 }
 
 func (r *Registry) orderAgain(id uint64) (*apiv1.OrderResponse, error) {
-	order, moves, err := r.moves.OfOrder(id)
+	order, moves, err := r.moves.AnswerOf(id)
 	if err != nil {
 		return nil, err
 	}

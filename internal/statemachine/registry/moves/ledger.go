@@ -150,17 +150,29 @@ func (l *ledger) OfOrder(id uint64) (*record.Order, []*record.Move, error) {
 	if !l.records.Get(record.Key(record.OrderKeys, id), order) {
 		return nil, nil, request.Refuse(request.Response_NOT_FOUND, "there is no order %d", id)
 	}
-	moves := make([]*record.Move, 0, order.Moves)
 	ids := slices.Clone(order.Finished)
 	for i := range uint64(order.Moves) {
 		ids = append(ids, order.FirstMove+i)
 	}
+	return order, l.kept(ids), nil
+}
+
+// AnswerOf is OfOrder with the moves as Launch returned them.
+func (l *ledger) AnswerOf(id uint64) (*record.Order, []*record.Move, error) {
+	order, moves, err := l.OfOrder(id)
+	if len(order.GetAnswer()) > 0 {
+		moves = l.kept(order.Answer)
+	}
+	return order, moves, err
+}
+
+func (l *ledger) kept(ids []uint64) (moves []*record.Move) {
 	for _, id := range ids {
 		if m := l.move(id); m != nil {
 			moves = append(moves, m)
 		}
 	}
-	return order, moves, nil
+	return moves
 }
 
 // Choose returns the moves that a request names, and a refusal for each that is unknown.

@@ -73,6 +73,11 @@ func (c *Coordinator) Launch(order *record.Order, wanted []*record.Move, asOf ui
 			c.finish(staged, m, id)
 		}
 	}
+	if int(order.Moves) < len(launched) {
+		for _, m := range launched {
+			order.Answer = append(order.Answer, m.View.Id)
+		}
+	}
 	if order.Moves > 0 || len(order.Finished) > 0 {
 		c.state.LastOrder, order.Id = id, id
 		c.records.Put(record.Key(record.OrderKeys, id), order)

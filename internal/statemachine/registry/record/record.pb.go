@@ -1039,6 +1039,7 @@ type Order struct {
 	FirstMove     uint64                 `protobuf:"varint,2,opt,name=first_move,json=firstMove,proto3" json:"first_move,omitempty"`
 	Moves         uint32                 `protobuf:"varint,3,opt,name=moves,proto3" json:"moves,omitempty"`
 	Finished      []uint64               `protobuf:"varint,320,rep,packed,name=finished,proto3" json:"finished,omitempty"` // the staged moves of earlier orders that it finishes
+	Answer        []uint64               `protobuf:"varint,321,rep,packed,name=answer,proto3" json:"answer,omitempty"`     // the moves of its answer, for a repeat, if any had been staged before
 	Forgotten     uint32                 `protobuf:"varint,4,opt,name=forgotten,proto3" json:"forgotten,omitempty"`        // of its moves; the order goes with the last
 	Refusals      []*v1.Refusal          `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	Key           string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
@@ -1101,6 +1102,13 @@ func (x *Order) GetMoves() uint32 {
 func (x *Order) GetFinished() []uint64 {
 	if x != nil {
 		return x.Finished
+	}
+	return nil
+}
+
+func (x *Order) GetAnswer() []uint64 {
+	if x != nil {
+		return x.Answer
 	}
 	return nil
 }
@@ -1770,13 +1778,14 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\flongest_wait\x18\f \x01(\v2\x18.meridian.v1.ExplanationR\vlongestWait\x12\x1d\n" +
 	"\tprecopied\x18\xc0\x02 \x01(\bR\tprecopied\x12\x17\n" +
 	"\x06urgent\x18\xc1\x02 \x01(\bR\x06urgent\x12\"\n" +
-	"\rsteered_as_of\x18\r \x01(\x04R\vsteeredAsOf\"\xed\x01\n" +
+	"\rsteered_as_of\x18\r \x01(\x04R\vsteeredAsOf\"\x86\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"first_move\x18\x02 \x01(\x04R\tfirstMove\x12\x14\n" +
 	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x1b\n" +
-	"\bfinished\x18\xc0\x02 \x03(\x04R\bfinished\x12\x1c\n" +
+	"\bfinished\x18\xc0\x02 \x03(\x04R\bfinished\x12\x17\n" +
+	"\x06answer\x18\xc1\x02 \x03(\x04R\x06answer\x12\x1c\n" +
 	"\tforgotten\x18\x04 \x01(\rR\tforgotten\x120\n" +
 	"\brefusals\x18\x05 \x03(\v2\x14.meridian.v1.RefusalR\brefusals\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12 \n" +
