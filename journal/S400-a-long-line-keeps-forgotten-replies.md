@@ -12,3 +12,14 @@ its caller waits, and its ticket counts against the share of the service that fo
 **Attacked.** It was shown on real processes with a timer that only panics with the words for a lack of room. That lasted for 50 s, and a forgotten reply in another group ended after 175 s instead of 120.
 
 **Found by** reading the fix of L301.
+
+**Three fixes that were weighed on paper, and not built.** Each lets a reply that is on its way end as `no_reply`, which [guarantees.md](../docs/guarantees.md) rules out.
+
+| | a forgotten reply ends | what breaks |
+|---|---|---|
+| A second counts each time that all lines have turned over | after 120 turnovers | a call back that passes more than about 60 lines. A timer that keeps failing still stops the time |
+| A ticket that is due waits for the calls that are in lines then, a fixed number of times | after that many turnovers | a call back that passes more lines than that |
+| A line stops only the tickets of tenants that its service may call | at once, for other tenants | a call back that comes through a client |
+
+A line that is always refilled looks the same as one chain of calls that passes it again and again. So a fix needs calls to carry the tickets that they serve, also
+through clients, or a weaker promise. A service that needs its reply to end on time has `DeferUntil`.

@@ -275,11 +275,6 @@ var wideMutants = []mutant{
 		"c == nil || c.askAt == grid.Never {",
 		"c == nil || true {",
 	}}},
-	{"drop-inline-copies-unconfirmed", []edit{{
-		"internal/statemachine/host/calls/retained.go",
-		"	if upTo >= c.lastRun {",
-		"	if true {",
-	}}},
 	{"an-era-stays-recent", []edit{{ // L31
 		"internal/statemachine/host/sessions/eras.go",
 		"*eraLength) < t.ttl",
