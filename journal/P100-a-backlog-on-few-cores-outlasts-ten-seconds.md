@@ -1,6 +1,6 @@
 # P100: on few cores, an outage's backlog outlasts the 10 s
 
-**How it showed.** In [the check from outside](../docs/promises.md#the-runs-of-9f1dafe), `meridian bench workloads/two-down.toml --seed 94107 --scale 0.35`, on 9 cores, healed in 13.8 s, where D43 promises 10.
+**How it showed.** In [the check from outside](runs-of-the-outside-check.md#the-runs-of-9f1dafe), `meridian bench workloads/two-down.toml --seed 94107 --scale 0.35`, on 9 cores, healed in 13.8 s, where D43 promises 10.
 `draw outage` 94022, at a scale of 0.2 on 7 cores, took 17.7 s. No answer was wrong.
 
 **The cause.** Callers go on sending through an outage, and nothing sizes what waits by how fast it can be worked off. In `two-down` 107,000 calls waited. The group answered 3 s after its processes were started,

@@ -1,6 +1,6 @@
 # P86: each move of a service begins an early call's 5 s again
 
-**How it showed.** In [the check from outside](../docs/promises.md#the-runs-up-to-50b41f7), seed 94006, the drill `edges` sent a session's second call and never its first. It was told `unknown_session` after 18.0 s, where D3 promises 5 and the drill allows 15.
+**How it showed.** In [the check from outside](runs-of-the-outside-check.md#the-runs-up-to-50b41f7), seed 94006, the drill `edges` sent a session's second call and never its first. It was told `unknown_session` after 18.0 s, where D3 promises 5 and the drill allows 15.
 No fault was under way. Its service had moved eight times meanwhile, never 5 s apart, and the refusal came 5.0 s after the last move.
 
 **The cause.** The end of the wait is in the source's `hold`, and nowhere else. When the service leaves, `host/departure.go` turns the held attempts away, the gateway sends them again, and the destination gives each a whole `MaxGapWait` (`host/clients.go`).

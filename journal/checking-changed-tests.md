@@ -207,7 +207,7 @@ Someone who wrote none of these read them. None had to be put back.
 | the twins' comparison has the condemned groups | Stricter. |
 ## The check from outside, once more
 
-Someone who wrote none of the code read the changes to `internal/testing/blackbox` from `7c6faa3` to `6fe6ca8`, against [the list of promises](../docs/promise-list.md). One is taken back, and three are tightened.
+Someone who wrote none of the code read the changes to `internal/testing/blackbox` from `7c6faa3` to `6fe6ca8`, against [the list of promises](results-by-promise.md). One is taken back, and three are tightened.
 
 | change | is it as strict as before? |
 |---|---|

@@ -388,7 +388,7 @@ three rounds, each of about 1.5 ms for the next entry, 1.5 to 2 to commit it and
 - **The simulation may have more to find.** No seed is known to fail, and the last 8,100 passed, at `dd5a962`. But [about one in 10,000 failed](simulation.md#runs-with-drawn-limits)
   in the runs before, mostly by making too little progress, and each was mended only then.
 - **Old copies multiply the disk used** by four or five, if moves never stop and some replica is always down. In long runs, disks and memory
-  [were not quite flat](../docs/promises.md#a-steady-run).
+  [were not quite flat](runs-of-the-outside-check.md#steady-runs).
 - **There is no upgrade between formats**. A disk or a peer with others is refused, and the error says which side is the older.
 - The limits of recovery are in [guarantees.md](../docs/guarantees.md), those of the door in [security.md](../docs/security.md), and what the outside check leaves out in
   [promises.md](../docs/promises.md#what-it-doesnt-check).

@@ -38,7 +38,7 @@ func Open(t *testing.T, bug, symptom string) bool {
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("this machine can't show %s:\n%s", bug, output)
 	case err == nil:
-		t.Errorf("%s no longer shows. If it is fixed, remove this mark and its entry in the README's known issues:\n%s", bug, output)
+		t.Errorf("%s no longer shows. If it is fixed, remove this mark and its entry in docs/known-issues.md:\n%s", bug, output)
 	case !errors.As(err, &failed):
 		t.Error(err)
 	case shown == nil:
