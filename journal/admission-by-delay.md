@@ -27,6 +27,9 @@ The first gateway to refuse stops the growth for all. At twice the capacity a se
 A refusal leaves a hole in a session, and the calls behind it are already in the group. They used to wait there for the missing number. Now an attempt that names groups to avoid gets `gap` at once.
 If all of them were sent again, a session would get through one refusal in each round trip, and a busy one would fall ever further behind. So all but the last are refused with it.
 
+In `hot-group` and `storm` on 32 cores, some sessions then stood still for 6 s. By reading, there were two ways. A resend was refused while its first attempt was lost, so the gateway waited to hear of that one.
+Or a call that named no group to avoid waited in its group for a refused number. Now only a call that can't have run may be refused, and any other behind the hole ends at once as `timeout`, on which the Go client begins a new session.
+
 ## The cap
 
 Refusing in the group alone was not enough. A callee's wait is a round trip old, so all calls were let in, and then none. And each refused call had been logged and run on every replica.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 )
@@ -138,5 +139,31 @@ func TestCallsAreCappedAtTheGatewayOnlyIfNearlyAllOfAMethodsLeadToTheBacklog(t *
 func TestTheHeldCallsBehindOneThatItsGroupRefusesEndWithIt(t *testing.T) {
 	s := newBacklog(t)
 	s.answerLatest(4, grid.Overloaded, inGroupOne)
-	s.wantOutcomes("9:overloaded 8:overloaded 7:overloaded 6:overloaded 5:overloaded 4:overloaded")
+	s.wantOutcomes("5:overloaded 6:overloaded 7:overloaded 8:overloaded 9:overloaded 4:overloaded")
+}
+
+// Its refusal could not be reported, and its session would wait for seconds to hear of the first attempt.
+func TestAResendToANewLeaderAvoidsNothing(t *testing.T) {
+	s := newScript(t)
+	s.avoided("a", s.pileUp(time.Second, inGroupOne))
+	s.lead(node(0, 1), 1, 2)
+	for _, c := range s.decode(s.take(grid.FrameCalls)[0].frame) {
+		if c.Avoid != 0 {
+			t.Errorf("call %d avoids %b", c.Number, c.Avoid)
+		}
+	}
+}
+
+func TestACallThatWouldWaitInItsGroupForARefusedNumberEndsAtOnce(t *testing.T) {
+	s := newScript(t, func(c *Config) {
+		c.Limits = limits.Default()
+		c.Limits.Router.FirstResend.Set(time.Minute)
+	})
+	n := s.pileUp(time.Second, inGroupOne)
+	s.avoided("a", n)
+	if s.passLed(defaults.Router.OverloadLinger.Get()); s.avoided("a", n+1) != 0 {
+		t.Fatal("the overload has not ended")
+	}
+	s.answerLatest(n, grid.Overloaded, inGroupOne)
+	s.wantOutcomes(fmt.Sprintf("%d:timeout %d:overloaded", n+1, n))
 }

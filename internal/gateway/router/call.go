@@ -194,6 +194,7 @@ func (t *tracker) send(c *call) {
 	if len(g.frame) == 0 {
 		g.frame = append(g.frame, byte(grid.FrameCalls))
 	}
+	refusable := !c.mayRun() && !c.awaitsLower && !c.wasTaken // a refusal says nothing while another attempt may run
 	attempt := grid.ClientCall{
 		To: s.id, Epoch: s.route.Epoch, Gateway: t.cfg.Gateway, Attempt: t.openAttempt(c), Caller: c.caller,
 		Session: c.session, Number: c.number, Received: min(c.received, c.number-1), FirstSent: c.firstSent,
@@ -201,7 +202,7 @@ func (t *tracker) send(c *call) {
 	}
 	if c.ack {
 		attempt.Received = c.number
-	} else if !c.awaitsLower && !c.wasTaken {
+	} else if refusable {
 		attempt.Avoid = s.groupQueue.tenant.avoid
 	}
 	c.avoided = attempt.Avoid != 0

@@ -99,3 +99,15 @@ func (f *flow) insert(c *call) (next *call) {
 	f.lower.Set(c.number, c)
 	return next
 }
+
+// after returns the calls with higher numbers, in order. It is only for ending them.
+func (f *flow) after(c *call) (later []*call) {
+	if c == f.highest {
+		return nil
+	}
+	f.lower.Ascend(c.number+1, func(_ uint64, other *call) bool {
+		later = append(later, other)
+		return true
+	})
+	return append(later, f.highest)
+}

@@ -59,16 +59,24 @@ func (t *tracker) refusalFor(q *groupQueue) Outcome {
 	return q.refusal
 }
 
-// refuseOnward takes the answer grid.Overloaded.
+// refuseOnward takes the answer grid.Overloaded. A client can't reuse the number until all calls behind it have ended, so none of
+// those may be left to wait for it.
 func (t *tracker) refuseOnward(c *call, a *grid.Answer) {
 	s := c.service
+	if len(c.open) > 0 {
+		return // it has been sent again, and that attempt will not be refused
+	}
 	t.noteOnward(c, a)
 	s.refusedByGroup, s.overQuota = t.refusalFor(s.groupQueue.tenant.queue(a.Onward.Group)), false
 	t.holes.leave(c.flowID, c.number)
 	t.refuse(c, outcome.Overloaded)
-	// Those that are held behind it would each need a place in the window, only to be told of the gap.
-	for last := c.flow.highest; last != c && last.state == held && !last.mayRun(); last = c.flow.highest {
-		t.finish(last, s.refusedByGroup)
+	for _, later := range c.flow.after(c) {
+		switch {
+		case !later.mayRun():
+			t.finish(later, s.refusedByGroup)
+		case later.state != flying || !later.avoided: // else its gap is on its way
+			t.finish(later, Outcome{Code: outcome.Timeout})
+		}
 	}
 }
 
