@@ -51,6 +51,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 ## Calls
 
 - [tenants](tenants.md): where a call is checked, sharing a group by tenant, and quotas that no move counts twice.
+- [service-logs](service-logs.md): where a service's log lives, how it goes on after a move, and how a trap gets its stack.
 - [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.
 - [router-resends](router-resends.md): when a gateway sends a call again.
 - [backlog-at-the-gateway](backlog-at-the-gateway.md): one window for each service, and refusing early and evenly.

@@ -44,10 +44,10 @@ type run struct {
 	aborted  bool     // an import has unwound the guest
 	deferred bool
 	random   uint64
-	accesses int    // of the store
-	owed     int64  // fuel for the host's work, not yet taken from the guest's counter
-	ticks    uint64 // readings of the monotonic clock
-	stderr   []byte
+	accesses int      // of the store
+	owed     int64    // fuel for the host's work, not yet taken from the guest's counter
+	ticks    uint64   // readings of the monotonic clock
+	captured *capture // nil until the guest prints or traps
 	scan     scan
 }
 
@@ -140,10 +140,13 @@ func (p *instance) initialise() error {
 // Run implements Program.
 func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 	fuel = max(0, min(fuel, initFuel))
-	p.run = run{host: h, message: m, random: m.Seed, ticks: p.imageTicks, stderr: p.stderr[:0], scan: scan{from: p.scan.from, to: p.scan.to}}
+	p.run = run{host: h, message: m, random: m.Seed, ticks: p.imageTicks, scan: scan{from: p.scan.from, to: p.scan.to}}
 	p.fuel.Set(uint64(fuel))
 	err = p.deliver()
 	p.host, p.message = nil, nil
+	if p.captured != nil {
+		p.handOverOutput(h)
+	}
 	left := int64(p.fuel.Get()) - p.owed - p.memory.reset()
 	runtime.KeepAlive(p)   // or its memory could be unmapped during the reset
 	if err == ErrTooDeep { // how far it got must make no difference: see overflowed
@@ -208,6 +211,7 @@ func (p *instance) enter(f api.Function) error {
 			cause = trap
 		}
 	}
+	p.capture().noteStack(err)
 	p.pay(priceTrap)
 	return cause
 }
@@ -226,7 +230,8 @@ func (p *instance) trapOf(err error) error {
 		p.renewHandle()
 		return ErrTooDeep
 	}
-	return p.trap(errors.Unwrap(err).Error())
+	cause := errors.Unwrap(err).Error()
+	return p.trap(cause, cause == "unreachable")
 }
 
 // overflowed reports whether the guest has used more than maxNativeStack, as it can only if package rewrite has counted
@@ -244,14 +249,6 @@ func (p *instance) overflowed(err error) bool {
 	stack := p.nativeStack.Bytes()
 	beyond := stack[:(len(stack)-1)&^15-maxNativeStack] // it grows down, from an aligned top
 	return bytes.Count(beyond, []byte{0}) < len(beyond)
-}
-
-// trap prefers the guest's last words, such as a Go panic's, to the bare cause.
-func (p *instance) trap(cause string) error {
-	if line, _, _ := strings.Cut(strings.TrimSpace(string(p.stderr)), "\n"); line != "" {
-		cause = readable([]byte(line))
-	}
-	return fmt.Errorf("%w: %s", ErrTrap, cause)
 }
 
 // pay takes fuel, and reports false if it finds that there isn't enough. Reaching

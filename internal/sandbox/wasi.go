@@ -109,7 +109,7 @@ func (p *instance) randomBytes(args []uint64) {
 	args[0] = errnoOK
 }
 
-// print discards output, except for the start of stderr, which may explain a trap.
+// print keeps the start of a handler's output, for its service's log.
 func (p *instance) print(args []uint64) {
 	file := uint32(args[0])
 	if file != fileStdout && file != fileStderr {
@@ -123,16 +123,14 @@ func (p *instance) print(args []uint64) {
 		vector := p.input([]uint64{args[1] + 8*i, 8})
 		text := p.input([]uint64{uint64(le.Uint32(vector)), uint64(le.Uint32(vector[4:]))})
 		total += uint32(len(text))
-		if file == fileStderr {
-			p.stderr = append(p.stderr, text[:min(len(text), maxReason-len(p.stderr))]...)
-		}
+		p.charge(int64(p.capture().write(text, file == fileStderr)) * priceByteOut)
 	}
 	le.PutUint32(p.output(args[3], 4), total)
 	args[0] = errnoOK
 }
 
 func (p *instance) exit(args []uint64) {
-	p.abort(p.trap(fmt.Sprintf("exit status %d", uint32(args[0]))))
+	p.abort(p.trap(fmt.Sprintf("exit status %d", uint32(args[0])), true))
 }
 
 // sleep returns at once with no events, a second later by the monotonic clock.

@@ -45,6 +45,10 @@ const (
 	GridDeleteProcedure = "/meridian.v1.Grid/Delete"
 	// GridListServicesProcedure is the fully-qualified name of the Grid's ListServices RPC.
 	GridListServicesProcedure = "/meridian.v1.Grid/ListServices"
+	// GridLogsProcedure is the fully-qualified name of the Grid's Logs RPC.
+	GridLogsProcedure = "/meridian.v1.Grid/Logs"
+	// GridInspectProcedure is the fully-qualified name of the Grid's Inspect RPC.
+	GridInspectProcedure = "/meridian.v1.Grid/Inspect"
 	// GridExportProcedure is the fully-qualified name of the Grid's Export RPC.
 	GridExportProcedure = "/meridian.v1.Grid/Export"
 	// GridImportProcedure is the fully-qualified name of the Grid's Import RPC.
@@ -133,6 +137,10 @@ type GridClient interface {
 	Delete(context.Context, *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error)
 	// ListServices lists services in the order of their addresses. Role: view.
 	ListServices(context.Context, *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error)
+	// Logs reads what a service has lately printed, and how it has failed. Role: deploy.
+	Logs(context.Context, *connect.Request[v1.LogsRequest]) (*connect.Response[v1.LogsResponse], error)
+	// Inspect lists a service's keys, timers, open calls and deferred replies. Role: deploy.
+	Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error)
 	// Export reads a service's state as of one moment, while it runs. Role: deploy.
 	Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.ServerStreamForClient[v1.ExportResponse], error)
 	// Import fills a service that was deployed with importing set, a page at a time. Role: deploy.
@@ -256,6 +264,18 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+GridListServicesProcedure,
 			connect.WithSchema(gridMethods.ByName("ListServices")),
+			connect.WithClientOptions(opts...),
+		),
+		logs: connect.NewClient[v1.LogsRequest, v1.LogsResponse](
+			httpClient,
+			baseURL+GridLogsProcedure,
+			connect.WithSchema(gridMethods.ByName("Logs")),
+			connect.WithClientOptions(opts...),
+		),
+		inspect: connect.NewClient[v1.InspectRequest, v1.InspectResponse](
+			httpClient,
+			baseURL+GridInspectProcedure,
+			connect.WithSchema(gridMethods.ByName("Inspect")),
 			connect.WithClientOptions(opts...),
 		),
 		export: connect.NewClient[v1.ExportRequest, v1.ExportResponse](
@@ -485,6 +505,8 @@ type gridClient struct {
 	upgrade         *connect.Client[v1.UpgradeRequest, v1.UpgradeResponse]
 	delete          *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
 	listServices    *connect.Client[v1.ListServicesRequest, v1.ListServicesResponse]
+	logs            *connect.Client[v1.LogsRequest, v1.LogsResponse]
+	inspect         *connect.Client[v1.InspectRequest, v1.InspectResponse]
 	export          *connect.Client[v1.ExportRequest, v1.ExportResponse]
 	_import         *connect.Client[v1.ImportRequest, v1.ImportResponse]
 	order           *connect.Client[v1.OrderRequest, v1.OrderResponse]
@@ -551,6 +573,16 @@ func (c *gridClient) Delete(ctx context.Context, req *connect.Request[v1.DeleteR
 // ListServices calls meridian.v1.Grid.ListServices.
 func (c *gridClient) ListServices(ctx context.Context, req *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error) {
 	return c.listServices.CallUnary(ctx, req)
+}
+
+// Logs calls meridian.v1.Grid.Logs.
+func (c *gridClient) Logs(ctx context.Context, req *connect.Request[v1.LogsRequest]) (*connect.Response[v1.LogsResponse], error) {
+	return c.logs.CallUnary(ctx, req)
+}
+
+// Inspect calls meridian.v1.Grid.Inspect.
+func (c *gridClient) Inspect(ctx context.Context, req *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {
+	return c.inspect.CallUnary(ctx, req)
 }
 
 // Export calls meridian.v1.Grid.Export.
@@ -747,6 +779,10 @@ type GridHandler interface {
 	Delete(context.Context, *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error)
 	// ListServices lists services in the order of their addresses. Role: view.
 	ListServices(context.Context, *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error)
+	// Logs reads what a service has lately printed, and how it has failed. Role: deploy.
+	Logs(context.Context, *connect.Request[v1.LogsRequest]) (*connect.Response[v1.LogsResponse], error)
+	// Inspect lists a service's keys, timers, open calls and deferred replies. Role: deploy.
+	Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error)
 	// Export reads a service's state as of one moment, while it runs. Role: deploy.
 	Export(context.Context, *connect.Request[v1.ExportRequest], *connect.ServerStream[v1.ExportResponse]) error
 	// Import fills a service that was deployed with importing set, a page at a time. Role: deploy.
@@ -866,6 +902,18 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		GridListServicesProcedure,
 		svc.ListServices,
 		connect.WithSchema(gridMethods.ByName("ListServices")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridLogsHandler := connect.NewUnaryHandler(
+		GridLogsProcedure,
+		svc.Logs,
+		connect.WithSchema(gridMethods.ByName("Logs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridInspectHandler := connect.NewUnaryHandler(
+		GridInspectProcedure,
+		svc.Inspect,
+		connect.WithSchema(gridMethods.ByName("Inspect")),
 		connect.WithHandlerOptions(opts...),
 	)
 	gridExportHandler := connect.NewServerStreamHandler(
@@ -1098,6 +1146,10 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridDeleteHandler.ServeHTTP(w, r)
 		case GridListServicesProcedure:
 			gridListServicesHandler.ServeHTTP(w, r)
+		case GridLogsProcedure:
+			gridLogsHandler.ServeHTTP(w, r)
+		case GridInspectProcedure:
+			gridInspectHandler.ServeHTTP(w, r)
 		case GridExportProcedure:
 			gridExportHandler.ServeHTTP(w, r)
 		case GridImportProcedure:
@@ -1201,6 +1253,14 @@ func (UnimplementedGridHandler) Delete(context.Context, *connect.Request[v1.Dele
 
 func (UnimplementedGridHandler) ListServices(context.Context, *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.ListServices is not implemented"))
+}
+
+func (UnimplementedGridHandler) Logs(context.Context, *connect.Request[v1.LogsRequest]) (*connect.Response[v1.LogsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Logs is not implemented"))
+}
+
+func (UnimplementedGridHandler) Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Inspect is not implemented"))
 }
 
 func (UnimplementedGridHandler) Export(context.Context, *connect.Request[v1.ExportRequest], *connect.ServerStream[v1.ExportResponse]) error {

@@ -58,6 +58,8 @@ var Roles = map[string]token.Role{
 	apiv1connect.GridSetAudienceProcedure: token.Deploy,
 	apiv1connect.GridExportProcedure:      token.Deploy,
 	apiv1connect.GridImportProcedure:      token.Deploy,
+	apiv1connect.GridLogsProcedure:        token.Deploy,
+	apiv1connect.GridInspectProcedure:     token.Deploy,
 
 	apiv1connect.GridOrderProcedure:           token.Operate,
 	apiv1connect.GridMoveBackProcedure:        token.Operate,
@@ -130,6 +132,8 @@ type Server struct {
 	explaining chan struct{} // and for each request that holds timelines
 	tallying   chan struct{} // or the groups' lists of usage
 	lateNotes  chan note
+	readers    readers
+	funcNames  funcNames
 
 	// seen is the furthest that the registry's log has been seen to reach. Queries are refused by a replica
 	// that is behind it, so through one gateway the registry never seems to go back.

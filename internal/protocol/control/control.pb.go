@@ -287,7 +287,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64, 0}
 }
 
 type BlockedService_Cause int32
@@ -342,7 +342,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -3897,6 +3897,8 @@ type Question struct {
 	//	*Question_Timeline
 	//	*Question_Retired
 	//	*Question_Usage
+	//	*Question_Log
+	//	*Question_Inspect
 	Kind isQuestion_Kind `protobuf_oneof:"kind"`
 	// Only a leader answers, and from a state that holds all that was committed before the question came. That costs
 	// a log entry. An export always begins so.
@@ -4034,6 +4036,24 @@ func (x *Question) GetUsage() *UsageQuestion {
 	return nil
 }
 
+func (x *Question) GetLog() *LogQuestion {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_Log); ok {
+			return x.Log
+		}
+	}
+	return nil
+}
+
+func (x *Question) GetInspect() *InspectQuestion {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_Inspect); ok {
+			return x.Inspect
+		}
+	}
+	return nil
+}
+
 func (x *Question) GetConfirmed() bool {
 	if x != nil {
 		return x.Confirmed
@@ -4096,6 +4116,14 @@ type Question_Usage struct {
 	Usage *UsageQuestion `protobuf:"bytes,70,opt,name=usage,proto3,oneof"`
 }
 
+type Question_Log struct {
+	Log *LogQuestion `protobuf:"bytes,420,opt,name=log,proto3,oneof"`
+}
+
+type Question_Inspect struct {
+	Inspect *InspectQuestion `protobuf:"bytes,421,opt,name=inspect,proto3,oneof"`
+}
+
 func (*Question_Resolve) isQuestion_Kind() {}
 
 func (*Question_Health) isQuestion_Kind() {}
@@ -4116,6 +4144,308 @@ func (*Question_Retired) isQuestion_Kind() {}
 
 func (*Question_Usage) isQuestion_Kind() {}
 
+func (*Question_Log) isQuestion_Kind() {}
+
+func (*Question_Inspect) isQuestion_Kind() {}
+
+type InspectQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Request       *v1.InspectRequest     `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectQuestion) Reset() {
+	*x = InspectQuestion{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectQuestion) ProtoMessage() {}
+
+func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
+func (*InspectQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *InspectQuestion) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *InspectQuestion) GetRequest() *v1.InspectRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+// A LogQuestion asks the group that owned a service in an epoch for its records of the entries after an index.
+type LogQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogQuestion) Reset() {
+	*x = LogQuestion{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogQuestion) ProtoMessage() {}
+
+func (x *LogQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
+func (*LogQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *LogQuestion) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *LogQuestion) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LogQuestion) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type LogPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       [][]byte               `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`                    // each a LogRecord
+	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`                   // the last entry that the replica has run
+	Dropped       bool                   `protobuf:"varint,4,opt,name=dropped,proto3" json:"dropped,omitempty"`                   // some were dropped to make room
+	OpenedAt      uint64                 `protobuf:"varint,5,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"` // if not 0, the replica began from a checkpoint with this index, and lacks the records up to there
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPage) Reset() {
+	*x = LogPage{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPage) ProtoMessage() {}
+
+func (x *LogPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
+func (*LogPage) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *LogPage) GetRecords() [][]byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *LogPage) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *LogPage) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
+func (x *LogPage) GetOpenedAt() uint64 {
+	if x != nil {
+		return x.OpenedAt
+	}
+	return 0
+}
+
+// A LogRecord is of one run of a handler, or of one Send.
+type LogRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Kind          uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"` // a sandbox.Kind
+	Method        []byte                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
+	Output        []byte                 `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
+	DroppedBytes  int64                  `protobuf:"varint,5,opt,name=dropped_bytes,json=droppedBytes,proto3" json:"dropped_bytes,omitempty"` // of the output
+	Error         []byte                 `protobuf:"bytes,6,opt,name=error,proto3,oneof" json:"error,omitempty"`
+	Stack         []uint32               `protobuf:"varint,7,rep,packed,name=stack,proto3" json:"stack,omitempty"`
+	Module        []byte                 `protobuf:"bytes,8,opt,name=module,proto3" json:"module,omitempty"` // whose functions those are
+	Callee        string                 `protobuf:"bytes,9,opt,name=callee,proto3" json:"callee,omitempty"` // of a Send, whose outcome is the error
+	Lost          bool                   `protobuf:"varint,10,opt,name=lost,proto3" json:"lost,omitempty"`   // that was not a reject
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRecord) Reset() {
+	*x = LogRecord{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRecord) ProtoMessage() {}
+
+func (x *LogRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
+func (*LogRecord) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *LogRecord) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *LogRecord) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *LogRecord) GetMethod() []byte {
+	if x != nil {
+		return x.Method
+	}
+	return nil
+}
+
+func (x *LogRecord) GetOutput() []byte {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *LogRecord) GetDroppedBytes() int64 {
+	if x != nil {
+		return x.DroppedBytes
+	}
+	return 0
+}
+
+func (x *LogRecord) GetError() []byte {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *LogRecord) GetStack() []uint32 {
+	if x != nil {
+		return x.Stack
+	}
+	return nil
+}
+
+func (x *LogRecord) GetModule() []byte {
+	if x != nil {
+		return x.Module
+	}
+	return nil
+}
+
+func (x *LogRecord) GetCallee() string {
+	if x != nil {
+		return x.Callee
+	}
+	return ""
+}
+
+func (x *LogRecord) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 type UsageQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"` // empty for all
@@ -4125,7 +4455,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4467,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4480,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -4172,7 +4502,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4514,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4527,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -4235,7 +4565,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +4577,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4590,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -4314,7 +4644,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4326,7 +4656,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4339,7 +4669,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -4362,7 +4692,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4374,7 +4704,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4387,7 +4717,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -4428,7 +4758,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4440,7 +4770,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4453,7 +4783,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -4480,7 +4810,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4822,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4835,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -4535,7 +4865,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4547,7 +4877,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4560,7 +4890,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -4612,7 +4942,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4624,7 +4954,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4637,7 +4967,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -4690,13 +5020,15 @@ type Report struct {
 	Groups        []uint32               `protobuf:"varint,10,rep,packed,name=groups,proto3" json:"groups,omitempty"`      // with retired, from the registry: all that it has ever listed
 	Timeline      *Timeline              `protobuf:"bytes,50,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	Usage         []*TenantUsage         `protobuf:"bytes,70,rep,name=usage,proto3" json:"usage,omitempty"`
+	Log           *LogPage               `protobuf:"bytes,420,opt,name=log,proto3" json:"log,omitempty"`
+	Inspection    *v1.InspectResponse    `protobuf:"bytes,421,opt,name=inspection,proto3" json:"inspection,omitempty"` // unset if the service doesn't run here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4708,7 +5040,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4721,7 +5053,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Report) GetError() string {
@@ -4808,6 +5140,20 @@ func (x *Report) GetUsage() []*TenantUsage {
 	return nil
 }
 
+func (x *Report) GetLog() *LogPage {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *Report) GetInspection() *v1.InspectResponse {
+	if x != nil {
+		return x.Inspection
+	}
+	return nil
+}
+
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -4839,7 +5185,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4851,7 +5197,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4864,7 +5210,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Health) GetZone() string {
@@ -5041,7 +5387,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5399,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5412,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -5107,7 +5453,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5119,7 +5465,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5132,7 +5478,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -5162,7 +5508,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5520,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5187,7 +5533,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -5261,7 +5607,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5273,7 +5619,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5286,7 +5632,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -5483,7 +5829,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5495,7 +5841,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5508,7 +5854,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -5551,7 +5897,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5563,7 +5909,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5576,7 +5922,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -5655,7 +6001,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5667,7 +6013,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5680,7 +6026,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -5723,7 +6069,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5735,7 +6081,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5748,7 +6094,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -5785,7 +6131,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5797,7 +6143,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5810,7 +6156,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Refused) GetAddress() string {
@@ -5853,7 +6199,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5865,7 +6211,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5878,7 +6224,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -5916,7 +6262,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5928,7 +6274,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5941,7 +6287,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -6000,7 +6346,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6012,7 +6358,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6025,7 +6371,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -6131,7 +6477,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6143,7 +6489,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6156,7 +6502,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -6226,7 +6572,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\"\x90\v\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\"\x90\v\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -6539,7 +6885,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xd0\x04\n" +
+	"fallBehind\"\xc4\x05\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -6551,11 +6897,38 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\bregistry\x18\x06 \x01(\fH\x00R\bregistry\x12@\n" +
 	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12\x1a\n" +
 	"\aretired\x18\b \x01(\bH\x00R\aretired\x127\n" +
-	"\x05usage\x18F \x01(\v2\x1f.meridian.control.UsageQuestionH\x00R\x05usage\x12\x1c\n" +
+	"\x05usage\x18F \x01(\v2\x1f.meridian.control.UsageQuestionH\x00R\x05usage\x122\n" +
+	"\x03log\x18\xa4\x03 \x01(\v2\x1d.meridian.control.LogQuestionH\x00R\x03log\x12>\n" +
+	"\ainspect\x18\xa5\x03 \x01(\v2!.meridian.control.InspectQuestionH\x00R\ainspect\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12\x1f\n" +
 	"\vprove_disks\x18n \x01(\bR\n" +
 	"proveDisksB\x06\n" +
-	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"'\n" +
+	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"b\n" +
+	"\x0fInspectQuestion\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x125\n" +
+	"\arequest\x18\x02 \x01(\v2\x1b.meridian.v1.InspectRequestR\arequest\"S\n" +
+	"\vLogQuestion\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"t\n" +
+	"\aLogPage\x12\x18\n" +
+	"\arecords\x18\x01 \x03(\fR\arecords\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
+	"\adropped\x18\x04 \x01(\bR\adropped\x12\x1b\n" +
+	"\topened_at\x18\x05 \x01(\x04R\bopenedAt\"\x87\x02\n" +
+	"\tLogRecord\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x16\n" +
+	"\x06method\x18\x03 \x01(\fR\x06method\x12\x16\n" +
+	"\x06output\x18\x04 \x01(\fR\x06output\x12#\n" +
+	"\rdropped_bytes\x18\x05 \x01(\x03R\fdroppedBytes\x12\x19\n" +
+	"\x05error\x18\x06 \x01(\fH\x00R\x05error\x88\x01\x01\x12\x14\n" +
+	"\x05stack\x18\a \x03(\rR\x05stack\x12\x16\n" +
+	"\x06module\x18\b \x01(\fR\x06module\x12\x16\n" +
+	"\x06callee\x18\t \x01(\tR\x06callee\x12\x12\n" +
+	"\x04lost\x18\n" +
+	" \x01(\bR\x04lostB\b\n" +
+	"\x06_error\"'\n" +
 	"\rUsageQuestion\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"u\n" +
 	"\vTenantUsage\x12\x16\n" +
@@ -6596,7 +6969,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
-	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xf3\x03\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xe0\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
@@ -6610,7 +6983,11 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06groups\x18\n" +
 	" \x03(\rR\x06groups\x126\n" +
 	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\x123\n" +
-	"\x05usage\x18F \x03(\v2\x1d.meridian.control.TenantUsageR\x05usage\"\xbe\x06\n" +
+	"\x05usage\x18F \x03(\v2\x1d.meridian.control.TenantUsageR\x05usage\x12,\n" +
+	"\x03log\x18\xa4\x03 \x01(\v2\x19.meridian.control.LogPageR\x03log\x12=\n" +
+	"\n" +
+	"inspection\x18\xa5\x03 \x01(\v2\x1c.meridian.v1.InspectResponseR\n" +
+	"inspection\"\xbe\x06\n" +
 	"\x06Health\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
@@ -6789,7 +7166,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                 // 0: meridian.control.Strain
 	(Ready_Stage)(0),            // 1: meridian.control.Ready.Stage
@@ -6838,32 +7215,38 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*Squeeze)(nil),             // 44: meridian.control.Squeeze
 	(*SpaceAdvice)(nil),         // 45: meridian.control.SpaceAdvice
 	(*Question)(nil),            // 46: meridian.control.Question
-	(*UsageQuestion)(nil),       // 47: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),         // 48: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),        // 49: meridian.control.ServiceUsage
-	(*Lives)(nil),               // 50: meridian.control.Lives
-	(*TimelineQuestion)(nil),    // 51: meridian.control.TimelineQuestion
-	(*Timeline)(nil),            // 52: meridian.control.Timeline
-	(*Addresses)(nil),           // 53: meridian.control.Addresses
-	(*LoadQuestion)(nil),        // 54: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),      // 55: meridian.control.ExportQuestion
-	(*Report)(nil),              // 56: meridian.control.Report
-	(*Health)(nil),              // 57: meridian.control.Health
-	(*Clock)(nil),               // 58: meridian.control.Clock
-	(*GatewayClock)(nil),        // 59: meridian.control.GatewayClock
-	(*Backlog)(nil),             // 60: meridian.control.Backlog
-	(*Load)(nil),                // 61: meridian.control.Load
-	(*ApplyTotals)(nil),         // 62: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),          // 63: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 64: meridian.control.LongWait
-	(*Pool)(nil),                // 65: meridian.control.Pool
-	(*Refused)(nil),             // 66: meridian.control.Refused
-	(*CalendarLead)(nil),        // 67: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 68: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 69: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 70: meridian.control.ExportPage
-	(*v1.SnapshotRequest)(nil),  // 71: meridian.v1.SnapshotRequest
-	(*v1.SnapshotResponse)(nil), // 72: meridian.v1.SnapshotResponse
+	(*InspectQuestion)(nil),     // 47: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),         // 48: meridian.control.LogQuestion
+	(*LogPage)(nil),             // 49: meridian.control.LogPage
+	(*LogRecord)(nil),           // 50: meridian.control.LogRecord
+	(*UsageQuestion)(nil),       // 51: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),         // 52: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),        // 53: meridian.control.ServiceUsage
+	(*Lives)(nil),               // 54: meridian.control.Lives
+	(*TimelineQuestion)(nil),    // 55: meridian.control.TimelineQuestion
+	(*Timeline)(nil),            // 56: meridian.control.Timeline
+	(*Addresses)(nil),           // 57: meridian.control.Addresses
+	(*LoadQuestion)(nil),        // 58: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),      // 59: meridian.control.ExportQuestion
+	(*Report)(nil),              // 60: meridian.control.Report
+	(*Health)(nil),              // 61: meridian.control.Health
+	(*Clock)(nil),               // 62: meridian.control.Clock
+	(*GatewayClock)(nil),        // 63: meridian.control.GatewayClock
+	(*Backlog)(nil),             // 64: meridian.control.Backlog
+	(*Load)(nil),                // 65: meridian.control.Load
+	(*ApplyTotals)(nil),         // 66: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),          // 67: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 68: meridian.control.LongWait
+	(*Pool)(nil),                // 69: meridian.control.Pool
+	(*Refused)(nil),             // 70: meridian.control.Refused
+	(*CalendarLead)(nil),        // 71: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 72: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 73: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 74: meridian.control.ExportPage
+	(*v1.SnapshotRequest)(nil),  // 75: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),   // 76: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil), // 77: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),  // 78: meridian.v1.InspectResponse
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	7,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -6913,46 +7296,51 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	40, // 44: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
 	3,  // 45: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
 	41, // 46: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	53, // 47: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	54, // 48: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	55, // 49: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	71, // 50: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	50, // 51: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	51, // 52: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	47, // 53: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	49, // 54: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	7,  // 55: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	57, // 56: meridian.control.Report.health:type_name -> meridian.control.Health
-	61, // 57: meridian.control.Report.load:type_name -> meridian.control.Load
-	70, // 58: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	72, // 59: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	52, // 60: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	48, // 61: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	60, // 62: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	58, // 63: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	59, // 64: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	64, // 65: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	43, // 66: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	43, // 67: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	64, // 68: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	58, // 69: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	69, // 70: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	68, // 71: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	67, // 72: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	65, // 73: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	65, // 74: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	65, // 75: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	66, // 76: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	64, // 77: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	63, // 78: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	62, // 79: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	4,  // 80: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	5,  // 81: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	57, // 47: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	58, // 48: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	59, // 49: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	75, // 50: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	54, // 51: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	55, // 52: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	51, // 53: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	48, // 54: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	47, // 55: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	76, // 56: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	53, // 57: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	7,  // 58: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	61, // 59: meridian.control.Report.health:type_name -> meridian.control.Health
+	65, // 60: meridian.control.Report.load:type_name -> meridian.control.Load
+	74, // 61: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	77, // 62: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	56, // 63: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	52, // 64: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	49, // 65: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	78, // 66: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	64, // 67: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	62, // 68: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	63, // 69: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	68, // 70: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	43, // 71: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	43, // 72: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	68, // 73: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	62, // 74: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	73, // 75: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	72, // 76: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	71, // 77: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	69, // 78: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	69, // 79: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	69, // 80: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	70, // 81: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	68, // 82: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	67, // 83: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	66, // 84: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	4,  // 85: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	5,  // 86: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -7003,17 +7391,20 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Timeline)(nil),
 		(*Question_Retired)(nil),
 		(*Question_Usage)(nil),
+		(*Question_Log)(nil),
+		(*Question_Inspect)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[48].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[55].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[58].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[44].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[52].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[59].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[62].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   65,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,10 +79,13 @@ func buildWithSDK(ctx context.Context, root, dir string) ([]byte, error) {
 	return build(ctx, dir, flags, "GOWORK=off")
 }
 
+// WithoutNames is a flag for Source. It leaves out the functions' names, which only a trap's stack needs.
+const WithoutNames = "-ldflags=-s -w -buildid="
+
 // Source builds the main package at the root of files against the copy of the
 // SDK in this binary. It needs no network. The package may import only
 // meridian/sdk and the standard library.
-func Source(ctx context.Context, files fs.FS) ([]byte, error) {
+func Source(ctx context.Context, files fs.FS, flags ...string) ([]byte, error) {
 	root, err := os.MkdirTemp("", "meridian-source-")
 	if err != nil {
 		return nil, err
@@ -97,7 +100,7 @@ func Source(ctx context.Context, files fs.FS) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("copying the service's source: %w", err)
 	}
-	return build(ctx, dir, nil, "GOWORK=off", "GOPROXY=off")
+	return build(ctx, dir, flags, "GOWORK=off", "GOPROXY=off")
 }
 
 // moduleOf returns the root of the Go module that dir is in, or "".
@@ -119,7 +122,7 @@ func build(ctx context.Context, dir string, flags []string, env ...string) ([]by
 	}
 	defer os.RemoveAll(out)
 	module := filepath.Join(out, "service.wasm")
-	args := []string{"build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", module}
+	args := []string{"build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false", "-ldflags=-w -buildid=", "-o", module}
 	cmd := exec.CommandContext(ctx, "go", append(append(args, flags...), ".")...)
 	cmd.Dir = dir
 	// Flags that the user has set for native builds, such as -race, don't apply here.

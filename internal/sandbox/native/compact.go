@@ -8,8 +8,8 @@ import (
 )
 
 // wazero follows each test of bounds with 39 bytes that report a trap, and branches over them. They are half of a module's
-// code, and a processor that has not seen such a branch lately guesses it wrong. Compact gives a module one copy of each
-// kind, so that those branches are not taken, and makes near jumps short.
+// code, and a processor that has not seen such a branch lately guesses it wrong. Compact gives a function one copy of each
+// kind, behind all the module's code, so that those branches are not taken, and makes near jumps short.
 //
 // It changes only where instructions lie, so results and fuel are the same with it and without.
 // journal/cheaper-metering.md has the figures.
@@ -102,12 +102,14 @@ type layout struct {
 
 // A reference is a distance of four bytes, to another function or to a trap.
 type reference struct {
+	from   int // the new offset of the function that has it
 	end    int
 	callee int // its old offset
 	trap   []byte
 }
 
 func (l *layout) add(f *function) {
+	start := len(l.out)
 	for i := range f.pieces {
 		p := &f.pieces[i]
 		switch {
@@ -125,7 +127,7 @@ func (l *layout) add(f *function) {
 		switch end, after := len(l.out), p.at+p.size(); {
 		case p.kind == plain:
 		case p.kind == call || p.trap != nil:
-			l.open = append(l.open, reference{end, p.target, p.trap})
+			l.open = append(l.open, reference{start, end, p.target, p.trap})
 		case p.kind == tableEntry:
 			le.PutUint64(l.out[end-8:], uint64(f.pieces[p.target].at-f.pieces[p.table].at))
 		case p.short:
@@ -136,20 +138,34 @@ func (l *layout) add(f *function) {
 	}
 }
 
+// ownAddress is the instruction with which a trap says where it happened: lea -7(%rip), %rbp.
+var ownAddress = []byte{0x48, 0x8d, 0x2d, 0xf9, 0xff, 0xff, 0xff}
+
+// addTrap appends one that gives a function's address as its own, so that a stack trace begins with that function.
+func (l *layout) addTrap(trap []byte, function int) (at int) {
+	at, l.out = len(l.out), append(l.out, trap...)
+	if i := bytes.Index(trap, ownAddress); i >= 0 {
+		end := at + i + len(ownAddress)
+		le.PutUint32(l.out[end-4:], uint32(function-end))
+	}
+	return at
+}
+
 // link appends the traps, and fills in the references.
 func (l *layout) link() error {
-	traps := len(l.out)
-	for _, r := range l.open {
-		var to int
+	traps := map[string]int{} // of one function
+	for i, r := range l.open {
+		if i > 0 && r.from != l.open[i-1].from {
+			clear(traps)
+		}
+		to, known := traps[string(r.trap)]
 		if r.trap == nil {
-			var known bool
 			if to, known = l.functions[r.callee]; !known {
 				return unknownCode(r.callee, "a call leads to no function")
 			}
-		} else if at := bytes.Index(l.out[traps:], r.trap); at >= 0 {
-			to = traps + at
-		} else {
-			to, l.out = len(l.out), append(l.out, r.trap...)
+		} else if !known {
+			to = l.addTrap(r.trap, r.from)
+			traps[string(r.trap)] = to
 		}
 		le.PutUint32(l.out[r.end-4:], uint32(to-r.end))
 	}

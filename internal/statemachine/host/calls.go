@@ -106,6 +106,8 @@ func (w *shard) onOutcome(s *service, m *grid.Message) (used int64) {
 			w.retryLater(s, timers.RetryID(m.Number), timers.Retry{Pending: call.Pending, Status: m.Status, BodyBytes: len(m.Body)}, e)
 			w.keepBody(s, m)
 		}
+	} else if m.Status == grid.Rejected || m.Status == grid.Lost {
+		w.logSend(s, m)
 	}
 	w.observeOutcome(s, m)
 	return used

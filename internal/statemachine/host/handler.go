@@ -30,6 +30,7 @@ type handler struct {
 
 	timerBytes int              // that its timers add to the service's records
 	needs      mailbox.Capacity // for the reply at which it was stopped
+	output     *sandbox.Output  // or nil
 }
 
 // prepare returns the shard's handler for a new message, to be filled in further and then run.
@@ -82,6 +83,9 @@ func (w *shard) run(t *handler) *executor.Effects {
 	if w.verdict = e.Verdict; e.Verdict.Undone() {
 		s.drawn[t.source] = m.Seed
 		return e
+	}
+	if t.output != nil || e.Err != nil {
+		w.logRun(t, e.Err)
 	}
 	if t.isCall() {
 		s.meter.calls++

@@ -105,6 +105,7 @@ type Host struct {
 	tasksChanged bool
 	tidied       int
 	meters       meters
+	logs         logs
 	blocked      blockedServices
 	savedParts   mailbox.Parts // during Save
 	key, value   []byte        // scratch for rows

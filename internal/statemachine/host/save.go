@@ -161,6 +161,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		return nil, fmt.Errorf("%w: the group's saved state: %w", store.ErrDamaged, r.Err())
 	}
 	h.track()
+	h.openLogs()
 	return h, nil
 }
 

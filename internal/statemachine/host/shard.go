@@ -75,6 +75,7 @@ type shard struct {
 	rejects       uint64
 	refused       map[refusal]int // since the last sample
 	observed      observations
+	logged        []logRecord // until the merge
 }
 
 // An outbox is a list of encoded messages, each with the number of its receiver.
@@ -169,6 +170,7 @@ func (h *Host) merge(w *shard) {
 		}
 	}
 	w.deletions = nil
+	h.keepLogs(w)
 	h.sendOn(&w.sent)
 	for item, answer := range w.answers.drain {
 		h.env.Answer(item.to, answer)

@@ -56,6 +56,8 @@ func (r *Registry) query(q *request.Query) (proto.Message, error) {
 		return r.revocations(), nil
 	case *request.Query_Audit:
 		return r.listAudit(kind.Audit), nil
+	case *request.Query_Owners:
+		return r.owners(kind.Owners)
 	case *request.Query_Module:
 		return r.module(kind.Module)
 	case *request.Query_Survey:

@@ -37,6 +37,7 @@ var doors = map[string]string{
 	"SetAudience": `{"address":"ADDRESS","audience":{"all":true}}`, "ListServices": `{"addresses":["ADDRESS"]}`, "Top": `{"addresses":["ADDRESS"]}`,
 	"Waits": `{"address":"ADDRESS"}`, "SlowCalls": `{"address":"ADDRESS"}`, "Explain": `{"address":"ADDRESS","start":"2027-01-01T00:00:00Z","wait":"1s"}`,
 	"ListMoves": `{}`, "Status": `{}`, "Directory": `{}`, "GetAutopilot": `{}`, "Plan": `{"drain":0}`, "ListTokens": `{}`, "ListTenants": `{}`,
+	"Logs": `{"address":"ADDRESS"}`, "Inspect": `{"address":"ADDRESS"}`,
 	"Usage": `{"services":true}`, "RevokeToken": `{"id":"none"}`, "IssueToken": `{}`, "SetTenant": `{"name":"none"}`,
 }
 
@@ -77,7 +78,7 @@ func tryEveryDoor(u user, thief, victim party, hash string) {
 	u.contains(alike("a plain call", func(address string) string { return thief.request(u, "/v1/call/"+address+"/who", "") }), "unknown_address")
 	silent("/metrics", thief.request(u, "/metrics", ""))
 	u.contains(thief.request(u, "/debug/pprof/heap", ""), "403 ")
-	for _, command := range []string{"call %s who", "call " + thief.address + " ask %s", "call " + thief.address + " send %s", "export %s stolen", "where %s --at-version 3"} {
+	for _, command := range []string{"call %s who", "call " + thief.address + " ask %s", "call " + thief.address + " send %s", "export %s stolen", "logs %s", "inspect %s", "where %s --at-version 3"} {
 		u.contains(alike(command, func(address string) string {
 			_, stderr, err := u.try(nil, thief.line(command, address))
 			return fmt.Sprint(stderr, err)

@@ -42,5 +42,5 @@ func Build(ctx context.Context) ([]byte, error) {
 		"main.go":    {Data: []byte(mainSource)},
 		"service.go": asMain(serviceSource),
 		"format.go":  asMain(formatSource),
-	})
+	}, guestbuild.WithoutNames)
 }

@@ -12,6 +12,7 @@ export const session = {
     }
   },
   get operates() { return this.claims.role === "operate"; },
+  get deploys() { return this.operates || this.claims.role === "deploy"; },
   open(token) { sessionStorage.setItem("token", token); },
   close() { sessionStorage.removeItem("token"); },
 };

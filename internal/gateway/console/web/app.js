@@ -4,6 +4,7 @@ import { ask, change, session, takeTokenFromURL } from "./api.js";
 import { $, erase } from "./dom.js";
 import { counted } from "./format.js";
 import { showHeatmap, showReplicas, showTotals } from "./groups.js";
+import { fetchLog, newLog, showLog } from "./logs.js";
 import { fetchWaits, showMove } from "./move.js";
 import { fetchMoves, newLedger, showMoves } from "./moves.js";
 import { planBack, planFinish, planMove, planRebalance, showPlan } from "./plan.js";
@@ -19,6 +20,7 @@ const blank = () => ({
   list: undefined, // the services in view
   chosen: new Map(), // services, by address
   plan: undefined, // the order being previewed
+  log: undefined, // the service's log in view
   ledger: newLedger(), // the moves that the page follows
   moves: undefined, // the same, as they are listed
   move: undefined, // the move in view
@@ -31,7 +33,7 @@ function show() {
   $("sign-in").hidden = Boolean(session.token);
   $("console").hidden = !session.token;
   if (!session.token) return;
-  for (const view of [showTotals, showHeatmap, showReplicas, showServices, showMoves, showMove, showPlan]) view(state);
+  for (const view of [showTotals, showHeatmap, showReplicas, showServices, showMoves, showMove, showPlan, showLog]) view(state);
 }
 
 const troubles = new Map();
@@ -90,12 +92,15 @@ feed(500, async () => {
   if (state.move) state.slowest = await fetchSlowest(state.move, state.slowest);
 });
 
+feed(250, async () => state.log && fetchLog(state.log));
+
 function signOut(why = "") {
   session.close();
   Object.assign(state, blank());
   troubles.clear();
   erase();
   $("plan").close();
+  $("log").close();
   $("search").value = $("toast").textContent = "";
   $("toast").hidden = true;
   $("sign-in-error").textContent = why;
@@ -159,6 +164,11 @@ const actions = {
   rebalance: () => openPlan(planRebalance()),
   back: (order) => openPlan(planBack(order)),
   "close-plan": () => $("plan").close(),
+  log(address) {
+    state.log = newLog(address);
+    $("log").showModal();
+  },
+  "close-log": () => $("log").close(),
   finish: (id) => openPlan(planFinish(state.moves.find((m) => m.id === id))),
   async apply(how) {
     const { plan } = state;
@@ -201,6 +211,10 @@ document.addEventListener("keydown", ({ key, target }) => {
   if (key === "Enter" && target.matches("tr")) target.click();
 });
 $("plan").addEventListener("change", ({ target }) => act("preview", target.value));
+$("log").addEventListener("close", () => {
+  state.log = undefined;
+  $("log").replaceChildren();
+});
 $("search").addEventListener("input", ({ target }) => look({ search: target.value.trim(), group: undefined }));
 $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();

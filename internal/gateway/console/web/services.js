@@ -60,7 +60,7 @@ export function showServices({ list, group, search, chosen }) {
       })),
       h("th", {}, "Service"), h("th.n", {}, "Group"), h("th.n.load", {}, "CPU"),
       h("th.n", {}, "Calls/s"), h("th.n", {}, "State"), h("th.n", {}, "Waiting"), h("th.n", {}, "Wait"),
-      h("th.n", {}, "Memory"), h("th.n", {}, "Refused/s"))),
+      h("th.n", {}, "Memory"), h("th.n", {}, "Refused/s"), session.deploys && h("th"))),
     h("tbody", {}, services.map((s) => row(s, most, chosen.has(s.address)))))), list && gaps(list, search));
 
   render("chosen", chosen.size > 0 && [
@@ -80,7 +80,8 @@ const row = (s, most, chosen) => h("tr", { ...session.operates && !s.gone && doe
   h("td.address", { title: s.address }, s.address, s.pinned && h("span.tag", {}, "pinned"), s.move && h("span.tag", {}, "moving"),
     s.stagedMove && h("span.tag", {}, "staged")),
   h("td.n", {}, s.gone ? "–" : num(s.group)),
-  s.unknown ? h("td.n.quiet", { colspan: 7 }, "no figures") : load(s, most));
+  s.unknown ? h("td.n.quiet", { colspan: 7 }, "no figures") : load(s, most),
+  session.deploys && h("td", {}, !s.gone && h("button.plain", { ...does("log", s.address), "aria-label": `Log of ${s.address}` }, "log")));
 
 const load = (s, most) => [
   h("td.n.load", {}, meter(num(s.busy) / most, "accent"), h("span", {}, percent(s.busy))),

@@ -31,6 +31,8 @@ type Rules interface {
 	SetTimer(name timers.Name, t timers.Timer) error
 	// End is asked when the handler has returned without an error.
 	End() error
+	// Log is given what the handler has printed, if anything.
+	sandbox.Logger
 }
 
 // State is what a handler runs against.

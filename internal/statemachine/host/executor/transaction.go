@@ -159,6 +159,8 @@ func (t *transaction) Reply(body []byte) error {
 	return err
 }
 
+func (t *transaction) Log(o *sandbox.Output) { t.rules.Log(o) }
+
 func (t *transaction) Defer() (uint64, error) {
 	id, err := t.rules.Defer()
 	if err == nil {

@@ -1135,6 +1135,7 @@ type Query struct {
 	//	*Query_Module
 	//	*Query_Survey
 	//	*Query_Tenants
+	//	*Query_Owners
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1290,6 +1291,15 @@ func (x *Query) GetTenants() *v1.ListTenantsRequest {
 	return nil
 }
 
+func (x *Query) GetOwners() *OwnersQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Owners); ok {
+			return x.Owners
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -1338,6 +1348,10 @@ type Query_Tenants struct {
 	Tenants *v1.ListTenantsRequest `protobuf:"bytes,71,opt,name=tenants,proto3,oneof"` // v1.ListTenantsResponse
 }
 
+type Query_Owners struct {
+	Owners *OwnersQuery `protobuf:"bytes,420,opt,name=owners,proto3,oneof"` // Owners
+}
+
 func (*Query_Rollout) isQuery_Kind() {}
 
 func (*Query_Services) isQuery_Kind() {}
@@ -1359,6 +1373,8 @@ func (*Query_Module) isQuery_Kind() {}
 func (*Query_Survey) isQuery_Kind() {}
 
 func (*Query_Tenants) isQuery_Kind() {}
+
+func (*Query_Owners) isQuery_Kind() {}
 
 type Revocations struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1911,6 +1927,152 @@ func (x *Response) GetMoving() bool {
 	return false
 }
 
+// An OwnersQuery is answered only to one who may change the service.
+type OwnersQuery struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	FromEpoch uint32                 `protobuf:"varint,2,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	// As in a Command.
+	Subject       string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	Tenant        string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Operator      bool   `protobuf:"varint,5,opt,name=operator,proto3" json:"operator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnersQuery) Reset() {
+	*x = OwnersQuery{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnersQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnersQuery) ProtoMessage() {}
+
+func (x *OwnersQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnersQuery.ProtoReflect.Descriptor instead.
+func (*OwnersQuery) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *OwnersQuery) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *OwnersQuery) GetFromEpoch() uint32 {
+	if x != nil {
+		return x.FromEpoch
+	}
+	return 0
+}
+
+func (x *OwnersQuery) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *OwnersQuery) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *OwnersQuery) GetOperator() bool {
+	if x != nil {
+		return x.Operator
+	}
+	return false
+}
+
+type Owners struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	FirstEpoch    uint32                 `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"` // the nearest to the one asked for that can be given
+	Groups        []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`                    // one for each epoch from that to the present
+	FirstRetired  bool                   `protobuf:"varint,4,opt,name=first_retired,json=firstRetired,proto3" json:"first_retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owners) Reset() {
+	*x = Owners{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owners) ProtoMessage() {}
+
+func (x *Owners) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owners.ProtoReflect.Descriptor instead.
+func (*Owners) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Owners) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *Owners) GetFirstEpoch() uint32 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *Owners) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Owners) GetFirstRetired() bool {
+	if x != nil {
+		return x.FirstRetired
+	}
+	return false
+}
+
 var File_internal_statemachine_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
@@ -1993,7 +2155,7 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x05as_of\x18\x05 \x01(\x04R\x04asOf\"6\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xfb\x04\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xb5\x05\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12\x1b\n" +
 	"\x06tenant\x18F \x01(\tH\x01R\x06tenant\x88\x01\x01\x12\x1a\n" +
@@ -2008,7 +2170,8 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x06module\x18\t \x01(\fH\x00R\x06module\x127\n" +
 	"\x06survey\x18\n" +
 	" \x01(\v2\x1d.meridian.request.SurveyQueryH\x00R\x06survey\x12;\n" +
-	"\atenants\x18G \x01(\v2\x1f.meridian.v1.ListTenantsRequestH\x00R\atenantsB\x06\n" +
+	"\atenants\x18G \x01(\v2\x1f.meridian.v1.ListTenantsRequestH\x00R\atenants\x128\n" +
+	"\x06owners\x18\xa4\x03 \x01(\v2\x1d.meridian.request.OwnersQueryH\x00R\x06ownersB\x06\n" +
 	"\x04kindB\t\n" +
 	"\a_tenant\"H\n" +
 	"\vRevocations\x12\x10\n" +
@@ -2066,7 +2229,20 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\tFORBIDDEN\x10\a\x12\b\n" +
 	"\x04FULL\x10\b\x12\f\n" +
 	"\bCONFLICT\x10\t\x12\x0f\n" +
-	"\vUNAVAILABLE\x10\x0eB1Z/meridian/internal/statemachine/registry/requestb\x06proto3"
+	"\vUNAVAILABLE\x10\x0e\"\x94\x01\n" +
+	"\vOwnersQuery\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"from_epoch\x18\x02 \x01(\rR\tfromEpoch\x12\x18\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x1a\n" +
+	"\boperator\x18\x05 \x01(\bR\boperator\"\x80\x01\n" +
+	"\x06Owners\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x1f\n" +
+	"\vfirst_epoch\x18\x02 \x01(\rR\n" +
+	"firstEpoch\x12\x16\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\x12#\n" +
+	"\rfirst_retired\x18\x04 \x01(\bR\ffirstRetiredB1Z/meridian/internal/statemachine/registry/requestb\x06proto3"
 
 var (
 	file_internal_statemachine_registry_request_request_proto_rawDescOnce sync.Once
@@ -2081,7 +2257,7 @@ func file_internal_statemachine_registry_request_request_proto_rawDescGZIP() []b
 }
 
 var file_internal_statemachine_registry_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(Response_Code)(0),                // 0: meridian.request.Response.Code
 	(*Command)(nil),                   // 1: meridian.request.Command
@@ -2100,91 +2276,94 @@ var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(*Moving)(nil),                    // 14: meridian.request.Moving
 	(*Staged)(nil),                    // 15: meridian.request.Staged
 	(*Response)(nil),                  // 16: meridian.request.Response
-	(*v1.BackupRequest)(nil),          // 17: meridian.v1.BackupRequest
-	(*v1.WhereRequest)(nil),           // 18: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),          // 19: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),         // 20: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),          // 21: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),          // 22: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),           // 23: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),             // 24: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil),    // 25: meridian.v1.SetAutopilotRequest
-	(*v1.SetModuleBudgetRequest)(nil), // 26: meridian.v1.SetModuleBudgetRequest
-	(*v1.AddGroupRequest)(nil),        // 27: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),           // 28: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),     // 29: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),      // 30: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),                  // 31: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),     // 32: meridian.v1.RevokeTokenRequest
-	(*v1.CreateTenantRequest)(nil),    // 33: meridian.v1.CreateTenantRequest
-	(*v1.SetTenantRequest)(nil),       // 34: meridian.v1.SetTenantRequest
-	(*v1.DeleteTenantRequest)(nil),    // 35: meridian.v1.DeleteTenantRequest
-	(*v1.SetAudienceRequest)(nil),     // 36: meridian.v1.SetAudienceRequest
-	(*v1.OrderRequest)(nil),           // 37: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),            // 38: meridian.v1.Explanation
-	(*upgrade.Order)(nil),             // 39: meridian.upgrade.Order
-	(*v1.ListServicesRequest)(nil),    // 40: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),       // 41: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),       // 42: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),      // 43: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),           // 44: meridian.v1.AuditRequest
-	(*v1.ListTenantsRequest)(nil),     // 45: meridian.v1.ListTenantsRequest
-	(*v1.BackupStatus)(nil),           // 46: meridian.v1.BackupStatus
-	(*v1.Group)(nil),                  // 47: meridian.v1.Group
-	(*v1.Autopilot)(nil),              // 48: meridian.v1.Autopilot
+	(*OwnersQuery)(nil),               // 17: meridian.request.OwnersQuery
+	(*Owners)(nil),                    // 18: meridian.request.Owners
+	(*v1.BackupRequest)(nil),          // 19: meridian.v1.BackupRequest
+	(*v1.WhereRequest)(nil),           // 20: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),          // 21: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),         // 22: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),          // 23: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),          // 24: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),           // 25: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),             // 26: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil),    // 27: meridian.v1.SetAutopilotRequest
+	(*v1.SetModuleBudgetRequest)(nil), // 28: meridian.v1.SetModuleBudgetRequest
+	(*v1.AddGroupRequest)(nil),        // 29: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),           // 30: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),     // 31: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),      // 32: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),                  // 33: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),     // 34: meridian.v1.RevokeTokenRequest
+	(*v1.CreateTenantRequest)(nil),    // 35: meridian.v1.CreateTenantRequest
+	(*v1.SetTenantRequest)(nil),       // 36: meridian.v1.SetTenantRequest
+	(*v1.DeleteTenantRequest)(nil),    // 37: meridian.v1.DeleteTenantRequest
+	(*v1.SetAudienceRequest)(nil),     // 38: meridian.v1.SetAudienceRequest
+	(*v1.OrderRequest)(nil),           // 39: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),            // 40: meridian.v1.Explanation
+	(*upgrade.Order)(nil),             // 41: meridian.upgrade.Order
+	(*v1.ListServicesRequest)(nil),    // 42: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),       // 43: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),       // 44: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),      // 45: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),           // 46: meridian.v1.AuditRequest
+	(*v1.ListTenantsRequest)(nil),     // 47: meridian.v1.ListTenantsRequest
+	(*v1.BackupStatus)(nil),           // 48: meridian.v1.BackupStatus
+	(*v1.Group)(nil),                  // 49: meridian.v1.Group
+	(*v1.Autopilot)(nil),              // 50: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_request_request_proto_depIdxs = []int32{
 	6,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
-	17, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
-	18, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
-	19, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
-	20, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
-	21, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
+	19, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
+	20, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
+	21, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
+	22, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
+	23, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
 	2,  // 6: meridian.request.Command.order:type_name -> meridian.request.Order
-	22, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
-	23, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
-	24, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
-	25, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	26, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
-	27, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	28, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	29, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	30, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	31, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	32, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	24, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
+	25, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
+	26, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
+	27, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
+	28, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
+	29, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	30, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	31, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	32, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	33, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	34, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
 	8,  // 18: meridian.request.Command.note:type_name -> meridian.request.Note
 	4,  // 19: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
-	33, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
-	34, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
-	35, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
-	36, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
-	37, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	35, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
+	36, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
+	37, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
+	38, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
+	39, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
 	3,  // 25: meridian.request.Order.sizes:type_name -> meridian.request.Size
 	5,  // 26: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	38, // 27: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	39, // 28: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
-	39, // 29: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
-	39, // 30: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
-	40, // 31: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	41, // 32: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	40, // 27: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	41, // 28: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
+	41, // 29: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
+	41, // 30: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
+	42, // 31: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	43, // 32: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
 	2,  // 33: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	42, // 34: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	43, // 35: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	44, // 36: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	44, // 34: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	45, // 35: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	46, // 36: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
 	11, // 37: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	45, // 38: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
-	46, // 39: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
-	47, // 40: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	48, // 41: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	14, // 42: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	13, // 43: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	15, // 44: meridian.request.Moving.staged:type_name -> meridian.request.Staged
-	0,  // 45: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	47, // 38: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
+	17, // 39: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
+	48, // 40: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
+	49, // 41: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	50, // 42: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	14, // 43: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	13, // 44: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	15, // 45: meridian.request.Moving.staged:type_name -> meridian.request.Staged
+	0,  // 46: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_request_request_proto_init() }
@@ -2237,6 +2416,7 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 		(*Query_Module)(nil),
 		(*Query_Survey)(nil),
 		(*Query_Tenants)(nil),
+		(*Query_Owners)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2244,7 +2424,7 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_statemachine_registry_request_request_proto_rawDesc), len(file_internal_statemachine_registry_request_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,39 @@
+// The log of one service, which is followed while its dialog is open.
+
+import { ask } from "./api.js";
+import { $, does, empty, h, render } from "./dom.js";
+
+const rows = 1000;
+
+export const newLog = (address) => ({ address, lines: [] });
+
+// fetchLog keeps its errors in the dialog: a token that may not read this log may still use the console.
+export async function fetchLog(log) {
+  try {
+    const { lines = [], next } = await ask("Logs", { address: log.address, after: log.next });
+    const all = log.lines.concat(lines);
+    Object.assign(log, { lines: all.slice(-rows), cut: log.cut || all.length > rows, next, trouble: "" });
+  } catch (error) {
+    log.trouble = error.message;
+  }
+}
+
+const styles = { KIND_ERROR: "div.bad", KIND_SEND: "div.warn", KIND_DROPPED: "div.quiet" };
+
+const line = ({ kind, time, handler, text = "" }) => h(styles[kind] ?? "div", {},
+  time && h("span.quiet", {}, `${new Date(time).toLocaleTimeString()} ${handler}: `),
+  kind === "KIND_DROPPED" ? `[${text}]` : text);
+
+export function showLog({ log }) {
+  if (!log) return;
+  const before = $("log-lines");
+  const atEnd = !before || before.scrollHeight - before.scrollTop - before.clientHeight < 8;
+  render("log",
+    h("div.title", {}, h("h2", {}, `Log of ${log.address}`), h("button", does("close-log"), "Close")),
+    h("p.bad", { hidden: !log.trouble }, log.trouble),
+    h("div.scroll", { id: "log-lines" },
+      log.cut && line({ kind: "KIND_DROPPED", text: `only the last ${rows} lines are shown` }),
+      log.next && log.lines.length === 0 && empty("It has printed nothing, and nothing has failed."),
+      log.lines.map(line)));
+  if (atEnd) $("log-lines").scrollTop = $("log-lines").scrollHeight;
+}

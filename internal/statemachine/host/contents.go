@@ -1,0 +1,172 @@
+package host
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/host/tickets"
+	"meridian/internal/statemachine/host/timers"
+)
+
+// This file answers "meridian inspect". It runs between two entries, so a page reads less than one handler may.
+const (
+	defaultListed  = 100
+	maxListed      = 1000
+	maxListedBytes = 1 << 20
+	defaultExcerpt = 64
+)
+
+// A listing is a request for a page of one service's lists.
+type listing struct {
+	*service
+	from                []byte
+	limit, excerptBytes int
+}
+
+// listContents returns nil unless the service runs here.
+func (h *Host) listContents(id grid.ServiceID, q *apiv1.InspectRequest) *apiv1.InspectResponse {
+	if _, runs := h.SpaceOf(id); !runs {
+		return nil
+	}
+	l := listing{h.rows[id].service, q.GetFrom(), min(cmp.Or(int(q.GetLimit()), defaultListed), maxListed), cmp.Or(int(q.GetValueBytes()), defaultExcerpt)}
+	wanted := func(list apiv1.InspectRequest_List) bool { return cmp.Or(q.GetList(), list) == list }
+	page := &apiv1.InspectResponse{Group: uint32(h.env.Group), Module: slices.Clone(l.module[:]), Waiting: l.waiting()}
+	if wanted(apiv1.InspectRequest_LIST_KEYS) {
+		page.Keys = l.listKeys(q.GetPrefix())
+	}
+	if wanted(apiv1.InspectRequest_LIST_TIMERS) {
+		page.Timers = l.listTimers()
+	}
+	if wanted(apiv1.InspectRequest_LIST_CALLS) {
+		page.Calls = l.listCalls()
+	}
+	if wanted(apiv1.InspectRequest_LIST_REPLIES) {
+		page.Replies = l.listReplies()
+	}
+	return page
+}
+
+func (l listing) listKeys(prefix []byte) *apiv1.InspectResponse_Keys {
+	page, read := &apiv1.InspectResponse_Keys{Total: l.data.Keys, Bytes: l.data.Bytes}, 0
+	from := append([]byte{record.TagData}, max(string(prefix), string(l.from))...)
+	l.records.Scan(from, []byte{record.TagData + 1}, func(key, value []byte) bool {
+		if key = key[1:]; !bytes.HasPrefix(key, prefix) {
+			return false
+		} else if len(page.Items) == l.limit || read >= maxListedBytes {
+			page.Next = slices.Clone(key)
+			return false
+		}
+		page.Items, read = append(page.Items, &apiv1.StoredPair{Key: slices.Clone(key), Value: l.excerpt(value)}), read+len(key)+len(value)
+		return true
+	})
+	return page
+}
+
+func (l listing) listTimers() *apiv1.InspectResponse_Timers {
+	page := &apiv1.InspectResponse_Timers{Total: int64(l.timers.Named())}
+	names, next := lowest(string(l.from), l.limit, func(yield func(string) bool) {
+		l.timers.All(func(name timers.Name, _ *timers.Timer) bool { return name.Ticket != 0 || yield(name.Text) })
+	})
+	for _, name := range names {
+		page.Items = append(page.Items, l.describeTimer(timers.Name{Text: name}))
+	}
+	page.Next = []byte(next)
+	return page
+}
+
+func (l listing) listCalls() *apiv1.InspectResponse_Calls {
+	page := &apiv1.InspectResponse_Calls{Total: int64(l.outgoing.Len() + l.retries.Len())}
+	numbers, next := l.lowestNumbers(func(yield func(uint64) bool) {
+		for number := range l.outgoing.All {
+			yield(number)
+		}
+		for id := range l.retries.All {
+			yield(uint64(id))
+		}
+	})
+	for _, number := range numbers {
+		call, p := &apiv1.OpenCall{Number: number}, l.outgoing.Find(number)
+		if r := l.retries.Find(timers.RetryID(number)); r != nil {
+			p, call.Failure = &r.Pending, describeFailure(r.Failure)
+		}
+		call.Callee, call.OnOutcome, call.Context = l.shard.host.rows[p.Callee].Address, slices.Clone(p.Note[:p.Handler]), l.excerpt(p.Note[p.Handler:])
+		page.Items = append(page.Items, call)
+	}
+	page.Next = next
+	return page
+}
+
+func (l listing) listReplies() *apiv1.InspectResponse_Replies {
+	page := &apiv1.InspectResponse_Replies{Total: int64(l.tickets.Len())}
+	numbers, next := l.lowestNumbers(func(yield func(uint64) bool) {
+		l.tickets.All(func(id tickets.ID, _ *tickets.Ticket) bool { return yield(uint64(id)) })
+	})
+	for _, number := range numbers {
+		reply := &apiv1.DeferredReply{Ticket: number, Timeout: l.describeTimer(timers.Name{Ticket: tickets.ID(number)})}
+		if t := l.tickets.Find(tickets.ID(number)); !t.IsClient() {
+			reply.Caller = l.shard.host.rows[t.Service].Address
+		}
+		page.Items = append(page.Items, reply)
+	}
+	page.Next = next
+	return page
+}
+
+func (l listing) lowestNumbers(all iter.Seq[uint64]) (numbers []uint64, next []byte) {
+	from, _ := binary.Uvarint(l.from)
+	numbers, following := lowest(from, l.limit, all)
+	if following != 0 {
+		next = binary.AppendUvarint(nil, following)
+	}
+	return numbers, next
+}
+
+// lowest returns, in order, the n lowest keys from one on, and the key after those or else zero. It goes through all, and sorts few.
+func lowest[K cmp.Ordered](from K, n int, all iter.Seq[K]) (keys []K, next K) {
+	full := false
+	cut := func() {
+		if slices.Sort(keys); len(keys) > n {
+			keys, next, full = keys[:n+1], keys[n], true
+		}
+	}
+	for key := range all {
+		if key >= from && (!full || key < next) {
+			if keys = append(keys, key); len(keys) > 2*n {
+				cut()
+			}
+		}
+	}
+	cut()
+	return keys[:min(len(keys), n)], next
+}
+
+func (l listing) excerpt(b []byte) *apiv1.Excerpt {
+	return &apiv1.Excerpt{Start: slices.Clone(b[:min(len(b), l.excerptBytes)]), Size: uint32(len(b))}
+}
+
+func (l listing) describeTimer(name timers.Name) *apiv1.Timer {
+	t := l.timers.Find(name)
+	if t == nil {
+		return nil
+	}
+	return &apiv1.Timer{
+		Name: []byte(name.Text), Due: timestamppb.New(time.Unix(0, int64(t.At))), Method: slices.Clone(t.Method), Body: l.excerpt(t.Body), Failure: describeFailure(t.Failure),
+	}
+}
+
+func describeFailure(f *timers.Failure) *apiv1.HandlerFailure {
+	if f == nil {
+		return nil
+	}
+	return &apiv1.HandlerFailure{Tries: uint32(f.Tries), Reason: strings.ToValidUTF8(f.Reason, "?")}
+}

@@ -1,0 +1,32 @@
+package registry
+
+import (
+	"sort"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// maxFormerOwners is how many moves back a service's log is read.
+const maxFormerOwners = 32
+
+// owners says which groups have had a service, to one who may change it.
+func (r *Registry) owners(q *request.OwnersQuery) (*request.Owners, error) {
+	where, err := r.whereToChange(&request.Command{Subject: q.Subject, Tenant: q.Tenant, Operator: q.Operator}, &apiv1.WhereRequest{Address: q.Address})
+	if err != nil {
+		return nil, err
+	}
+	s := r.services[where.Service.Id-1]
+	owners := &request.Owners{Service: s.Id, FirstEpoch: max(min(q.FromEpoch, s.Epoch), s.Epoch-min(s.Epoch-1, maxFormerOwners))}
+	for epoch := owners.FirstEpoch; epoch < s.Epoch; epoch++ {
+		began := sort.Search(int(s.Version), func(version int) bool {
+			then, _ := r.asOf(s, s.Address, uint64(version))
+			return then.GetEpoch() >= epoch
+		})
+		then, _ := r.asOf(s, s.Address, uint64(began))
+		owners.Groups = append(owners.Groups, then.GetOwner())
+	}
+	owners.Groups = append(owners.Groups, s.Owner)
+	owners.FirstRetired = r.group(owners.Groups[0]).GetRetired()
+	return owners, nil
+}
