@@ -25,6 +25,9 @@ Go prints its own stack for a panic, but not when the sandbox stops it. The engi
 records only numbers. The gateway fetches the module when someone reads the log, and names them. So no replica holds names, and the compiled cache is as it was.
 `deploy` no longer passes `-s` to the linker. The benchmark's service is still built with it.
 
+The first stacks lacked their innermost function: `native.Compact` gave a whole module one copy of each trap, so a trap's address named no function.
+Each function now has its own copies, still behind all the code, where nothing that runs is moved by them.
+
 ## Inspect
 
 An export's pinned checkpoint would give pages of one moment, but the first waits for a checkpoint, and a reader who leaves holds disk space. So a page is read between two entries,

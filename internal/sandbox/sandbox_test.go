@@ -28,7 +28,7 @@ func TestGoGuest(t *testing.T) {
 		{"panic", "oops", "", "trap: panic: oops"},
 		{"sleep", "", "", ""},
 		{"recurse", "", "", ErrTooDeep.Error()},
-		{"hoard", "", "", "trap: runtime: out of memory"},
+		{"hoard", "", "", "trap: fatal error: out of memory"},
 		{"remember", "one service's secret", "", ""},
 		{"remember", "", "", ""},
 	} {
