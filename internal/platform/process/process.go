@@ -8,6 +8,7 @@ package process
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -84,6 +85,7 @@ func (w *World) RoundTrip(peer grid.NodeID) time.Duration { return w.network.Rou
 func (w *World) NewLane(_ string, work world.Work) world.Lane {
 	l := &lane{world: w, inline: work == world.Brief, syncs: work == world.Sync || work == world.Probe}
 	l.busy = map[world.Work]timeline.Kind{world.Brief: timeline.ControlBusy, world.Compute: timeline.MachineBusy}[work]
+	l.yields = work == world.Background && runtime.GOMAXPROCS(0) == 1
 	l.changed.L = &l.mu
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -131,6 +133,7 @@ type lane struct {
 	world  *World
 	inline bool
 	syncs  bool
+	yields bool          // see giveTurn
 	busy   timeline.Kind // as which its long functions are recorded, or 0
 
 	mu      sync.Mutex
@@ -138,8 +141,9 @@ type lane struct {
 	running bool
 	queue   []func()
 
-	delays threadDelays
-	taken  []func() // the runner's share of the queue; the two swap their arrays
+	delays    threadDelays
+	yieldedAt time.Duration
+	taken     []func() // the runner's share of the queue; the two swap their arrays
 }
 
 func (l *lane) After(d time.Duration, f func()) {
@@ -232,6 +236,9 @@ func (l *lane) run(next int, limit time.Duration) {
 			f := l.taken[next]
 			l.taken[next] = nil
 			l.call(f)
+			if l.yields {
+				l.giveTurn()
+			}
 		}
 		if next = 0; !l.take() {
 			return
