@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"testing"
 
 	"meridian/internal/protocol/control"
@@ -35,4 +36,19 @@ func TestAMoveIsRefusedIfItsRecordsWouldOverfillTheDestination(t *testing.T) {
 		g.restart()
 		g.expect(g.host.arrivals[grid.MoveID(move)].state == c.want, "true")
 	}
+}
+
+func TestStagedCopiesGiveTheirDiskSpaceToAnOrderedMove(t *testing.T) {
+	g := newBench(t)
+	g.host.disk = diskCredit{limit: 1000 << 20}
+	expect := func(move uint64, mebibytes int64, staged bool) (staying []grid.MoveID) {
+		m := &control.Expect{Move: move, Service: uint32(10 + move), Source: 1, Bytes: mebibytes << 20, InRounds: true, Staged: staged}
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Expect{Expect: m}}).Encode())
+		return slices.DeleteFunc(inOrder(g.host.arrivals), func(m grid.MoveID) bool { return g.host.arrivals[m].state == movestate.Refused })
+	}
+	expect(1, 300, true)
+	g.expect(expect(2, 300, true), "[1 2]")
+	g.expect(expect(3, 300, true), "[1 2]")   // none gives way to another staged one
+	g.expect(expect(4, 2000, false), "[1 2]") // or to a move that wouldn't fit anyway
+	g.expect(expect(5, 300, false), "[1 5]")
 }
