@@ -18,6 +18,10 @@ The ceiling, the giving way and a copy's rests are gone: the registry now holds 
 **A wrong guess.** I first let the rate fall to 32 MiB/s for any copy. A wave of 150 small moves on 4 full cores then delayed calls by its own mirrors, and those lasted up to 5.2 s.
 A copy under a mirror now keeps 128 MiB/s. What that gains by itself was not measured.
 
+**A rate is not enough on one core.** There a copy kept Go's only processor for 10 ms at a time, and each hop of each call waited for that. On one or two cores its readers and writers now
+rest twice a millisecond, as checkpoints do. For 384 MiB of 256 B values between groups of one replica, the p99 in the seconds of the copy fell from 129 to 590 ms to 27 to 70.
+The move took 3.3 to 3.8 s in place of 3.0 to 3.4 (three runs of each, alternately, on a busy machine). Twenty small moves off an overloaded core took 0.86 s in place of 0.84.
+
 ## What a wave shares
 
 Mirrors start eight times as many to an entry as before, so a follower writes one or two checkpoints for a wave. A small copy cost five flushes. Those that end together now share three of them, and one of a single page

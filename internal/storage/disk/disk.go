@@ -134,6 +134,7 @@ type table struct {
 	unpaced             int // bytes since the last rest
 	buffer              *bufio.Writer
 	restedAt, writtenAt time.Time
+	stint               stint
 }
 
 func (t *table) Write(p []byte) (n int, _ error) {
@@ -141,8 +142,9 @@ func (t *table) Write(p []byte) (n int, _ error) {
 	if now.Sub(t.writtenAt) > 4*tableStint { // it has been waiting for something else
 		t.restedAt = now
 	}
-	// A copy is paced by its sender, and rests between pages.
-	if worked := now.Sub(t.restedAt); t.category != store.CategoryIngest && (worked > tableStint || t.unpaced >= tableBufferBytes) {
+	if t.category == store.CategoryIngest { // which has a rate of its own
+		t.stint.restIfOver()
+	} else if worked := now.Sub(t.restedAt); worked > tableStint || t.unpaced >= tableBufferBytes {
 		if rest := t.disk.pace(t.category, t.unpaced, now) - worked; rest > 0 || worked > tableStint {
 			time.Sleep(max(rest, tableRest))
 		}

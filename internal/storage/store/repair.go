@@ -174,9 +174,16 @@ func checkBlocks(reader *sstable.Reader) error {
 	return nil
 }
 
+// BulkRead tells the file system that a table is opened for a copy, and that no call waits for it.
+var BulkRead vfs.OpenOption = bulkRead{}
+
+type bulkRead struct{}
+
+func (bulkRead) Apply(vfs.File) {}
+
 // openTable opens a table's file past Pebble and its block cache.
 func openTable(fsys vfs.FS, path string, o sstable.ReaderOptions) (*sstable.Reader, error) {
-	f, err := fsys.Open(path)
+	f, err := fsys.Open(path, BulkRead)
 	if err != nil {
 		return nil, err
 	}
