@@ -15,9 +15,12 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [zones](zones.md): why each node reports its own zone, and how leaders prefer one without oscillating.
 - [backups](backups.md): a consistent cut with no pause, why ranges of pairs are stored and not files, and pruning without locks.
 - [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
+- [pacing-entries](pacing-entries.md): a gap that follows cost and load, and not distance.
+- [one-round](one-round.md): running an entry before its commit, with no undo log.
+- [who-executes](who-executes.md): all seven replicas, against five and two that take state deltas.
 - [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
 - [crews](crews.md): running a group's services side by side, with the same result in any order.
-- [transcripts](transcripts.md): running a handler on some replicas, not all seven.
+- [transcripts](transcripts.md): running a handler on some replicas, not all seven. Since replaced.
 - [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.
 - [wide-seeds](wide-seeds.md): seeds whose troubles last, and the fixes whose removal they notice.
 - [checking-the-holders](checking-the-holders.md): checking at every step, and in a model, that a group could lose a minority during a move.
@@ -27,6 +30,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 
 ## Moves
 
+- [leaving-replicas-behind](leaving-replicas-behind.md): when a move goes on without its slowest replicas.
 - [who-holds-the-copy](who-holds-the-copy.md): how a move could leave a group with no state, and the one index that prevents it.
 - [damaged-copies](damaged-copies.md): erasing one damaged copy, and not the whole state.
 - [reading-past-the-block-cache](reading-past-the-block-cache.md): why serving a copy made followers fall behind.

@@ -19,9 +19,6 @@ func (p *prefetcher) consider() {
 	if p.active != nil || a.host == nil || a.replaying() {
 		return
 	}
-	if a.leader == nil && !a.pressed && !a.loaded {
-		return // nobody waits for this replica's misses
-	}
 	space, misses := a.r.store.MostMissed()
 	if !a.r.limits.PrefetchAfter.Reached(misses) {
 		return
