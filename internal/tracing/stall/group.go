@@ -128,7 +128,7 @@ func (g *group) addTerm(leader *node, from, until grid.Time) {
 			commits = commits[1:]
 		}
 		if p, ok := proposed[e.index]; ok && len(commits) > 0 {
-			e.opened, e.proposed, e.committed = p.Start, p.End, min(commits[0].End, e.applying)
+			e.opened, e.proposed, e.committed = p.Start, p.End, commits[0].End
 			g.proposals = append(g.proposals, e)
 		}
 	}

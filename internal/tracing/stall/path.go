@@ -54,7 +54,7 @@ func (p path) charge() []Share {
 	if p.lost || p.call.FromService {
 		rest = p.unknown(p.group, nameOf(p.group)+" has no record of the next step")
 	} else {
-		p.waitForWitnesses()
+		p.waitForMajority()
 	}
 	return p.chargeWith(rest)
 }
@@ -120,10 +120,12 @@ func (p *path) deliver(to Service, travel func(*group)) {
 
 // redirect takes a client's call to its service's new owner, by way of the gateway.
 func (p *path) redirect(to *group) {
-	if entries := to.proposedFrom(p.entry.applied); len(entries) > 0 {
+	p.add(p.entry.committed, p.group.committing(p.entry))
+	answered := max(p.entry.applied, p.entry.committed)
+	if entries := to.proposedFrom(answered); len(entries) > 0 {
 		p.add(entries[0].opened, blame(Gateway, p.gateway, "redirected to "+nameOf(to)).exceptLeader(to, Queue).exceptProcess(p.gateway.spans))
 	}
-	p.enter(to, p.entry.applied)
+	p.enter(to, answered)
 }
 
 // stream follows the slice that the path's entry produced for a group into that group's log.
@@ -136,7 +138,7 @@ func (p *path) stream(to *group) {
 	if p.lost = !ok; p.lost {
 		return
 	}
-	if p.waitForWitnesses(); produced.Entry > e.index {
+	if p.waitForMajority(); produced.Entry > e.index {
 		p.add(produced.End, p.unknown(from, nameOf(from)+" sent it in a later entry than expected"))
 	}
 	sending := blame(Stream, produced.node, "waiting to be sent to "+nameOf(to)).exceptAs(to.elections, Election, "").
@@ -164,13 +166,14 @@ func (p *path) enter(g *group, at grid.Time) {
 
 func (p *path) through(e *entry) {
 	p.add(e.proposed, p.group.queueing(e))
-	p.add(e.committed, p.group.committing(e))
+	p.add(min(e.committed, e.applying), p.group.committing(e))
 	p.add(e.applied, p.group.applying(e.leader))
 	p.entry = e
 }
 
-// waitForWitnesses is the last leg in a group, for what leaves it.
-func (p *path) waitForWitnesses() {
+// waitForMajority is the last leg in a group, for what leaves it. An entry is usually applied before it is committed.
+func (p *path) waitForMajority() {
+	p.add(p.entry.committed, p.group.committing(p.entry))
 	p.add(p.entry.verified, blame(Apply, p.entry.leader, "waiting for a majority to get the same result").exceptLeader(p.group, Apply))
 }
 
