@@ -36,6 +36,7 @@ func (s *simulation) conclude() {
 	s.await(waitLimit, s.miscountedUsage)
 
 	s.checkMoves()
+	s.checkUndone()
 	a := audit{excusable: s.excusable, deadGroupRetired: s.deadGroupRetired(), handled: s.handled}
 	if s.setup.wide != nil {
 		a.metDeadGroup = s.metDestroyedGroup

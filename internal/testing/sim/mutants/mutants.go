@@ -327,6 +327,15 @@ var wideMutants = []mutant{
 		"h.desk().refuse(s.mail.TakeLast(&s.mail.Clients), grid.Busy)",
 		"h.desk().refuse(s.mail.Clients.At(0), grid.NoRoomToReply)\nbreak",
 	}}},
+	{"keep-a-run-that-is-refused", []edit{{
+		"internal/statemachine/host/admit.go",
+		"\treturn budgets.ErrNoRoomToReply\n",
+		"_ = budgets.ErrNoRoomToReply\nreturn nil\n",
+	}, {
+		"internal/statemachine/host/admit.go",
+		"\t\ta.Onward.Crowded = w.handler.crowdedGroups()\n",
+		"if wait, _ := w.handler.longestOnwardWait(c.Avoid); wait > 0 {\na.Status = grid.Overloaded\n}\n",
+	}}},
 	{"call-a-denounced-group", []edit{{
 		"internal/gateway/router/lease.go",
 		"(!l.held || l.denounced(g))",
