@@ -132,7 +132,8 @@ func (e *sourceEnd) onReady(from grid.GroupID, m *control.Ready) {
 		e.step(d, movestate.Near)
 	case d.state == movestate.Mirroring && m.Stage == control.Ready_COPIED:
 		d.catchUpRecords()
-		e.sendBatch(d, encodeChanges(&control.Changes{Move: m.Move, Through: d.offer.Mirrored, RecordsFrom: d.mirror.recordsFrom}))
+		// Counted in d.unacked, this would hold back the empty batch that an idle service's copies wait for.
+		e.env.Streams.Send(d.destination, encodeChanges(&control.Changes{Move: m.Move, Through: d.offer.Mirrored, RecordsFrom: d.mirror.recordsFrom}))
 		e.follow(d)
 	case (d.state == movestate.Draining || d.state == movestate.Following) && m.Stage == control.Ready_VERIFIED:
 		d.state.Enter(movestate.Verified)
