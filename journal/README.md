@@ -3,124 +3,150 @@
 One page for each decision: the problem, the options and their figures, and the wrong guesses. A page tells how things stood
 when it was written; [the architecture](../docs/architecture.md) tells how they stand now.
 
-## Read these first
+Older pages use [older words](#older-words).
 
-- [how-state-travels](how-state-travels.md): rounds of sorted files and a late mirror, against two other designs.
-- [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
-- [consensus-model](consensus-model.md): checking those rules in every state of a small group, and the four flaws that it showed.
-- [upgrades-across-formats](upgrades-across-formats.md): halting each group at one entry, and when a replica may leave for the next build.
-- [checking-upgrades](checking-upgrades.md): taking the real old build through a rollout, under load and faults.
-- [trying-fixes-tenants-and-zones](trying-fixes-tenants-and-zones.md): an outside trial of the fixes of wrong answers, of tenants, zones and rollouts.
-- [unknown-addresses](unknown-addresses.md): how a deploy can go on without a group, and that group still never denies the new address.
-- [zones](zones.md): why each node reports its own zone, and how leaders prefer one without oscillating.
-- [backups](backups.md): a consistent cut with no pause, why ranges of pairs are stored and not files, and pruning without locks.
-- [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
-- [pacing-entries](pacing-entries.md): a gap that follows cost and load, and not distance.
+[Design decisions](#design-decisions) · [Bugs, by root cause](#bugs) · [Records of runs](#records-of-runs)
+
+## Design decisions
+
+### Read these first
+
 - [one-round](one-round.md): running an entry before its commit, with no undo log.
-- [who-executes](who-executes.md): all seven replicas, against five and two that take state deltas.
-- [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
-- [crews](crews.md): running a group's services side by side, with the same result in any order.
-- [transcripts](transcripts.md): running a handler on some replicas, not all seven. Since replaced.
-- [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.
-- [wide-seeds](wide-seeds.md): seeds whose troubles last, and the fixes whose removal they notice.
-- [checking-the-holders](checking-the-holders.md): checking at every step, and in a model, that a group could lose a minority during a move.
-- [checking-changed-tests](checking-changed-tests.md): which tests two redesigns had weakened, and the bugs that this hid.
-- [faster-ci](faster-ci.md): where the tests' time went, and running them side by side without starving those that judge time.
-- [drawing-the-limits](drawing-the-limits.md): why 30,000 seeds missed three bugs, and how each seed now shrinks the bounds and leaves machines down.
-
-## Moves
-
-- [leaving-replicas-behind](leaving-replicas-behind.md): when a move goes on without its slowest replicas.
-- [who-holds-the-copy](who-holds-the-copy.md): how a move could leave a group with no state, and the one index that prevents it.
-- [damaged-copies](damaged-copies.md): erasing one damaged copy, and not the whole state.
-- [reading-past-the-block-cache](reading-past-the-block-cache.md): why serving a copy made followers fall behind.
-- [pages-in-flight](pages-in-flight.md): filling a long link, though only the sender knows where each page starts.
-- [two-senders](two-senders.md): filling two links with one copy, which is still written in order.
-- [background-threads](background-threads.md): why a copy slowed a leader that had idle cores.
+- [how-state-travels](how-state-travels.md): rounds of sorted files and a late mirror, against two other designs.
 - [verify-first](verify-first.md): knowing a copy's sum before its mirror starts, and what else keeps a mirror short.
-- [staged-moves](staged-moves.md): keeping a copy fresh ahead of its order, and what that costs.
-- [one-rate](one-rate.md): pacing copies by the callers' waits, and what a wave shares at its two ends.
-- [pacing-on-separate-machines](pacing-on-separate-machines.md): switching each mechanism off, and how fast a mirror is sent.
-- [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.
-- [warming-the-destination](warming-the-destination.md): giving a service its cache without holding up calls.
-- [changes-through-the-log](changes-through-the-log.md): the first design for putting a copy right, which has been replaced.
-- [quiet-moves](quiet-moves.md): why callers noticed moves when the freeze was short.
+- [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
+- [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
+- [upgrades-across-formats](upgrades-across-formats.md): halting each group at one entry, and when a replica may leave for the next build.
+- [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.
+
+### Moves: the protocol
+
+- [who-holds-the-copy](who-holds-the-copy.md): how a move could leave a group with no state, and the one index that prevents it.
+- [leaving-replicas-behind](leaving-replicas-behind.md): when a move goes on without its slowest replicas.
+- [damaged-copies](damaged-copies.md): erasing one damaged copy, and not the whole state.
 - [held-calls](held-calls.md): sending copies of a frozen service's calls behind the seal, so that they wait for three hops and not four.
 - [forward-or-return](forward-or-return.md): what an old owner does with a call that isn't for it any more.
+- [staged-moves](staged-moves.md): keeping a copy fresh ahead of its order, and what that costs.
+- [changes-through-the-log](changes-through-the-log.md): the first design for putting a copy right, which has been replaced.
+
+### Moves: copying without delaying calls
+
+- [one-rate](one-rate.md): pacing copies by the callers' waits, and what a wave shares at its two ends.
+- [quiet-moves](quiet-moves.md): why callers noticed moves when the freeze was short.
+- [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.
+- [pacing-on-separate-machines](pacing-on-separate-machines.md): switching each mechanism off, and how fast a mirror is sent.
+- [pages-in-flight](pages-in-flight.md): filling a long link, though only the sender knows where each page starts.
+- [two-senders](two-senders.md): filling two links with one copy, which is still written in order.
+- [reading-past-the-block-cache](reading-past-the-block-cache.md): why serving a copy made followers fall behind.
+- [background-threads](background-threads.md): why a copy slowed a leader that had idle cores.
+- [warming-the-destination](warming-the-destination.md): giving a service its cache without holding up calls.
+
+### Moves: which, and when
+
 - [admitting-moves](admitting-moves.md): running hundreds of moves with no deadlock, and no small one stuck behind a giant.
-- [an-autopilot-that-is-ready](an-autopilot-that-is-ready.md): staged moves, and noticing an overload in half a second.
 - [choosing-moves](choosing-moves.md): cooling a hot group with little copying, and no going back and forth.
+- [an-autopilot-that-is-ready](an-autopilot-that-is-ready.md): staged moves, and noticing an overload in half a second.
 - [registry-state](registry-state.md): keeping the registry's other work out of a commit's way.
 
-## Calls
+### The path of a call
 
-- [tenants](tenants.md): where a call is checked, sharing a group by tenant, and quotas that no move counts twice.
-- [service-logs](service-logs.md): where a service's log lives, how it goes on after a move, and how a trap gets its stack.
-- [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.
-- [router-resends](router-resends.md): when a gateway sends a call again.
-- [backlog-at-the-gateway](backlog-at-the-gateway.md): one window for each service, and refusing early and evenly.
-- [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
-- [pacing-streams](pacing-streams.md): how often and how much a leader sends to other groups, and how round trips are measured.
-- [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
-- [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
-- [gateway-cost](gateway-cost.md): the CPU of each protocol, by the size of the body.
-- [overload](overload.md): finishing old work first, and moving a backlog back to where it comes from.
-- [after-an-outage](after-an-outage.md): four reasons why calls stuck or crawled when a group came back.
+- [who-executes](who-executes.md): all seven replicas, against five and two that take state deltas.
+- [pacing-entries](pacing-entries.md): a gap that follows cost and load, and not distance.
+- [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
+- [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
+- [transcripts](transcripts.md): running a handler on some replicas, not all seven. Since replaced.
+- [crews](crews.md): running a group's services side by side, with the same result in any order.
 - [short-hot-path](short-hot-path.md): the host in parts, cheap copies of outcomes, and what is left of a call's bookkeeping.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
+- [pacing-streams](pacing-streams.md): how often and how much a leader sends to other groups, and how round trips are measured.
+- [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
+- [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.
+- [gateway-cost](gateway-cost.md): the CPU of each protocol, by the size of the body.
+- [router-resends](router-resends.md): when a gateway sends a call again.
+- [unknown-addresses](unknown-addresses.md): how a deploy can go on without a group, and that group still never denies the new address.
+
+### Overload and fairness
+
+- [overload](overload.md): finishing old work first, and moving a backlog back to where it comes from.
+- [backlog-at-the-gateway](backlog-at-the-gateway.md): one window for each service, and refusing early and evenly.
+- [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
+- [after-an-outage](after-an-outage.md): four reasons why calls stuck or crawled when a group came back.
+- [deadlines](deadlines.md): rejecting a call in its turn, by which clock, and how the simulation judges that exactly.
 - [charges](charges.md): charging each service for the time that it really takes, and a search for what escapes that.
+- [tenants](tenants.md): where a call is checked, sharing a group by tenant, and quotas that no move counts twice.
 - [hostile-services](hostile-services.md): attacks on real processes, what they led to mending, and what still breaks.
-- [many-modules](many-modules.md): hundreds of modules in a group: mapped code, a shared image, a budget, and what cold code costs.
-- [loaded-modules](loaded-modules.md): keeping more modules busy than fit in memory, with no neighbour waiting for a load.
+
+### The sandbox
+
 - [metering](metering.md): fuel and a stack limit that are the same on every replica.
 - [cheaper-metering](cheaper-metering.md): halving a handler's time without a second copy of its code, and laying machine code out anew.
-- [cache-without-garbage](cache-without-garbage.md): short-lived keys, scans that step, large values, and two ways in which open files grew.
 - [guest-reset](guest-reset.md): putting a guest's memory back after each message.
+- [many-modules](many-modules.md): hundreds of modules in a group: mapped code, a shared image, a budget, and what cold code costs.
+- [loaded-modules](loaded-modules.md): keeping more modules busy than fit in memory, with no neighbour waiting for a load.
+- [service-logs](service-logs.md): where a service's log lives, how it goes on after a move, and how a trap gets its stack.
 
-## Disks, links and processes
+### Storage
 
 - [log-format](log-format.md): the log on disk, and what a flush costs.
 - [store-cache](store-cache.md): the write-back cache above Pebble.
+- [cache-without-garbage](cache-without-garbage.md): short-lived keys, scans that step, large values, and two ways in which open files grew.
 - [cold-writes](cold-writes.md): writing a key that is not in the cache, without reading it.
 - [store-tuning](store-tuning.md): Pebble's settings for ingests and cache misses.
 - [store-failures](store-failures.md): keeping Pebble from ending the process.
-- [restarting](restarting.md): serving again within seconds of a restart, at any size.
-- [rolling-out](rolling-out.md): how a node changes its program, and a gateway does so with no call failing.
 - [full-disks](full-disks.md): a real reserve, a rank for every writer, and how a full replica frees its own disk.
-- [transport-wakeups](transport-wakeups.md): why a frame is written by whoever sends it.
-- [catch-up](catch-up.md): going on with another peer when the sender of a whole state dies.
-- [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
-- [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.
-- [slow-leaders](slow-leaders.md): one rule by which a leader gives way, whatever slows it.
-- [a-nodes-surroundings](a-nodes-surroundings.md): blocked logs, idle connections, silent gateways and proxies.
 - [other-file-systems](other-file-systems.md): flushes on XFS, the reserve on btrfs, and quotas.
 - [hung-disks](hung-disks.md): noticing a disk that gives no error and no answer, in an idle group too.
+
+### Leaders, recovery and clocks
+
+- [restarting](restarting.md): serving again within seconds of a restart, at any size.
+- [catch-up](catch-up.md): going on with another peer when the sender of a whole state dies.
+- [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
+- [sharing-the-commit-index](sharing-the-commit-index.md): why followers tell the leader what is committed.
+- [slow-leaders](slow-leaders.md): one rule by which a leader gives way, whatever slows it.
 - [stolen-time](stolen-time.md): handing over the lead from a machine that is denied CPU time.
+- [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.
 - [a-cut-from-a-gateway](a-cut-from-a-gateway.md): reaching a leader through a follower or another gateway.
 - [wrong-clocks](wrong-clocks.md): two times for each group, running no call twice whatever they show, and taking no jump on the replicas' word alone.
-- [deadlines](deadlines.md): rejecting a call in its turn, by which clock, and how the simulation judges that exactly.
-- [sharing-the-commit-index](sharing-the-commit-index.md): why followers tell the leader what is committed.
+- [eras](eras.md): telling fresh calls from forgotten ones without a clock.
+
+### Processes and links
+
+- [transport-wakeups](transport-wakeups.md): why a frame is written by whoever sends it.
 - [runtime-settings](runtime-settings.md): what the collector, the scheduler and timers cost, and the settings that gained nothing.
 - [heap-slack](heap-slack.md): how much garbage a node may keep.
-
-## Operating
-
-- [replacing-a-machine](replacing-a-machine.md): shutting out a machine that may not be dead.
-- [health](health.md): one judgement for the status, the console and the alerts, which needs nothing from a dead group.
-- [retiring-a-dead-group](retiring-a-dead-group.md): what becomes of the calls that it held.
-- [command-line](command-line.md): what the commands print, and how they wait.
-- [explaining-stalls](explaining-stalls.md): saying where a slow call's time went, without tracing calls.
-- [console](console.md): a console with no build step.
+- [a-nodes-surroundings](a-nodes-surroundings.md): blocked logs, idle connections, silent gateways and proxies.
 - [local-ports](local-ports.md): ports for many local grids at once.
 
-## Checking and measuring
+### Operating
 
-- [bugs](bugs.md): the bugs that were found, what found each, and its test.
-- [limits-of-the-guarantees](limits-of-the-guarantees.md): whether a failed minority can reach each limit, and why those that stay can't be avoided.
+- [backups](backups.md): a consistent cut with no pause, why ranges of pairs are stored and not files, and pruning without locks.
+- [rolling-out](rolling-out.md): how a node changes its program, and a gateway does so with no call failing.
+- [zones](zones.md): why each node reports its own zone, and how leaders prefer one without oscillating.
+- [replacing-a-machine](replacing-a-machine.md): shutting out a machine that may not be dead.
+- [retiring-a-dead-group](retiring-a-dead-group.md): what becomes of the calls that it held.
+- [health](health.md): one judgement for the status, the console and the alerts, which needs nothing from a dead group.
+- [explaining-stalls](explaining-stalls.md): saying where a slow call's time went, without tracing calls.
+- [command-line](command-line.md): what the commands print, and how they wait.
+- [console](console.md): a console with no build step.
+
+### Checking
+
+- [consensus-model](consensus-model.md): checking those rules in every state of a small group, and the four flaws that it showed.
+- [wide-seeds](wide-seeds.md): seeds whose troubles last, and the fixes whose removal they notice.
+- [drawing-the-limits](drawing-the-limits.md): why 30,000 seeds missed three bugs, and how each seed now shrinks the bounds and leaves machines down.
+- [checking-the-holders](checking-the-holders.md): checking at every step, and in a model, that a group could lose a minority during a move.
+- [checking-changed-tests](checking-changed-tests.md): which tests two redesigns had weakened, and the bugs that this hid.
+- [checking-upgrades](checking-upgrades.md): taking the real old build through a rollout, under load and faults.
 - [outside-check](outside-check.md): judging the promises from what clients saw.
 - [checking-progress](checking-progress.md): holding a real grid to time limits from outside, and what it took to make it stick.
 - [checking-in-bounded-memory](checking-in-bounded-memory.md): checking 300 million calls in a few MiB.
+- [limits-of-the-guarantees](limits-of-the-guarantees.md): whether a failed minority can reach each limit, and why those that stay can't be avoided.
+- [faster-ci](faster-ci.md): where the tests' time went, and running them side by side without starving those that judge time.
+
+### Measuring
+
 - [measuring-waits](measuring-waits.md): measuring waits without adding to them.
 - [peer](peer.md): giving Restate a fair run.
 - [separate-machines](separate-machines.md): climbing from 3 groups to 48, and the wrong guesses on the way.
@@ -128,231 +154,318 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 
 ## Bugs
 
-One page for each. L: data was lost, or an answer was wrong. S: something stopped. H: a hole in security. P: another broken promise.
-Those that are still open are in [the known issues](../docs/known-issues.md).
+One page for each, grouped by root cause. The letter says how it showed. L: data was lost, or an answer was wrong. S: something stopped. H: a hole in security. P: another broken promise.
+Those that are still open are in [the known issues](../docs/known-issues.md). [bugs](bugs.md) lists further ones in brief, with what found each and its test.
 
-- [L1](L1-late-copy-loses-records.md): a late copy that was opened as it landed loaded none of its records.
-- [L2](L2-full-disks-erase-every-state.md): with full disks, restarts alone made every replica erase its state.
-- [L3](L3-native-stack-overflow.md): one call to a small module panicked every replica.
+### Results were believed before a majority had the same
+
+- [L19](L19-diverged-leader-changes-a-moving-service.md): one diverged leader of a source changed a moving service for good.
+- [L31](L31-a-dispute-is-settled-by-a-guess.md): a dispute is settled by a guess.
+- [L32](L32-a-diverged-replica-is-believed.md): a diverged replica is believed before its peers have compared.
+- [L42](L42-lone-holder-copied-unchecked.md): a diverged replica that alone was past two takeovers gave its state to all the others.
+- [L95](L95-a-waiting-call-was-not-in-the-trace.md): a call that waited, and a call's context, were not in the trace.
+- [L241](L241-a-wrong-state-spread-by-catch-up.md): a wrong state spread by catch-up.
+- [L282](L282-a-sound-peer-was-blamed.md): a sound peer could be named for another's wrong state.
+- [P6](P6-diverged-follower-aborts-a-move.md): one diverged follower of a source aborted a move.
+
+### A result depended on the machine, the build or a trial run
+
+- [miscompiles](miscompiles.md): the engine compiled ordinary code wrongly, and all replicas agreed on the result.
+- [a-wrong-build](a-wrong-build.md): a group whose replicas all computed other results than their log records.
 - [L4](L4-builds-with-other-formats.md): builds that differed in the format of entries mixed, and then neither could start the group.
+- [L27](L27-a-machines-trouble-became-an-outcome.md): one machine's trouble became a service's reject.
+- [L110](L110-trials-load-the-dice.md): trials loaded a handler's dice.
+- [S91](S91-a-response-in-the-words-of-one-build.md): a response in the words of one build.
+- [S185](S185-a-move-of-a-deleted-service-made-replicas-differ.md): a move of a service that had just been deleted could make replicas differ.
+
+### A disk or a file was trusted without proof of its age, origin or soundness
+
 - [L5](L5-foreign-data.md): one replica on another group's or grid's data overwrote the other six.
 - [L6](L6-old-disks-in-a-power-cut.md): by default, a power cut and two old disks of seven lost confirmed calls.
 - [L7](L7-trust-disks-covers-later-disks.md): `trust-disks` vouched for any disk that started in the next 30 s.
-- [L8](L8-failed-handlers-lose-timers-and-outcomes.md): a timer or an outcome was destroyed when its handler failed.
+- [L25](L25-lone-replica-with-a-hole.md): a group of one answered from a log that it knew to have a hole.
+- [L240](L240-a-backup-over-a-replica-erased-a-service.md): a backup that was unpacked over a replica's folder erased a service.
+- [L242](L242-tables-of-two-branches.md): a backup's table could take the place of another.
+- [L243](L243-frames-of-two-branches.md): frames of two branches could make one log.
+- [L280](L280-a-spare-of-another-branch.md): a segment of another branch, reused as a spare, cost a sound log.
+- [L281](L281-a-base-of-another-branch.md): the base of one branch was joined to the entries of another.
+- [L283](L283-a-chain-took-the-wrong-fork.md): a restart could follow the wrong fork of a log.
+- [S210](S210-one-bit-in-a-list-of-peers.md): one flipped bit in a replica's list of peers ended another replica for good.
+- [S211](S211-a-damaged-configuration-spreads.md): a damaged configuration, plan or token key was believed.
+- [S212](S212-damaged-lists-were-believed.md): damaged lists of revoked tokens and retired groups, and damaged audit notes, were believed.
+
+### Damage or a hung disk was missed, or cost more than it had to
+
+- [L14](L14-damage-before-the-takeover.md): damage to a copy just before the takeover cost the destination all of its services.
+- [L440](L440-damage-to-an-erased-copy-cost-the-state.md): damage to a copy that had been erased cost a replica its whole state.
+- [L271](L271-a-hung-disk-kept-a-token-alive.md): a gateway whose disk hung let revoked tokens go on.
+- [S19](S19-unreadable-file-never-heals.md): a replica whose disk couldn't read a file never healed.
+- [S231](S231-a-folder-wiped-under-its-replica.md): a replica whose data was wiped while it ran didn't heal.
+- [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ended the process, in place of being reported as damage.
+- [P45](P45-a-node-that-ignored-sigterm.md): a node whose disk hung never ended on SIGTERM.
+
+### A move's steps raced, or one of them waited without a bound
+
+- [L1](L1-late-copy-loses-records.md): a late copy that was opened as it landed loaded none of its records.
+- [L30](L30-a-divergence-with-a-sound-disk.md): a leader with a sound disk diverged once, under orders of 550 moves.
+- [S8](S8-waiting-replicas-stop-their-group.md): replicas that waited for a copy stopped their group, though peers had the whole state.
+- [S9](S9-destination-destroyed-at-the-commit.md): a destination that was destroyed at the commit could never be retired.
+- [S20](S20-a-move-that-never-ends.md): a move never ended, behind a paused one or while its service appended.
+- [S37](S37-a-restarted-holder-confirms-no-state.md): a lone holder that has restarted can confirm no waiting replica's state.
+- [S160](S160-a-paused-move-holds-up-all-others.md): a paused move kept every other move to its destination from ending.
+- [S161](S161-a-dead-replica-counted-as-a-holder.md): a dead replica was taken for a holder, and a sound move was aborted.
+- [P1](P1-a-granted-pause-commits.md): a pause was granted, and the move was committed.
+- [P11](P11-a-frozen-service-and-a-silent-registry.md): a frozen service waited for a registry that was down.
+
+### Two steps of recovery waited for each other
+
+- [S55](S55-a-full-log-waits-for-a-later-entry.md): a full log waited for an entry that it wouldn't take.
+- [S90](S90-a-laggard-waits-for-witnesses-that-have-forgotten.md): a laggard with little space waited for witnesses that had forgotten.
+- [S92](S92-a-leader-that-replayed-nothing-made-nothing-stable.md): a leader that had replayed nothing made nothing stable.
+- [S95](S95-a-catch-up-left-the-peer-that-was-about-to-serve.md): a catch-up left the peer that was about to serve it.
+- [S100](S100-a-checkpoint-waits-for-a-takeover-that-waits-for-it.md): a checkpoint waited for a takeover that waited for it.
+- [S102](S102-no-room-for-a-copy-that-the-group-needs.md): a replica had no room for a copy that its group needed.
+
+### Disk space was used without being counted, or could not be freed
+
+- [L2](L2-full-disks-erase-every-state.md): with full disks, restarts alone made every replica erase its state.
+- [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
+- [S4](S4-writes-charged-to-no-disk.md): waiting calls, modules and mirrors were charged to no disk.
+- [S5](S5-full-disk-refuses-new-peers.md): a replica with no free byte refused every peer that told it of a new machine.
+- [S14](S14-parked-outcomes-stop-reads.md): outcomes that waited for disk space stopped all reads.
+- [S22](S22-three-found-by-reading.md): the registry's disks, progress from each new leader, and a catch-up under a flood.
+- [S29](S29-two-full-groups-wait-for-each-other.md): two full groups wait for each other.
+- [S30](S30-a-reply-holds-up-a-full-groups-move.md): one reply keeps a very full group from giving a service to its sender.
+- [S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md): a large backlog for a dead group stops a group whose disks then fill.
+- [S58](S58-tables-pile-up-on-a-full-disk.md): tables piled up on a full disk, until the replica ran out of files.
+- [S60](S60-an-append-larger-than-the-disk-has-left.md): a log took an append that was larger than its disk had left.
+- [S101](S101-large-calls-stop-a-full-group.md): large calls stopped a group with a small reserve.
+- [S115](S115-spare-files-of-the-log-keep-calls-out.md): spare files of the log kept calls out.
+- [S120](S120-a-group-grew-on-an-old-credit.md): a group grew on the old credit of a replica that was held up.
+- [S121](S121-refused-calls-fill-the-last-of-a-reserve.md): refused calls filled the last of a reserve.
+- [S186](S186-deletes-counted-on-the-same-space.md): services that were deleted together all counted on the same space.
+- [S280](S280-small-calls-rewrote-large-copies.md): on full disks every small call rewrote all the copies that its caller lacked.
+- [S281](S281-a-stripped-service-freed-nothing.md): deleting a service on full disks could free nothing.
+- [S460](S460-a-full-service-refuses-reads-on-full-disks.md): on full disks, a service that keeps all the outcomes that it may answers no read.
+
+### The wrong replica led, or the lead would not settle
+
+- [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
+- [S6](S6-leader-that-cannot-commit.md): a leader that couldn't commit kept a sound majority from electing.
+- [S7](S7-large-module-unseats-leaders.md): on a network of 1 Gbit/s, a large module left a group electing for good.
+- [S75](S75-one-cut-link-parts-two-groups.md): one cut link between two leaders parted their groups.
+- [S103](S103-the-lead-goes-to-and-fro-for-cpu-time.md): the lead went to and fro for CPU time.
+- [S140](S140-a-leader-hears-too-few-copiers.md): a leader that heard too few copiers had every move to its group aborted.
+- [S176](S176-a-leader-hears-too-few-roomy-disks.md): a leader that hears too few disks with space takes its group for full.
+- [S180](S180-moves-stall-while-links-stay-cut.md): a leader that hears too few verified copies has a move aborted.
+
+### A node acted on an old view of the grid
+
 - [L9](L9-export-lacks-confirmed-calls.md): an export after a change of leader lacked confirmed calls.
+- [L21](L21-deployed-address-is-unknown.md): a service was told that a deployed address is unknown.
+- [L210](L210-groups-deny-a-deployed-address.md): a gateway denied a deployed address on the word of old groups.
+- [L211](L211-a-drained-group-renews-an-old-gateways-lease.md): a drained group renewed a replaced gateway's lease.
+- [L31](L31-a-retired-group-answers.md): a retired group that came back answered from a stale copy.
+- [L430](L430-a-late-unknown-address.md): the Go client said `unknown_address` of a call that was made after `deploy`.
+- [S420](S420-a-gateway-never-met-an-added-group.md): without the registry, a gateway never met a group that had been added.
+- [S430](S430-a-gateway-never-found-a-replaced-registry.md): a gateway that was down while the registry's machines were replaced never found it again.
+- [H62](H62-a-gateway-knows-only-retired-groups.md): a gateway that restarted without the registry knew only retired groups.
+- [P12](P12-healthy-before-its-groups.md): a new grid was called healthy before its groups were.
+- [P120](P120-an-export-failed-when-its-service-moved.md): an export failed when its service moved.
+- [P162](P162-status-listed-the-first-groups.md): without the registry, a restarted gateway's `status` listed the groups that the grid began with.
+- [P163](P163-status-guessed-without-the-registry.md): `status` said "0 moves running, 0 queued; autopilot off" when the registry hadn't answered.
+
+### A move, an election or a restore forgot what had been counted
+
+- [S187](S187-each-leader-waits-anew-for-a-late-copy.md): each new leader waits anew for a late copy.
+- [S261](S261-stranded-calls-after-a-move.md): after a move, a service with calls to a down group couldn't call healthy ones.
+- [S271](S271-each-stall-renewed-a-writers-credit.md): each stall of its destination renewed a heavy writer's credit, so its move never caught up.
+- [S410](S410-a-move-waited-twice-for-one-replica.md): a move waited twice for a replica that could fetch nothing.
+- [P86](P86-each-move-renews-an-early-calls-wait.md): each move of a service begins an early call's 5 s again.
+- [P164](P164-a-move-lifted-the-ceiling.md): each move of an overloaded service let in a second's calls more, which then timed out.
+- [lost calls on a new group](lost-calls-on-a-new-group.md): a call that a restore had lost ran again on a group that was added after it.
+
+### A timeout ran through a fault, or rested on a clock
+
+- [L18](L18-deferred-reply-runs-out-in-an-outage.md): the time for a deferred reply ran out through an outage.
+- [L251](L251-a-call-back-through-an-outage.md): an outage ended a deferred reply that was to come by a call back.
+- [L284](L284-a-group-that-no-gateway-had-met.md): a group that no gateway had met kept forgotten replies from ending.
+- [L290](L290-a-commit-that-the-destination-had-not-heard.md): a deferred reply ran out while its worker's destination had not heard of the commit.
+- [L301](L301-a-call-back-that-is-set-aside.md): the time for a reply ran while the call that leads to it was set aside elsewhere.
+- [S400](S400-a-long-line-keeps-forgotten-replies.md): a line that is kept long keeps forgotten replies from ending.
+- [S290](S290-a-paused-leader-blamed-its-gateways.md): a leader that had been paused said that its gateways were silent.
+- [S461](S461-silence-between-two-probes.md): a leader took the time between two probes for its gateways' silence.
+- [L29](L29-a-step-of-the-clients-clock.md): a step of the client's clock let a later call pass one in doubt.
+- [L31](L31-a-full-pool-and-a-wrong-clock.md): a full pool made services forget sessions on a wrong clock. [Eras](eras.md) tell fresh calls from forgotten ones.
+- [L433](L433-a-pause-turned-the-time-back.md): a pause of a leader turned its group's time back, and calls ran after their deadlines.
+- [L434](L434-a-stamp-grew-old-in-an-outage.md): a Go call that waited out a long outage was told `bad_stamp` or `expired`, though it had never left its gateway.
+- [S17](S17-session-blocked-after-a-long-outage.md): after an outage of over 5 minutes, a session was blocked for 5 more.
+- [S260](S260-sessions-shut-out-after-a-long-kill.md): after a group had been killed for over 5 minutes, sessions with a call in doubt stayed shut out.
+- [S432](S432-a-forgotten-flow-blocked-its-session.md): after ten minutes without a gateway, a Go client with a short timeout was shut out for five more.
+
+### Accepted work was dropped when it failed or had no room
+
+- [L8](L8-failed-handlers-lose-timers-and-outcomes.md): a timer or an outcome was destroyed when its handler failed.
+- [L17](L17-replies-that-were-changed.md): a reply that had been given became "no reply" or `expired`.
+- [L250](L250-calls-rejected-for-their-replies-room.md): accepted calls were rejected for want of room for their replies.
+- [S16](S16-calls-shed-after-an-outage.md): accepted calls were shed after an outage.
+- [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
+- [P11](P11-where-the-documents-promised-less.md): where the documents promised less than the design asked.
+
+### The calls in a dead group were guessed at
+
+- [L15](L15-real-outcomes-became-lost.md): retiring a dead group turned real outcomes into `Lost`.
+- [L16](L16-retired-group-swallows-outcomes.md): a retired group that came back swallowed outcomes.
+- [L22](L22-resend-to-a-lost-service.md): a resend to a service that was lost with its group was told "no effect".
+- [L155](L155-a-lost-services-calls-are-dropped.md): calls of a lost service were dropped, though no call before them was lost.
+- [L270](L270-a-reject-without-a-copy.md): a call that never ran could end as `Lost`.
+- [L300](L300-an-inquiry-passed-stowed-calls.md): an inquiry passed stowed calls when their callee moved.
+- [S141](S141-a-lost-services-late-call-waits-for-ever.md): a late call of a service that was lost with its group waited for ever.
+
+### An identity didn't tell a resend from a new request
+
+- [L20](L20-resent-command-is-done-again.md): a resent command was done again later.
+- [L23](L23-imported-tickets.md): after an import, a stored ticket answered another caller's call.
+- [L37](L37-old-ticket-answers-a-new-call.md): a ticket that had outlasted its session answered another call.
+- [L57](L57-a-resend-joins-a-call-with-another-stamp.md): a resend was told `expired` because of another attempt's stamp.
+- [L230](L230-a-key-is-forgotten-early.md): a command's key was forgotten far too early, and its resend ran again.
+- [L231](L231-a-header-that-a-call-ignored.md): a call ignored the header that its sender relied on, and a resend ran twice.
+- [L272](L272-a-resend-refused-for-its-module.md): the resend of a deploy that had succeeded could hear that nothing was changed.
+- [S11](S11-late-resend-to-a-busy-service.md): a resend after its deadline was never answered by a busy service.
+- [P2](P2-an-orders-key.md): an order's key didn't hold.
+- [P3](P3-deploy-on-a-group-that-is-down.md): `deploy` reported success on a group that is down, and `import` picked one.
+- [P4](P4-exports-in-a-row.md): the 17th export in a row failed, and a finished import couldn't be run again.
+- [P13](P13-an-import-that-denied-its-digest.md): an import that had succeeded said that its digest was wrong.
+
+### Commands raced, or acted before they had checked
+
 - [L10](L10-replace-ends-a-needed-replica.md): `replace` ended a live replica that its group couldn't spare.
 - [L11](L11-plan-without-lock-or-check.md): the plan had no lock, and was never checked against the registry.
 - [L12](L12-new-grid-erases-nodes.md): `up` and `provision` erased the disks of nodes in their folder.
 - [L13](L13-half-imported-service-is-exported.md): a half-imported service was exported as if it were whole.
-- [L14](L14-damage-before-the-takeover.md): damage to a copy just before the takeover cost the destination all of its services.
-- [L15](L15-real-outcomes-became-lost.md): retiring a dead group turned real outcomes into `Lost`.
-- [L16](L16-retired-group-swallows-outcomes.md): a retired group that came back swallowed outcomes.
-- [L17](L17-replies-that-were-changed.md): a reply that had been given became "no reply" or `expired`.
-- [L18](L18-deferred-reply-runs-out-in-an-outage.md): the time for a deferred reply ran out through an outage.
-- [L19](L19-diverged-leader-changes-a-moving-service.md): one diverged leader of a source changed a moving service for good.
-- [L20](L20-resent-command-is-done-again.md): a resent command was done again later.
-- [L21](L21-deployed-address-is-unknown.md): a service was told that a deployed address is unknown.
-- [L22](L22-resend-to-a-lost-service.md): a resend to a service that was lost with its group was told "no effect".
-- [L23](L23-imported-tickets.md): after an import, a stored ticket answered another caller's call.
 - [L24](L24-export-drops-timers.md): an export dropped timers without a word.
-- [L25](L25-lone-replica-with-a-hole.md): a group of one answered from a log that it knew to have a hole.
-- [L26](L26-cache-size-changes-answers.md): a small `cache_bytes` brought back an overwritten value, and a large one panicked.
-- [L27](L27-a-machines-trouble-became-an-outcome.md): one machine's trouble became a service's reject.
-- [L28](L28-reset-connection-reads-as-refusal.md): the Go client reported a change that was made as "nothing was changed".
-- [L29](L29-a-step-of-the-clients-clock.md): a step of the client's clock let a later call pass one in doubt.
-- [L30](L30-a-divergence-with-a-sound-disk.md): a leader with a sound disk diverged once, under orders of 550 moves.
-- [L31](L31-a-dispute-is-settled-by-a-guess.md): a dispute is settled by a guess.
-- [L31](L31-a-full-pool-and-a-wrong-clock.md): a full pool made services forget sessions on a wrong clock. [Eras](eras.md) tell fresh calls from forgotten ones.
-- [L31](L31-a-retired-group-answers.md): a retired group that came back answered from a stale copy.
-- [L32](L32-a-diverged-replica-is-believed.md): a diverged replica is believed before its peers have compared.
-- [L37](L37-old-ticket-answers-a-new-call.md): a ticket that had outlasted its session answered another call.
-- [L42](L42-lone-holder-copied-unchecked.md): a diverged replica that alone was past two takeovers gave its state to all the others.
-- [L57](L57-a-resend-joins-a-call-with-another-stamp.md): a resend was told `expired` because of another attempt's stamp.
-- [L95](L95-a-waiting-call-was-not-in-the-trace.md): a call that waited, and a call's context, were not in the trace.
-- [L110](L110-trials-load-the-dice.md): trials loaded a handler's dice.
-- [L155](L155-a-lost-services-calls-are-dropped.md): calls of a lost service were dropped, though no call before them was lost.
-- [L210](L210-groups-deny-a-deployed-address.md): a gateway denied a deployed address on the word of old groups.
-- [L211](L211-a-drained-group-renews-an-old-gateways-lease.md): a drained group renewed a replaced gateway's lease.
-- [L230](L230-a-key-is-forgotten-early.md): a command's key was forgotten far too early, and its resend ran again.
-- [L231](L231-a-header-that-a-call-ignored.md): a call ignored the header that its sender relied on, and a resend ran twice.
 - [L232](L232-an-upgrade-undid-a-later-one.md): an interrupted upgrade undid a later one that had been confirmed.
 - [L233](L233-retire-overlaps-drain.md): a `retire` that overlapped a `drain` lost calls between services.
-- [L240](L240-a-backup-over-a-replica-erased-a-service.md): a backup that was unpacked over a replica's folder erased a service.
-- [L241](L241-a-wrong-state-spread-by-catch-up.md): a wrong state spread by catch-up.
-- [lost calls on a new group](lost-calls-on-a-new-group.md): a call that a restore had lost ran again on a group that was added after it.
-- [a backup in a revival](a-backup-in-a-revival.md): a schedule pruned the backup from which services were being revived.
-- [L242](L242-tables-of-two-branches.md): a backup's table could take the place of another.
-- [L243](L243-frames-of-two-branches.md): frames of two branches could make one log.
-- [L250](L250-calls-rejected-for-their-replies-room.md): accepted calls were rejected for want of room for their replies.
-- [L251](L251-a-call-back-through-an-outage.md): an outage ended a deferred reply that was to come by a call back.
-- [L270](L270-a-reject-without-a-copy.md): a call that never ran could end as `Lost`.
-- [L271](L271-a-hung-disk-kept-a-token-alive.md): a gateway whose disk hung let revoked tokens go on.
-- [L272](L272-a-resend-refused-for-its-module.md): the resend of a deploy that had succeeded could hear that nothing was changed.
-- [L280](L280-a-spare-of-another-branch.md): a segment of another branch, reused as a spare, cost a sound log.
-- [L281](L281-a-base-of-another-branch.md): the base of one branch was joined to the entries of another.
-- [L282](L282-a-sound-peer-was-blamed.md): a sound peer could be named for another's wrong state.
-- [L283](L283-a-chain-took-the-wrong-fork.md): a restart could follow the wrong fork of a log.
-- [L284](L284-a-group-that-no-gateway-had-met.md): a group that no gateway had met kept forgotten replies from ending.
-- [L290](L290-a-commit-that-the-destination-had-not-heard.md): a deferred reply ran out while its worker's destination had not heard of the commit.
-- [L300](L300-an-inquiry-passed-stowed-calls.md): an inquiry passed stowed calls when their callee moved.
-- [L301](L301-a-call-back-that-is-set-aside.md): the time for a reply ran while the call that leads to it was set aside elsewhere.
 - [L420](L420-a-late-command-undid-the-next.md): a command whose outcome was unknown undid the next, which had been confirmed.
-- [L430](L430-a-late-unknown-address.md): the Go client said `unknown_address` of a call that was made after `deploy`.
-- [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
-- [L432](L432-an-expired-call-was-said-to-have-run.md): an expired call was given a group and an epoch.
-- [L433](L433-a-pause-turned-the-time-back.md): a pause of a leader turned its group's time back, and calls ran after their deadlines.
-- [L434](L434-a-stamp-grew-old-in-an-outage.md): a Go call that waited out a long outage was told `bad_stamp` or `expired`, though it had never left its gateway.
-- [L440](L440-damage-to-an-erased-copy-cost-the-state.md): damage to a copy that had been erased cost a replica its whole state.
-- [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
+- [P5](P5-one-bad-node-or-program.md): a local grid was at the mercy of one bad program or replica.
+- [P8](P8-export-and-delete.md): `export` onto a link, resuming `import --group`, and an unconfirmed `delete`.
+- [P46](P46-a-group-joined-before-it-ran.md): a group that wasn't running was let in.
+- [P112](P112-a-stale-plan-was-carried-out-in-part.md): a plan that was out of date was carried out in part, and an interrupted one was refused.
+- [P121](P121-down-during-a-replacement.md): `down` during a `replace` left a node running.
+- [P150](P150-safe-to-retire-and-refused.md): `drain` called a group safe to retire, and `retire` was refused.
+- [P160](P160-a-retired-replica-was-replaced.md): `replace` set a retired replica's disk aside, and then failed for ten minutes.
+- [a backup in a revival](a-backup-in-a-revival.md): a schedule pruned the backup from which services were being revived.
+
+### Work was not charged at its real cost
+
+- [L3](L3-native-stack-overflow.md): one call to a small module panicked every replica.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
-- [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
-- [S4](S4-writes-charged-to-no-disk.md): waiting calls, modules and mirrors were charged to no disk.
-- [S5](S5-full-disk-refuses-new-peers.md): a replica with no free byte refused every peer that told it of a new machine.
-- [S6](S6-leader-that-cannot-commit.md): a leader that couldn't commit kept a sound majority from electing.
-- [S7](S7-large-module-unseats-leaders.md): on a network of 1 Gbit/s, a large module left a group electing for good.
-- [S8](S8-waiting-replicas-stop-their-group.md): replicas that waited for a copy stopped their group, though peers had the whole state.
-- [S9](S9-destination-destroyed-at-the-commit.md): a destination that was destroyed at the commit could never be retired.
-- [S10](S10-modules-were-never-freed.md): modules were never freed.
-- [S11](S11-late-resend-to-a-busy-service.md): a resend after its deadline was never answered by a busy service.
-- [S12](S12-large-reads-close-a-service.md): one batch of large reads closed a service for 5 minutes.
-- [S13](S13-deferred-replies-keep-out-the-news.md): deferred replies kept out the call that would give them.
-- [S14](S14-parked-outcomes-stop-reads.md): outcomes that waited for disk space stopped all reads.
-- [S15](S15-calls-to-a-down-group-fill-the-records.md): a group that was down made its callers' other calls fail.
-- [S16](S16-calls-shed-after-an-outage.md): accepted calls were shed after an outage.
-- [S17](S17-session-blocked-after-a-long-outage.md): after an outage of over 5 minutes, a session was blocked for 5 more.
-- [S18](S18-memory-with-no-bound.md): a replica's memory had no bound.
-- [S19](S19-unreadable-file-never-heals.md): a replica whose disk couldn't read a file never healed.
-- [S20](S20-a-move-that-never-ends.md): a move never ended, behind a paused one or while its service appended.
-- [S21](S21-tiny-modules-starve-a-neighbour.md): tiny modules made a neighbour wait 40 s for each call.
-- [S22](S22-three-found-by-reading.md): the registry's disks, progress from each new leader, and a catch-up under a flood.
-- [S23](S23-long-ticket-keeps-old-outcomes.md): one deferred call kept its service `busy` for the rest of an outage.
-- [S29](S29-two-full-groups-wait-for-each-other.md): two full groups wait for each other.
-- [S30](S30-a-reply-holds-up-a-full-groups-move.md): one reply keeps a very full group from giving a service to its sender.
-- [S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md): a large backlog for a dead group stops a group whose disks then fill.
-- [S37](S37-a-restarted-holder-confirms-no-state.md): a lone holder that has restarted can confirm no waiting replica's state.
-- [S55](S55-a-full-log-waits-for-a-later-entry.md): a full log waited for an entry that it wouldn't take.
-- [S56](S56-requests-for-a-checkpoint-crowd-out-entries.md): requests for a checkpoint crowded out the entries.
-- [S57](S57-small-modules-push-compiled-code-out.md): small modules pushed a neighbour's compiled code out of the cache.
-- [S58](S58-tables-pile-up-on-a-full-disk.md): tables piled up on a full disk, until the replica ran out of files.
-- [S60](S60-an-append-larger-than-the-disk-has-left.md): a log took an append that was larger than its disk had left.
-- [S75](S75-one-cut-link-parts-two-groups.md): one cut link between two leaders parted their groups.
-- [S90](S90-a-laggard-waits-for-witnesses-that-have-forgotten.md): a laggard with little space waited for witnesses that had forgotten.
-- [S91](S91-a-response-in-the-words-of-one-build.md): a response in the words of one build.
-- [S92](S92-a-leader-that-replayed-nothing-made-nothing-stable.md): a leader that had replayed nothing made nothing stable.
-- [S95](S95-a-catch-up-left-the-peer-that-was-about-to-serve.md): a catch-up left the peer that was about to serve it.
-- [S100](S100-a-checkpoint-waits-for-a-takeover-that-waits-for-it.md): a checkpoint waited for a takeover that waited for it.
-- [S101](S101-large-calls-stop-a-full-group.md): large calls stopped a group with a small reserve.
-- [S102](S102-no-room-for-a-copy-that-the-group-needs.md): a replica had no room for a copy that its group needed.
-- [S103](S103-the-lead-goes-to-and-fro-for-cpu-time.md): the lead went to and fro for CPU time.
-- [S115](S115-spare-files-of-the-log-keep-calls-out.md): spare files of the log kept calls out.
-- [S120](S120-a-group-grew-on-an-old-credit.md): a group grew on the old credit of a replica that was held up.
-- [S121](S121-refused-calls-fill-the-last-of-a-reserve.md): refused calls filled the last of a reserve.
-- [S140](S140-a-leader-hears-too-few-copiers.md): a leader that heard too few copiers had every move to its group aborted.
-- [S141](S141-a-lost-services-late-call-waits-for-ever.md): a late call of a service that was lost with its group waited for ever.
-- [S160](S160-a-paused-move-holds-up-all-others.md): a paused move kept every other move to its destination from ending.
-- [S161](S161-a-dead-replica-counted-as-a-holder.md): a dead replica was taken for a holder, and a sound move was aborted.
-- [S175](S175-refused-bodies-hold-up-a-connection.md): the bodies of refused calls held up their connections.
-- [S176](S176-a-leader-hears-too-few-roomy-disks.md): a leader that hears too few disks with space takes its group for full.
-- [S180](S180-moves-stall-while-links-stay-cut.md): a leader that hears too few verified copies has a move aborted.
-- [S185](S185-a-move-of-a-deleted-service-made-replicas-differ.md): a move of a service that had just been deleted could make replicas differ.
-- [S186](S186-deletes-counted-on-the-same-space.md): services that were deleted together all counted on the same space.
-- [S187](S187-each-leader-waits-anew-for-a-late-copy.md): each new leader waits anew for a late copy.
-- [S210](S210-one-bit-in-a-list-of-peers.md): one flipped bit in a replica's list of peers ended another replica for good.
-- [S211](S211-a-damaged-configuration-spreads.md): a damaged configuration, plan or token key was believed.
-- [S212](S212-damaged-lists-were-believed.md): damaged lists of revoked tokens and retired groups, and damaged audit notes, were believed.
-- [S230](S230-long-polls-shut-a-session-out.md): 16 long polls shut a Go client's session out of a healthy service.
-- [S231](S231-a-folder-wiped-under-its-replica.md): a replica whose data was wiped while it ran didn't heal.
-- [S260](S260-sessions-shut-out-after-a-long-kill.md): after a group had been killed for over 5 minutes, sessions with a call in doubt stayed shut out.
-- [S261](S261-stranded-calls-after-a-move.md): after a move, a service with calls to a down group couldn't call healthy ones.
-- [S270](S270-a-panic-that-a-request-swallowed.md): a panic of a gateway's router could leave it running, deaf and silent.
-- [S271](S271-each-stall-renewed-a-writers-credit.md): each stall of its destination renewed a heavy writer's credit, so its move never caught up.
-- [S280](S280-small-calls-rewrote-large-copies.md): on full disks every small call rewrote all the copies that its caller lacked.
-- [S281](S281-a-stripped-service-freed-nothing.md): deleting a service on full disks could free nothing.
-- [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ended the process, in place of being reported as damage.
-- [S290](S290-a-paused-leader-blamed-its-gateways.md): a leader that had been paused said that its gateways were silent.
-- [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
-- [S400](S400-a-long-line-keeps-forgotten-replies.md): a line that is kept long keeps forgotten replies from ending.
-- [S410](S410-a-move-waited-twice-for-one-replica.md): a move waited twice for a replica that could fetch nothing.
-- [S420](S420-a-gateway-never-met-an-added-group.md): without the registry, a gateway never met a group that had been added.
-- [S430](S430-a-gateway-never-found-a-replaced-registry.md): a gateway that was down while the registry's machines were replaced never found it again.
-- [S431](S431-a-hanging-gateway-stopped-exports.md): while the first gateway hung, `export`, `replace` and `add-group` always failed.
-- [S432](S432-a-forgotten-flow-blocked-its-session.md): after ten minutes without a gateway, a Go client with a short timeout was shut out for five more.
 - [S440](S440-empty-functions-outlast-their-fuel.md): a handler that called thousands of empty functions lasted up to 3.9 s.
 - [S441](S441-short-steps-rested-a-service-as-a-long-one.md): many short steps rested a service as one long one does, again and again.
-- [S460](S460-a-full-service-refuses-reads-on-full-disks.md): on full disks, a service that keeps all the outcomes that it may answers no read (open).
-- [S461](S461-silence-between-two-probes.md): a leader took the time between two probes for its gateways' silence.
+- [H6](H6-modules-that-are-dear-to-compile.md): a small module took gigabytes to check, or panicked the check.
+- [H7](H7-slow-initialisation.md): a module's initialisation froze a gateway, and delayed restarts.
+- [P145](P145-an-overrun-took-a-minute-to-repay.md): with a tiny budget, making up for one long handler took a minute.
+
+### A queue or a table had no bound
+
+- [S10](S10-modules-were-never-freed.md): modules were never freed.
+- [S18](S18-memory-with-no-bound.md): a replica's memory had no bound.
+- [S56](S56-requests-for-a-checkpoint-crowd-out-entries.md): requests for a checkpoint crowded out the entries.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
-- [H4](H4-any-deploy-token-changes-any-service.md): any `deploy` token exported, replaced or deleted anyone's service.
-- [H5](H5-revoke-revokes-nothing.md): `token revoke` said "revoked" when it had revoked nothing.
-- [H6](H6-modules-that-are-dear-to-compile.md): a small module took gigabytes to check, or panicked the check.
-- [H7](H7-slow-initialisation.md): a module's initialisation froze a gateway, and delayed restarts.
 - [H8](H8-one-request-stops-the-registry.md): one request stopped the registry.
+- [H42](H42-headers-beyond-their-limit.md): headers of 19 KiB were let in.
+- [H61](H61-a-tokens-pings.md): a token's pings had no bound.
+- [H81](H81-a-key-grew-other-nodes-directories.md): any replica's key grew the memory and disks of other groups' nodes.
+- [P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md): on few cores, an outage's backlog outlasts the 10 s.
+- [P165](P165-a-great-flood-is-admitted-at-first.md): the first moments of a great flood are admitted, and time out.
+
+### One limit was shared by things that should not compete
+
+- [S12](S12-large-reads-close-a-service.md): one batch of large reads closed a service for 5 minutes.
+- [S13](S13-deferred-replies-keep-out-the-news.md): deferred replies kept out the call that would give them.
+- [S15](S15-calls-to-a-down-group-fill-the-records.md): a group that was down made its callers' other calls fail.
+- [S21](S21-tiny-modules-starve-a-neighbour.md): tiny modules made a neighbour wait 40 s for each call.
+- [S23](S23-long-ticket-keeps-old-outcomes.md): one deferred call kept its service `busy` for the rest of an outage.
+- [S57](S57-small-modules-push-compiled-code-out.md): small modules pushed a neighbour's compiled code out of the cache.
+- [S175](S175-refused-bodies-hold-up-a-connection.md): the bodies of refused calls held up their connections.
+- [S230](S230-long-polls-shut-a-session-out.md): 16 long polls shut a Go client's session out of a healthy service.
 - [H9](H9-one-subject-locks-a-service.md): one subject locked all others out of a service.
 - [H10](H10-one-token-uses-up-the-addresses.md): one deploy token used up the grid's addresses.
-- [H11](H11-a-view-token-calls-and-slows.md): a `view` token could call any service, and slow any group.
-- [H12](H12-a-replicas-key.md): any replica's key read other groups' data, and stopped their nodes for good.
-- [H13](H13-ended-tokens-come-back.md): ended tokens came back, ending them locked the operator out, and the first one outlived its revocation.
-- [H14](H14-no-flag-for-a-rate.md): `token create` could not give a rate.
-- [H15](H15-a-new-gateway-lets-revoked-tokens-in.md): a new gateway let revoked tokens in.
-- [H16](H16-a-replicas-key-draws-calls.md): one replica's stolen key draws other groups' calls.
-- [H17](H17-any-deploy-token-reads-any-code.md): any `deploy` token reads any service's code.
 - [H23](H23-a-large-pool-loses-calls.md): a large pool of honest connections lost calls.
+
+### A token or a key was trusted with too much, or for too long
+
+- [H4](H4-any-deploy-token-changes-any-service.md): any `deploy` token exported, replaced or deleted anyone's service.
+- [H11](H11-a-view-token-calls-and-slows.md): a `view` token could call any service, and slow any group.
+- [H17](H17-any-deploy-token-reads-any-code.md): any `deploy` token reads any service's code.
+- [H12](H12-a-replicas-key.md): any replica's key read other groups' data, and stopped their nodes for good.
+- [H16](H16-a-replicas-key-draws-calls.md): one replica's stolen key draws other groups' calls.
 - [H30](H30-a-replicas-key-speaks-for-any-service.md): one replica's stolen key speaks for any service.
-- [H40](H40-the-wrong-grids-tokens-ended.md): "All tokens have ended" was said of another grid.
-- [H41](H41-a-word-left-out-of-the-audit-trail.md): `trust-disks` was left out of the audit trail while the registry was down.
-- [H42](H42-headers-beyond-their-limit.md): headers of 19 KiB were let in.
 - [H60](H60-a-former-owners-key-keeps-calls.md): the key of a service's former group kept a gateway's calls.
-- [H61](H61-a-tokens-pings.md): a token's pings had no bound.
-- [H62](H62-a-gateway-knows-only-retired-groups.md): a gateway that restarted without the registry knew only retired groups.
 - [H80](H80-a-registry-replicas-key.md): one registry replica's stolen key ended any node for good.
-- [H81](H81-a-key-grew-other-nodes-directories.md): any replica's key grew the memory and disks of other groups' nodes.
+- [H13](H13-ended-tokens-come-back.md): ended tokens came back, ending them locked the operator out, and the first one outlived its revocation.
+- [H15](H15-a-new-gateway-lets-revoked-tokens-in.md): a new gateway let revoked tokens in.
 - [H82](H82-a-replaced-gateways-key-lived-on.md): a replaced gateway's key was an operator's for up to 90 s more.
-- [P1](P1-a-granted-pause-commits.md): a pause was granted, and the move was committed.
-- [P2](P2-an-orders-key.md): an order's key didn't hold.
-- [P3](P3-deploy-on-a-group-that-is-down.md): `deploy` reported success on a group that is down, and `import` picked one.
-- [P4](P4-exports-in-a-row.md): the 17th export in a row failed, and a finished import couldn't be run again.
-- [P5](P5-one-bad-node-or-program.md): a local grid was at the mercy of one bad program or replica.
-- [P6](P6-diverged-follower-aborts-a-move.md): one diverged follower of a source aborted a move.
+
+### An error or a report said more than was known
+
+- [L28](L28-reset-connection-reads-as-refusal.md): the Go client reported a change that was made as "nothing was changed".
+- [L432](L432-an-expired-call-was-said-to-have-run.md): an expired call was given a group and an epoch.
+- [H5](H5-revoke-revokes-nothing.md): `token revoke` said "revoked" when it had revoked nothing.
+- [H40](H40-the-wrong-grids-tokens-ended.md): "All tokens have ended" was said of another grid.
+- [P9](P9-the-demo-passed-without-relief.md): the demo said PASS though the waits had not fallen.
+- [P17](P17-a-check-cut-short-refuses.md): a check that was cut short said that a dead group was not down.
+- [P47](P47-retired-nodes-were-restarted.md): `restart` said that retired nodes were ready again.
+- [P110](P110-errors-that-denied-a-change.md): errors of `Import` and `Call` said that nothing had changed, when something had.
+- [P113](P113-a-handler-unnamed-on-a-busy-machine.md): on a busy machine, `slow` didn't name the handler that a call had waited for.
+- [P122](P122-clocks-that-did-not-disagree.md): a refusal blamed clocks that were right.
+- [P140](P140-degraded-for-a-roll-call.md): `status` called a sound group degraded for a roll call.
+- [P161](P161-pausing-an-order-that-had-ended.md): `pause --order` exited with 0 though nothing was paused.
+
+### Slips and omissions with no common cause
+
+- [L26](L26-cache-size-changes-answers.md): a small `cache_bytes` brought back an overwritten value, and a large one panicked.
+- [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
+- [S270](S270-a-panic-that-a-request-swallowed.md): a panic of a gateway's router could leave it running, deaf and silent.
+- [S431](S431-a-hanging-gateway-stopped-exports.md): while the first gateway hung, `export`, `replace` and `add-group` always failed.
+- [H14](H14-no-flag-for-a-rate.md): `token create` could not give a rate.
+- [H41](H41-a-word-left-out-of-the-audit-trail.md): `trust-disks` was left out of the audit trail while the registry was down.
 - [P7](P7-service-in-its-own-module.md): a service in its author's own Go module couldn't be built.
-- [P8](P8-export-and-delete.md): `export` onto a link, resuming `import --group`, and an unconfirmed `delete`.
 - [P8](P8-plan-and-token.md): a backup of `authority/` was not enough for `replace`, and `up` printed the operator's token into a pipe.
 - [P8](P8-readyz.md): `/readyz` never said that a gateway was stopping.
-- [P9](P9-the-demo-passed-without-relief.md): the demo said PASS though the waits had not fallen.
+- [P85](P85-json-of-a-refused-service.md): `--json` panicked while a service was being refused.
+
+### A test or its tools rested on timing
+
 - [P10](P10-a-pause-that-had-not-begun.md): a paused leader's group answered in 9 ms, and CI failed.
-- [P11](P11-a-frozen-service-and-a-silent-registry.md): a frozen service waited for a registry that was down.
-- [P11](P11-where-the-documents-promised-less.md): where the documents promised less than the design asked.
-- [P12](P12-healthy-before-its-groups.md): a new grid was called healthy before its groups were.
-- [P13](P13-an-import-that-denied-its-digest.md): an import that had succeeded said that its digest was wrong.
-- [P17](P17-a-check-cut-short-refuses.md): a check that was cut short said that a dead group was not down.
 - [P30](P30-a-flood-that-was-measured-too-early.md): a test's flood was no flood, and the test failed.
-- [P45](P45-a-node-that-ignored-sigterm.md): a node whose disk hung never ended on SIGTERM.
-- [P46](P46-a-group-joined-before-it-ran.md): a group that wasn't running was let in.
-- [P47](P47-retired-nodes-were-restarted.md): `restart` said that retired nodes were ready again.
 - [P48](P48-the-next-play-finds-its-port-taken.md): the next play found its own port taken.
 - [P65](P65-sweeps-by-hand-outran-a-writer.md): a test's sweeps outran the connection's first writer.
 - [P66](P66-tests-that-rested-on-a-quiet-machine.md): tests within one process that rested on a quiet machine.
 - [P75](P75-a-gateways-port-is-given-away.md): a local gateway's port could be given to another grid while it was down.
 - [P76](P76-tests-that-raced-on-real-processes.md): tests on real processes that could lose a race.
 - [P77](P77-two-tests-rested-on-speed.md): tests on real processes that rested on the machine's speed.
-- [P85](P85-json-of-a-refused-service.md): `--json` panicked while a service was being refused.
-- [P86](P86-each-move-renews-an-early-calls-wait.md): each move of a service begins an early call's 5 s again.
-- [P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md): on few cores, an outage's backlog outlasts the 10 s.
-- [P110](P110-errors-that-denied-a-change.md): errors of `Import` and `Call` said that nothing had changed, when something had.
 - [P111](P111-a-test-that-heard-the-wrong-group.md): a test took the registry's frame for a group's answer.
-- [P112](P112-a-stale-plan-was-carried-out-in-part.md): a plan that was out of date was carried out in part, and an interrupted one was refused.
-- [P113](P113-a-handler-unnamed-on-a-busy-machine.md): on a busy machine, `slow` didn't name the handler that a call had waited for.
 - [P114](P114-an-election-that-no-call-waited-for.md): a test planted an election that its call didn't wait for.
-- [P120](P120-an-export-failed-when-its-service-moved.md): an export failed when its service moved.
-- [P121](P121-down-during-a-replacement.md): `down` during a `replace` left a node running.
-- [P122](P122-clocks-that-did-not-disagree.md): a refusal blamed clocks that were right.
-- [P140](P140-degraded-for-a-roll-call.md): `status` called a sound group degraded for a roll call.
-- [P145](P145-an-overrun-took-a-minute-to-repay.md): with a tiny budget, making up for one long handler took a minute.
-- [P150](P150-safe-to-retire-and-refused.md): `drain` called a group safe to retire, and `retire` was refused.
-- [P160](P160-a-retired-replica-was-replaced.md): `replace` set a retired replica's disk aside, and then failed for ten minutes.
-- [P161](P161-pausing-an-order-that-had-ended.md): `pause --order` exited with 0 though nothing was paused.
-- [P162](P162-status-listed-the-first-groups.md): without the registry, a restarted gateway's `status` listed the groups that the grid began with.
-- [P163](P163-status-guessed-without-the-registry.md): `status` said "0 moves running, 0 queued; autopilot off" when the registry hadn't answered.
-- [P164](P164-a-move-lifted-the-ceiling.md): each move of an overloaded service let in a second's calls more, which then timed out.
-- [P165](P165-a-great-flood-is-admitted-at-first.md): the first moments of a great flood are admitted, and time out.
+
+## Records of runs
+
+- [earlier-figures](earlier-figures.md): all benchmarks of the builds up to the first release.
+- [earlier-full-grid](earlier-full-grid.md): 343 replicas on separate machines, on a build from before the first release.
+- [runs-of-the-outside-check](runs-of-the-outside-check.md): every run up to the first release, with the failures.
+- [results-by-promise](results-by-promise.md): what those runs showed of each promise.
+- [trying-fixes-tenants-and-zones](trying-fixes-tenants-and-zones.md): an outside trial of the fixes of wrong answers, of tenants, zones and rollouts.
+
+## Older words
+
+| then | now |
+|---|---|
+| crew | shard |
+| courier | stream sender |
+| chore; facts | task; observations |
+| witnessed; trace | verified; state hash |
+| stow; intake | spill; ingest |
+| patience | timeout |
+| story; havoc | scenario; nemesis |
