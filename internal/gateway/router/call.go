@@ -77,6 +77,7 @@ type call struct {
 	outcomeMayBeLost bool // some of its group's answers have been lost since it was last taken
 
 	avoided     bool // its latest attempt named groups to avoid
+	behindHole  bool // its group has refused a lower number while it was on its way
 	awaitsLower bool // it has come before a lower number, so it names none, and waits for that in its group
 
 	ticket    ticket

@@ -74,8 +74,10 @@ func (t *tracker) refuseOnward(c *call, a *grid.Answer) {
 		switch {
 		case !later.mayRun():
 			t.finish(later, s.refusedByGroup)
-		case later.state != flying || !later.avoided: // else its gap is on its way
+		case later.state != flying || !later.avoided:
 			t.finish(later, Outcome{Code: outcome.Timeout})
+		default:
+			later.behindHole = true // its gap is on its way, and may come after the hole has been forgotten
 		}
 	}
 }
@@ -86,8 +88,8 @@ const maxRenumbered = 1
 
 // takeEarlyGap takes the gap of an attempt that was to avoid some groups, and so has not waited for the lower number.
 func (t *tracker) takeEarlyGap(c *call) {
-	switch hole := t.holes.find(c.flowID); {
-	case hole == 0 || hole > c.number:
+	switch {
+	case !c.behindHole:
 		if c.awaitsLower = true; c.state != closing {
 			c.service.setState(c, held)
 		}
