@@ -29,6 +29,19 @@ If all of them were sent again, a session would get through one refusal in each 
 
 In `hot-group` and `storm` on 32 cores, some sessions then stood still for 6 s. By reading, there were two ways. A resend was refused while its first attempt was lost, so the gateway waited to hear of that one.
 Or a call that named no group to avoid waited in its group for a refused number. Now only a call that can't have run may be refused, and any other behind the hole ends at once as `timeout`, on which the Go client begins a new session.
+Neither was the common way, and the stalls went on. A trace of the router showed it at once: a call behind the hole waited for over a second, was resent as one that may not be refused, and so waited for the missing number. Such a resend now gets its gap at once too.
+
+## On 32 cores
+
+One quiet EPYC, which carried about 180,000 calls/s, less than I had guessed. So no run was at 80%, and `blip` became an overload. The builds were `240d5f72` and the next, both before that last fix.
+
+| offered, calls/s | runs | answered | p99 |
+|---|---|---|---|
+| 378,000 (`blip`), from 2 s after the pause | 2 | 169,000 to 192,000 | 100 to 218 ms |
+| 500,000, in the fourth second | 2 | 167,000; 182,000 | 68; 67 ms. The first second's calls waited for 2 s |
+| 1,000,000, in the seconds 6 and 7 | 6 | 54,000 to 182,000 | 84 ms to 1.4 s. The first second's calls waited for 4 s, and five runs had sessions that stood still |
+
+The controller needs about 0.7 s however great a flood is, so its first backlog grows with the flood.
 
 ## The cap
 
@@ -42,7 +55,7 @@ These are single runs of `throughput` with groups of 3, on four cores of a busy 
 | **remembered for 3 s, and the cap grows half as fast** | 48,000 to 54,000 | 167 to 315 ms |
 
 In the second row the cap undid itself: once it worked, no callee had a backlog, its expectations failed, and it was lifted. In one run some calls waited for 6 s. By reading, they were held at the gateway behind a refused one, and were
-sent one by one, only to hear of the gap. They now end with it, and no later run had such waits.
+sent one by one, only to hear of the gap. They now end with it. That guess was probably wrong: see "Holes".
 
 ## What the simulation found
 

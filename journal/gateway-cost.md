@@ -22,6 +22,8 @@ single runs on four cores of a busy machine, so differences under a tenth mean n
 **What is left.** The gateway's side of a small call over HTTP is about 45 µs. Half of that is outside our handler, in `net/http` and its system calls, and setting deadlines takes 4 µs. Only a server of our own
 for HTTP/1 would remove much, and it would have to repeat every defence against strangers. It was not built.
 
+On a quiet machine, two short runs of `tools/peer` gave 24,028 and 21,361 calls/s over plain HTTP from service to service, at 197 and 223 µs. The Go client gave 82,938 and 64,787.
+
 **Wrong guess.** Requests of HTTP come one by one, so I expected a frame for each to be dear. A gap of 300 µs between a busy router's frames (the branch `experiment/router-flush-gap`) gained nothing in `tools/peer` on
 three cores: 13,690 calls/s at 198 µs from service to service, against 13,940 at 188.
 

@@ -167,3 +167,17 @@ func TestACallThatWouldWaitInItsGroupForARefusedNumberEndsAtOnce(t *testing.T) {
 	s.answerLatest(n, grid.Overloaded, inGroupOne)
 	s.wantOutcomes(fmt.Sprintf("%d:timeout %d:overloaded", n+1, n))
 }
+
+func TestAResendBehindARefusedNumberDoesNotWaitForThat(t *testing.T) {
+	s := newScript(t)
+	n := s.pileUp(time.Second, inGroupOne)
+	s.call("a", n, n+1)
+	s.answerLatest(n, grid.Overloaded, inGroupOne)
+	s.attempts()
+	s.passLed(defaults.Router.FirstResend.Get() * 3 / 2)
+	if again := s.decode(s.take(grid.FrameCalls)[0].frame)[0]; again.Number != n+1 || again.Avoid == 0 {
+		t.Errorf("it sent %+v", again)
+	}
+	s.answerLatest(n+1, grid.Gap, grid.OnwardWait{})
+	s.wantOutcomes(fmt.Sprintf("%d:overloaded %d:timeout", n, n+1))
+}

@@ -203,6 +203,8 @@ func (t *tracker) send(c *call) {
 	}
 	if c.ack {
 		attempt.Received = c.number
+	} else if c.behindHole {
+		attempt.Avoid = grid.AllGroups // so that it gets its gap at once, like the attempt before
 	} else if refusable {
 		attempt.Avoid = s.groupQueue.tenant.avoid
 	}

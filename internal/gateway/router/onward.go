@@ -93,6 +93,8 @@ func (t *tracker) takeEarlyGap(c *call) {
 		if c.awaitsLower = true; c.state != closing {
 			c.service.setState(c, held)
 		}
+	case len(c.open) > 0: // that attempt may be lost, and its client can't wait to find out
+		t.finish(c, Outcome{Code: outcome.Timeout})
 	case c.flow.highest.number-c.number >= maxRenumbered && c.service.refusedByGroup.Body != nil:
 		t.refuse(c, outcome.Overloaded)
 	default:
