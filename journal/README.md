@@ -56,6 +56,19 @@ Older pages use [older words](#older-words).
 - [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
 - [transcripts](transcripts.md): running a handler on some replicas, not all seven. Since replaced.
 - [crews](crews.md): running a group's services side by side, with the same result in any order.
+- [tenants](tenants.md): where a call is checked, sharing a group by tenant, and quotas that no move counts twice.
+- [service-logs](service-logs.md): where a service's log lives, how it goes on after a move, and how a trap gets its stack.
+- [migrations](migrations.md): why a service's owner, and not the registry, decides an upgrade that runs a handler first.
+- [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.
+- [router-resends](router-resends.md): when a gateway sends a call again.
+- [backlog-at-the-gateway](backlog-at-the-gateway.md): one window for each service, and refusing early and evenly.
+- [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
+- [pacing-streams](pacing-streams.md): how often and how much a leader sends to other groups, and how round trips are measured.
+- [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
+- [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
+- [gateway-cost](gateway-cost.md): the CPU of each protocol, by the size of the body.
+- [overload](overload.md): finishing old work first, and moving a backlog back to where it comes from.
+- [after-an-outage](after-an-outage.md): four reasons why calls stuck or crawled when a group came back.
 - [short-hot-path](short-hot-path.md): the host in parts, cheap copies of outcomes, and what is left of a call's bookkeeping.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.

@@ -6,11 +6,12 @@ import "unsafe"
 // every replica, so it allocates nothing and touches little memory.
 
 var (
-	calls    index[func(*Context, []byte) ([]byte, error)]
-	outcomes index[func(*Context, Outcome) error]
-	timers   index[func(*Context, []byte) error]
-	timeouts index[func(*Context, Ticket, []byte) ([]byte, error)]
-	current  Context
+	calls      index[func(*Context, []byte) ([]byte, error)]
+	outcomes   index[func(*Context, Outcome) error]
+	timers     index[func(*Context, []byte) error]
+	timeouts   index[func(*Context, Ticket, []byte) ([]byte, error)]
+	migrations index[func(*Context) error]
+	current    Context
 
 	// space holds the message and, after it, the handler's values and buffers.
 	// Nothing in it is ever freed: the host puts memory back after each message.
@@ -28,6 +29,7 @@ func Serve(s Service) {
 	outcomes.fill(s.Outcomes)
 	timers.fill(s.Timers)
 	timeouts.fill(s.Timeouts)
+	migrations.fill(s.Migrations)
 }
 
 // header is the start of a message.
@@ -54,6 +56,7 @@ const (
 	kindOutcome
 	kindTimer
 	kindTimeout
+	kindMigration
 )
 
 //lint:ignore U1000 the host calls it
@@ -94,6 +97,10 @@ func handle(size uint32) uint64 {
 	case kindTimeout:
 		if handler := timeouts.find(method); handler != nil {
 			return conclude(timeOut(handler, *(*Ticket)(data(context)), body))
+		}
+	case kindMigration:
+		if handler := migrations.find(method); handler != nil {
+			return conclude(handler(c))
 		}
 	}
 	if h.kind != kindCall {

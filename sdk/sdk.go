@@ -19,10 +19,11 @@ import "errors"
 // A Service is a set of named handlers. The kinds have separate names, so
 // that a caller can't forge an outcome or fire a timer.
 type Service struct {
-	Calls    Calls
-	Outcomes Outcomes
-	Timers   Timers
-	Timeouts Timeouts
+	Calls      Calls
+	Outcomes   Outcomes
+	Timers     Timers
+	Timeouts   Timeouts
+	Migrations Migrations
 }
 
 // Calls are a service's methods. A method returns its reply, which is ignored if
@@ -39,6 +40,10 @@ type Timers map[string]func(c *Context, body []byte) error
 // Timeouts answer the calls that are still unanswered at the time given to DeferUntil.
 // A handler returns the call's reply. If it returns an error, the caller's outcome is NoReply.
 type Timeouts map[string]func(c *Context, t Ticket, body []byte) (reply []byte, err error)
+
+// Migrations prepare a service's data for this code. "meridian upgrade --migrate NAME" runs one before any other handler
+// of this code. If it fails, the upgrade is refused, and the service keeps its old code and data.
+type Migrations map[string]func(c *Context) error
 
 // An Outcome is how a call ended.
 type Outcome struct {

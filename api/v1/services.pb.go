@@ -755,9 +755,11 @@ func (x *DeployResponse) GetServices() []*Service {
 }
 
 type UpgradeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Module        *Module                `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Module  *Module                `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
+	// Optional. This handler of the new code runs first, atomically with the change. If it fails, the upgrade is refused.
+	Migration     string `protobuf:"bytes,420,opt,name=migration,proto3" json:"migration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,12 +808,20 @@ func (x *UpgradeRequest) GetModule() *Module {
 	return nil
 }
 
+func (x *UpgradeRequest) GetMigration() string {
+	if x != nil {
+		return x.Migration
+	}
+	return ""
+}
+
 type UpgradeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Service        *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	PreviousModule []byte                 `protobuf:"bytes,420,opt,name=previous_module,json=previousModule,proto3" json:"previous_module,omitempty"` // its hash
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpgradeResponse) Reset() {
@@ -856,6 +866,13 @@ func (x *UpgradeResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *UpgradeResponse) GetPreviousModule() []byte {
+	if x != nil {
+		return x.PreviousModule
+	}
+	return nil
 }
 
 type DeleteRequest struct {
@@ -1628,13 +1645,15 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x0eDeployResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
-	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"W\n" +
+	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"v\n" +
 	"\x0eUpgradeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
-	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\"[\n" +
+	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x1d\n" +
+	"\tmigration\x18\xa4\x03 \x01(\tR\tmigration\"\x85\x01\n" +
 	"\x0fUpgradeResponse\x12.\n" +
 	"\aservice\x18\x01 \x01(\v2\x14.meridian.v1.ServiceR\aservice\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\")\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
+	"\x0fprevious_module\x18\xa4\x03 \x01(\fR\x0epreviousModule\")\n" +
 	"\rDeleteRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"*\n" +
 	"\x0eDeleteResponse\x12\x18\n" +

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -30,11 +33,11 @@ same wherever the service moves, and is not used again after the service is dele
   meridian deploy bank.wasm --address alice,bob --group 2`,
 		Args: arguments("MODULE"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			code, err := readModule(ctx, args[0])
+			module, err := findModule(ctx, args[0])
 			if err != nil {
 				return err
 			}
-			request := &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}}
+			request := &apiv1.DeployRequest{Module: module}
 			for _, a := range addresses {
 				request.Services = append(request.Services, &apiv1.NewService{Address: a, Group: group.number})
 			}
@@ -44,7 +47,9 @@ same wherever the service moves, and is not used again after the service is dele
 			}
 			return r.print(deployed, func(w io.Writer) {
 				for _, s := range deployed.Services {
-					fmt.Fprintf(w, "%s runs on group %d (module %.6x, %s)\n", s.Address, s.Group, s.Module, sizeText(int64(len(code))))
+					about := phrases{fmt.Sprintf("module %.6x", s.Module)}
+					about.addIf(len(module.Code) > 0, "%s", sizeText(int64(len(module.Code))))
+					fmt.Fprintf(w, "%s runs on group %d (%s)\n", s.Address, s.Group, about)
 				}
 			})
 		}),
@@ -57,38 +62,59 @@ same wherever the service moves, and is not used again after the service is dele
 
 func upgradeCommand() *cobra.Command {
 	var addresses []string
+	var migration string
 	cmd := &cobra.Command{
-		Use:     "upgrade MODULE --address A",
-		Short:   "Give a service new code, and keep its state",
-		Example: "  meridian upgrade ./examples/counter --address visits",
-		Args:    arguments("MODULE"),
+		Use:   "upgrade MODULE --address A",
+		Short: "Give a service new code, and keep its state",
+		Long: `Upgrade changes a service's code between two of its handlers. MODULE is a .wasm file,
+a Go package's folder, or the hash of a module that the grid has.
+
+With --migrate, that migration of the new code runs first. If it fails, nothing is changed.`,
+		Example: `  meridian upgrade ./examples/counter --address visits
+  meridian upgrade ./shop --address shop --migrate to-v2`,
+		Args: arguments("MODULE"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			code, err := readModule(ctx, args[0])
+			module, err := findModule(ctx, args[0])
 			if err != nil {
 				return err
 			}
-			module := &apiv1.Module{Code: code}
 			return forEachAddress(addresses, 1, func(a string) error {
-				upgraded, err := ask(ctx, r, r.api.Upgrade, &apiv1.UpgradeRequest{Address: a, Module: module})
+				upgraded, err := ask(ctx, r, r.api.Upgrade, &apiv1.UpgradeRequest{Address: a, Module: module, Migration: migration})
 				if err != nil {
 					return err
 				}
 				module = &apiv1.Module{Hash: upgraded.Service.GetModule()}
-				return r.say(upgraded, "%s now runs module %.6x", a, module.Hash)
+				return r.print(upgraded, func(w io.Writer) {
+					fmt.Fprintf(w, "%s now runs module %.6x\n", a, module.Hash)
+					if old := upgraded.PreviousModule; len(old) > 0 && !bytes.Equal(old, module.Hash) {
+						fmt.Fprintf(w, "To go back to its old code: meridian upgrade %x --address %s\n", old, a)
+					}
+				})
 			})
 		}),
 	}
 	cmd.Flags().StringSliceVar(&addresses, "address", nil, "the service's address; several are upgraded one by one")
+	cmd.Flags().StringVar(&migration, "migrate", "", "the migration of the new code to run first")
 	cobra.CheckErr(cmd.MarkFlagRequired("address"))
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("address", completeAddresses))
 	return cmd
+}
+
+// findModule takes a path or, if there is no such file, a hash.
+func findModule(ctx context.Context, name string) (*apiv1.Module, error) {
+	_, missing := os.Stat(name)
+	if hash, err := hex.DecodeString(name); missing != nil && err == nil && len(hash) == sha256.Size {
+		return &apiv1.Module{Hash: hash}, nil
+	}
+	code, err := readModule(ctx, name)
+	return &apiv1.Module{Code: code}, err
 }
 
 // readModule reads a .wasm file, or builds the Go package in a folder.
 func readModule(ctx context.Context, path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, advise(err, "Give a .wasm file, or the folder of a Go package such as ./examples/counter.")
+		return nil, advise(err, "Give a .wasm file, or the folder of a Go package such as ./examples/counter. A module's hash needs all 64 digits.")
 	}
 	if info.IsDir() {
 		return guestbuild.Dir(ctx, path)

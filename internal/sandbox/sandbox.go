@@ -17,10 +17,11 @@ import "errors"
 type Kind uint8
 
 const (
-	KindCall    Kind = iota // a call from a client or a service
-	KindOutcome             // the outcome of a call that this service made
-	KindTimer               // a timer that this service set
-	KindTimeout             // the time that this service named for a deferred reply, which it has yet to give
+	KindCall      Kind = iota // a call from a client or a service
+	KindOutcome               // the outcome of a call that this service made
+	KindTimer                 // a timer that this service set
+	KindTimeout               // the time that this service named for a deferred reply, which it has yet to give
+	KindMigration             // an upgrade to this module, which takes effect only if the handler succeeds
 )
 
 // Status says how a call ended.

@@ -31,6 +31,7 @@ fn handle(c: &mut Context, message: Message) -> Reply {
             c.reply_to(Ticket(u64::from_le_bytes(context.try_into()?)), notes)?;
         }
         Message::Timeout { method: "late", body, .. } => return Ok(body.to_vec()),
+        Message::Migration { method: "welcome" } => c.put("welcome", "an upgrade"),
         _ => return meridian::unknown_method(),
     }
     Ok(Vec::new())

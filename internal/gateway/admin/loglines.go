@@ -37,7 +37,9 @@ func (l *logLines) missing(format string, args ...any) {
 	l.all = append(l.all, &apiv1.LogLine{Kind: apiv1.LogLine_KIND_DROPPED, Text: fmt.Sprintf(format, args...), Group: l.group})
 }
 
-var handlerKinds = map[sandbox.Kind]string{sandbox.KindCall: "call", sandbox.KindOutcome: "outcome", sandbox.KindTimer: "timer", sandbox.KindTimeout: "timeout"}
+var handlerKinds = map[sandbox.Kind]string{
+	sandbox.KindCall: "call", sandbox.KindOutcome: "outcome", sandbox.KindTimer: "timer", sandbox.KindTimeout: "timeout", sandbox.KindMigration: "migration",
+}
 
 func (l *logLines) addRecord(encoded []byte, namesOf func(module []byte) []string) {
 	r := new(control.LogRecord)

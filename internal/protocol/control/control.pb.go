@@ -121,7 +121,7 @@ func (x Ready_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ready_Stage.Descriptor instead.
 func (Ready_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Progress_Stage int32
@@ -176,7 +176,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Canvass_Step int32
@@ -228,7 +228,7 @@ func (x Canvass_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Canvass_Step.Descriptor instead.
 func (Canvass_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -287,7 +287,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66, 0}
 }
 
 type BlockedService_Cause int32
@@ -342,7 +342,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -403,6 +403,8 @@ type Message struct {
 	//	*Message_RestoredAt
 	//	*Message_Quota
 	//	*Message_QuotaUse
+	//	*Message_Migrate
+	//	*Message_Migrated
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -697,6 +699,24 @@ func (x *Message) GetQuotaUse() *QuotaUse {
 	return nil
 }
 
+func (x *Message) GetMigrate() *Migrate {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Migrate); ok {
+			return x.Migrate
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetMigrated() *Migrated {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Migrated); ok {
+			return x.Migrated
+		}
+	}
+	return nil
+}
+
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -813,6 +833,14 @@ type Message_QuotaUse struct {
 	QuotaUse *QuotaUse `protobuf:"bytes,71,opt,name=quota_use,json=quotaUse,proto3,oneof"`
 }
 
+type Message_Migrate struct {
+	Migrate *Migrate `protobuf:"bytes,420,opt,name=migrate,proto3,oneof"`
+}
+
+type Message_Migrated struct {
+	Migrated *Migrated `protobuf:"bytes,421,opt,name=migrated,proto3,oneof"`
+}
+
 func (*Message_Rows) isMessage_Kind() {}
 
 func (*Message_Module) isMessage_Kind() {}
@@ -868,6 +896,10 @@ func (*Message_RestoredAt) isMessage_Kind() {}
 func (*Message_Quota) isMessage_Kind() {}
 
 func (*Message_QuotaUse) isMessage_Kind() {}
+
+func (*Message_Migrate) isMessage_Kind() {}
+
+func (*Message_Migrated) isMessage_Kind() {}
 
 // Rows are changes to the table. The owner acts on each: it creates a service whose row is new to it,
 // switches to the row's module, deletes, or takes over from a move. The stream's acknowledgement says
@@ -1509,6 +1541,135 @@ func (x *Module) GetCode() []byte {
 	return nil
 }
 
+// Migrate has a service's owner run a handler of another module, and switch to that if it succeeds: see registry/migration.go.
+type Migrate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Module        []byte                 `protobuf:"bytes,3,opt,name=module,proto3" json:"module,omitempty"`
+	Method        string                 `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Migrate) Reset() {
+	*x = Migrate{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Migrate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Migrate) ProtoMessage() {}
+
+func (x *Migrate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
+func (*Migrate) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Migrate) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *Migrate) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Migrate) GetModule() []byte {
+	if x != nil {
+		return x.Module
+	}
+	return nil
+}
+
+func (x *Migrate) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+type Migrated struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Failure       []byte                 `protobuf:"bytes,3,opt,name=failure,proto3,oneof" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Migrated) Reset() {
+	*x = Migrated{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Migrated) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Migrated) ProtoMessage() {}
+
+func (x *Migrated) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Migrated.ProtoReflect.Descriptor instead.
+func (*Migrated) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Migrated) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *Migrated) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Migrated) GetFailure() []byte {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
 // ModuleReady says that the group's live replicas have compiled the module.
 type ModuleReady struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1519,7 +1680,7 @@ type ModuleReady struct {
 
 func (x *ModuleReady) Reset() {
 	*x = ModuleReady{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1692,7 @@ func (x *ModuleReady) String() string {
 func (*ModuleReady) ProtoMessage() {}
 
 func (x *ModuleReady) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1705,7 @@ func (x *ModuleReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleReady.ProtoReflect.Descriptor instead.
 func (*ModuleReady) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ModuleReady) GetHash() []byte {
@@ -1564,7 +1725,7 @@ type DropModule struct {
 
 func (x *DropModule) Reset() {
 	*x = DropModule{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1737,7 @@ func (x *DropModule) String() string {
 func (*DropModule) ProtoMessage() {}
 
 func (x *DropModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1750,7 @@ func (x *DropModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropModule.ProtoReflect.Descriptor instead.
 func (*DropModule) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DropModule) GetHash() []byte {
@@ -1610,7 +1771,7 @@ type ModuleGone struct {
 
 func (x *ModuleGone) Reset() {
 	*x = ModuleGone{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1783,7 @@ func (x *ModuleGone) String() string {
 func (*ModuleGone) ProtoMessage() {}
 
 func (x *ModuleGone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1796,7 @@ func (x *ModuleGone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleGone.ProtoReflect.Descriptor instead.
 func (*ModuleGone) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ModuleGone) GetHash() []byte {
@@ -1665,7 +1826,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1838,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1851,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Begin) GetMove() uint64 {
@@ -1732,7 +1893,7 @@ type Begun struct {
 
 func (x *Begun) Reset() {
 	*x = Begun{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1905,7 @@ func (x *Begun) String() string {
 func (*Begun) ProtoMessage() {}
 
 func (x *Begun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1918,7 @@ func (x *Begun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begun.ProtoReflect.Descriptor instead.
 func (*Begun) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Begun) GetMove() uint64 {
@@ -1799,7 +1960,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1972,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1985,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Expect) GetModule() []byte {
@@ -1914,7 +2075,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2087,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2100,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pace) GetMove() uint64 {
@@ -1995,7 +2156,7 @@ type Ready struct {
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2168,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2181,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ready) GetMove() uint64 {
@@ -2049,7 +2210,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2222,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2235,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Mirror) GetMove() uint64 {
@@ -2117,7 +2278,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2290,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2303,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Changes) GetMove() uint64 {
@@ -2220,7 +2381,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2393,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2406,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Held) GetMove() uint64 {
@@ -2282,7 +2443,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2455,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2468,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Seal) GetSourceIndex() uint64 {
@@ -2349,7 +2510,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2522,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2535,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Frozen) GetMove() uint64 {
@@ -2402,7 +2563,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2575,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2588,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -2462,7 +2623,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2635,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2648,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -2521,7 +2682,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2694,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2707,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -2573,7 +2734,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2746,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2759,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -2625,7 +2786,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2798,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2811,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -2671,7 +2832,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2844,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2857,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -2728,7 +2889,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2901,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2914,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -2847,7 +3008,7 @@ type Observations struct {
 
 func (x *Observations) Reset() {
 	*x = Observations{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3020,7 @@ func (x *Observations) String() string {
 func (*Observations) ProtoMessage() {}
 
 func (x *Observations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3033,7 @@ func (x *Observations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observations.ProtoReflect.Descriptor instead.
 func (*Observations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Observations) GetCut() uint64 {
@@ -3064,7 +3225,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3237,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3250,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -3133,7 +3294,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3306,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3319,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -3246,7 +3407,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3419,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3432,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplicaStatus) GetZone() string {
@@ -3551,7 +3712,7 @@ type Canvass struct {
 
 func (x *Canvass) Reset() {
 	*x = Canvass{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3724,7 @@ func (x *Canvass) String() string {
 func (*Canvass) ProtoMessage() {}
 
 func (x *Canvass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3737,7 @@ func (x *Canvass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
 func (*Canvass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Canvass) GetStep() Canvass_Step {
@@ -3605,7 +3766,7 @@ type Delay struct {
 
 func (x *Delay) Reset() {
 	*x = Delay{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3617,7 +3778,7 @@ func (x *Delay) String() string {
 func (*Delay) ProtoMessage() {}
 
 func (x *Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3791,7 @@ func (x *Delay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delay.ProtoReflect.Descriptor instead.
 func (*Delay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Delay) GetCpuNanos() int64 {
@@ -3664,7 +3825,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3837,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3850,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -3718,7 +3879,7 @@ type SlowReplica struct {
 
 func (x *SlowReplica) Reset() {
 	*x = SlowReplica{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3891,7 @@ func (x *SlowReplica) String() string {
 func (*SlowReplica) ProtoMessage() {}
 
 func (x *SlowReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3904,7 @@ func (x *SlowReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowReplica.ProtoReflect.Descriptor instead.
 func (*SlowReplica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SlowReplica) GetReplica() uint32 {
@@ -3785,7 +3946,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3958,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3971,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -3840,7 +4001,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +4013,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +4026,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -3911,7 +4072,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +4084,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +4097,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -4158,7 +4319,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4331,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4344,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -4212,7 +4373,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4385,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4398,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -4273,7 +4434,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4446,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4459,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -4348,7 +4509,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4521,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4534,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -4455,7 +4616,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4467,7 +4628,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4480,7 +4641,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -4502,7 +4663,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4514,7 +4675,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4527,7 +4688,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -4565,7 +4726,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4577,7 +4738,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4590,7 +4751,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -4644,7 +4805,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4656,7 +4817,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4669,7 +4830,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -4692,7 +4853,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4704,7 +4865,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4717,7 +4878,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -4758,7 +4919,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4770,7 +4931,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4783,7 +4944,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -4810,7 +4971,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4822,7 +4983,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4835,7 +4996,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -4865,7 +5026,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +5038,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +5051,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -4942,7 +5103,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5115,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5128,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -5028,7 +5189,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5040,7 +5201,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5053,7 +5214,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Report) GetError() string {
@@ -5185,7 +5346,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5197,7 +5358,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5210,7 +5371,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Health) GetZone() string {
@@ -5387,7 +5548,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5399,7 +5560,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5412,7 +5573,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -5453,7 +5614,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5465,7 +5626,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5478,7 +5639,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -5508,7 +5669,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5520,7 +5681,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5533,7 +5694,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -5607,7 +5768,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5619,7 +5780,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5632,7 +5793,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -5829,7 +5990,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5841,7 +6002,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5854,7 +6015,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -5897,7 +6058,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5909,7 +6070,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5922,7 +6083,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -6001,7 +6162,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6013,7 +6174,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6026,7 +6187,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -6069,7 +6230,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6081,7 +6242,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6094,7 +6255,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -6131,7 +6292,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6143,7 +6304,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6156,7 +6317,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Refused) GetAddress() string {
@@ -6199,7 +6360,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6211,7 +6372,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6224,7 +6385,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -6262,7 +6423,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6274,7 +6435,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6287,7 +6448,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -6346,7 +6507,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6358,7 +6519,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6371,7 +6532,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -6477,7 +6638,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6489,7 +6650,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6502,7 +6663,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -6572,7 +6733,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\"\x90\v\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\"\x83\f\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -6605,7 +6766,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vrestored_at\x18\x90\x03 \x01(\x03H\x00R\n" +
 	"restoredAt\x12/\n" +
 	"\x05quota\x18F \x01(\v2\x17.meridian.control.QuotaH\x00R\x05quota\x129\n" +
-	"\tquota_use\x18G \x01(\v2\x1a.meridian.control.QuotaUseH\x00R\bquotaUseB\x06\n" +
+	"\tquota_use\x18G \x01(\v2\x1a.meridian.control.QuotaUseH\x00R\bquotaUse\x126\n" +
+	"\amigrate\x18\xa4\x03 \x01(\v2\x19.meridian.control.MigrateH\x00R\amigrate\x129\n" +
+	"\bmigrated\x18\xa5\x03 \x01(\v2\x1a.meridian.control.MigratedH\x00R\bmigratedB\x06\n" +
 	"\x04kind\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
@@ -6655,7 +6818,18 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04code\x18\x02 \x01(\fR\x04code\"!\n" +
+	"\x04code\x18\x02 \x01(\fR\x04code\"k\n" +
+	"\aMigrate\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06module\x18\x03 \x01(\fR\x06module\x12\x16\n" +
+	"\x06method\x18\x04 \x01(\tR\x06method\"g\n" +
+	"\bMigrated\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
+	"\afailure\x18\x03 \x01(\fH\x00R\afailure\x88\x01\x01B\n" +
+	"\n" +
+	"\b_failure\"!\n" +
 	"\vModuleReady\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\" \n" +
 	"\n" +
@@ -7166,7 +7340,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                 // 0: meridian.control.Strain
 	(Ready_Stage)(0),            // 1: meridian.control.Ready.Stage
@@ -7184,163 +7358,167 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*Retire)(nil),              // 13: meridian.control.Retire
 	(*Flush)(nil),               // 14: meridian.control.Flush
 	(*Module)(nil),              // 15: meridian.control.Module
-	(*ModuleReady)(nil),         // 16: meridian.control.ModuleReady
-	(*DropModule)(nil),          // 17: meridian.control.DropModule
-	(*ModuleGone)(nil),          // 18: meridian.control.ModuleGone
-	(*Begin)(nil),               // 19: meridian.control.Begin
-	(*Begun)(nil),               // 20: meridian.control.Begun
-	(*Expect)(nil),              // 21: meridian.control.Expect
-	(*Pace)(nil),                // 22: meridian.control.Pace
-	(*Ready)(nil),               // 23: meridian.control.Ready
-	(*Mirror)(nil),              // 24: meridian.control.Mirror
-	(*Changes)(nil),             // 25: meridian.control.Changes
-	(*Held)(nil),                // 26: meridian.control.Held
-	(*Seal)(nil),                // 27: meridian.control.Seal
-	(*Frozen)(nil),              // 28: meridian.control.Frozen
-	(*Prepared)(nil),            // 29: meridian.control.Prepared
-	(*Left)(nil),                // 30: meridian.control.Left
-	(*Settled)(nil),             // 31: meridian.control.Settled
-	(*Release)(nil),             // 32: meridian.control.Release
-	(*Abort)(nil),               // 33: meridian.control.Abort
-	(*Failed)(nil),              // 34: meridian.control.Failed
-	(*Progress)(nil),            // 35: meridian.control.Progress
-	(*Observations)(nil),        // 36: meridian.control.Observations
-	(*Overtime)(nil),            // 37: meridian.control.Overtime
-	(*DiskCredit)(nil),          // 38: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),       // 39: meridian.control.ReplicaStatus
-	(*Canvass)(nil),             // 40: meridian.control.Canvass
-	(*Delay)(nil),               // 41: meridian.control.Delay
-	(*Ping)(nil),                // 42: meridian.control.Ping
-	(*SlowReplica)(nil),         // 43: meridian.control.SlowReplica
-	(*Squeeze)(nil),             // 44: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),         // 45: meridian.control.SpaceAdvice
-	(*Question)(nil),            // 46: meridian.control.Question
-	(*InspectQuestion)(nil),     // 47: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),         // 48: meridian.control.LogQuestion
-	(*LogPage)(nil),             // 49: meridian.control.LogPage
-	(*LogRecord)(nil),           // 50: meridian.control.LogRecord
-	(*UsageQuestion)(nil),       // 51: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),         // 52: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),        // 53: meridian.control.ServiceUsage
-	(*Lives)(nil),               // 54: meridian.control.Lives
-	(*TimelineQuestion)(nil),    // 55: meridian.control.TimelineQuestion
-	(*Timeline)(nil),            // 56: meridian.control.Timeline
-	(*Addresses)(nil),           // 57: meridian.control.Addresses
-	(*LoadQuestion)(nil),        // 58: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),      // 59: meridian.control.ExportQuestion
-	(*Report)(nil),              // 60: meridian.control.Report
-	(*Health)(nil),              // 61: meridian.control.Health
-	(*Clock)(nil),               // 62: meridian.control.Clock
-	(*GatewayClock)(nil),        // 63: meridian.control.GatewayClock
-	(*Backlog)(nil),             // 64: meridian.control.Backlog
-	(*Load)(nil),                // 65: meridian.control.Load
-	(*ApplyTotals)(nil),         // 66: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),          // 67: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 68: meridian.control.LongWait
-	(*Pool)(nil),                // 69: meridian.control.Pool
-	(*Refused)(nil),             // 70: meridian.control.Refused
-	(*CalendarLead)(nil),        // 71: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 72: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 73: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 74: meridian.control.ExportPage
-	(*v1.SnapshotRequest)(nil),  // 75: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),   // 76: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil), // 77: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),  // 78: meridian.v1.InspectResponse
+	(*Migrate)(nil),             // 16: meridian.control.Migrate
+	(*Migrated)(nil),            // 17: meridian.control.Migrated
+	(*ModuleReady)(nil),         // 18: meridian.control.ModuleReady
+	(*DropModule)(nil),          // 19: meridian.control.DropModule
+	(*ModuleGone)(nil),          // 20: meridian.control.ModuleGone
+	(*Begin)(nil),               // 21: meridian.control.Begin
+	(*Begun)(nil),               // 22: meridian.control.Begun
+	(*Expect)(nil),              // 23: meridian.control.Expect
+	(*Pace)(nil),                // 24: meridian.control.Pace
+	(*Ready)(nil),               // 25: meridian.control.Ready
+	(*Mirror)(nil),              // 26: meridian.control.Mirror
+	(*Changes)(nil),             // 27: meridian.control.Changes
+	(*Held)(nil),                // 28: meridian.control.Held
+	(*Seal)(nil),                // 29: meridian.control.Seal
+	(*Frozen)(nil),              // 30: meridian.control.Frozen
+	(*Prepared)(nil),            // 31: meridian.control.Prepared
+	(*Left)(nil),                // 32: meridian.control.Left
+	(*Settled)(nil),             // 33: meridian.control.Settled
+	(*Release)(nil),             // 34: meridian.control.Release
+	(*Abort)(nil),               // 35: meridian.control.Abort
+	(*Failed)(nil),              // 36: meridian.control.Failed
+	(*Progress)(nil),            // 37: meridian.control.Progress
+	(*Observations)(nil),        // 38: meridian.control.Observations
+	(*Overtime)(nil),            // 39: meridian.control.Overtime
+	(*DiskCredit)(nil),          // 40: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),       // 41: meridian.control.ReplicaStatus
+	(*Canvass)(nil),             // 42: meridian.control.Canvass
+	(*Delay)(nil),               // 43: meridian.control.Delay
+	(*Ping)(nil),                // 44: meridian.control.Ping
+	(*SlowReplica)(nil),         // 45: meridian.control.SlowReplica
+	(*Squeeze)(nil),             // 46: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),         // 47: meridian.control.SpaceAdvice
+	(*Question)(nil),            // 48: meridian.control.Question
+	(*InspectQuestion)(nil),     // 49: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),         // 50: meridian.control.LogQuestion
+	(*LogPage)(nil),             // 51: meridian.control.LogPage
+	(*LogRecord)(nil),           // 52: meridian.control.LogRecord
+	(*UsageQuestion)(nil),       // 53: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),         // 54: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),        // 55: meridian.control.ServiceUsage
+	(*Lives)(nil),               // 56: meridian.control.Lives
+	(*TimelineQuestion)(nil),    // 57: meridian.control.TimelineQuestion
+	(*Timeline)(nil),            // 58: meridian.control.Timeline
+	(*Addresses)(nil),           // 59: meridian.control.Addresses
+	(*LoadQuestion)(nil),        // 60: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),      // 61: meridian.control.ExportQuestion
+	(*Report)(nil),              // 62: meridian.control.Report
+	(*Health)(nil),              // 63: meridian.control.Health
+	(*Clock)(nil),               // 64: meridian.control.Clock
+	(*GatewayClock)(nil),        // 65: meridian.control.GatewayClock
+	(*Backlog)(nil),             // 66: meridian.control.Backlog
+	(*Load)(nil),                // 67: meridian.control.Load
+	(*ApplyTotals)(nil),         // 68: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),          // 69: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 70: meridian.control.LongWait
+	(*Pool)(nil),                // 71: meridian.control.Pool
+	(*Refused)(nil),             // 72: meridian.control.Refused
+	(*CalendarLead)(nil),        // 73: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 74: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 75: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 76: meridian.control.ExportPage
+	(*v1.SnapshotRequest)(nil),  // 77: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),   // 78: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil), // 79: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),  // 80: meridian.v1.InspectResponse
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	7,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
 	15, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	16, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	19, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	20, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	21, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	23, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	25, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	29, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	30, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	31, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	32, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	33, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	34, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	35, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	22, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	18, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	21, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	22, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	23, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	25, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	27, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	31, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	32, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	33, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	34, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	35, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	36, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	37, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	24, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
 	13, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
 	14, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
-	24, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	26, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
-	17, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	18, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	26, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	28, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
+	19, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	20, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
 	10, // 22: meridian.control.Message.quota:type_name -> meridian.control.Quota
 	11, // 23: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
-	8,  // 24: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	9,  // 25: meridian.control.Row.access:type_name -> meridian.control.Access
-	10, // 26: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	1,  // 27: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	27, // 28: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	27, // 29: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	27, // 30: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	2,  // 31: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	35, // 32: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	0,  // 33: meridian.control.Observations.strain:type_name -> meridian.control.Strain
-	28, // 34: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	38, // 35: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	37, // 36: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	35, // 37: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	28, // 38: meridian.control.ReplicaStatus.frozen:type_name -> meridian.control.Frozen
-	38, // 39: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	41, // 40: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	42, // 41: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	45, // 42: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	44, // 43: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	40, // 44: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
-	3,  // 45: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	41, // 46: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	57, // 47: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	58, // 48: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	59, // 49: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	75, // 50: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	54, // 51: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	55, // 52: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	51, // 53: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	48, // 54: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	47, // 55: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	76, // 56: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	53, // 57: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	7,  // 58: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	61, // 59: meridian.control.Report.health:type_name -> meridian.control.Health
-	65, // 60: meridian.control.Report.load:type_name -> meridian.control.Load
-	74, // 61: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	77, // 62: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	56, // 63: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	52, // 64: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	49, // 65: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	78, // 66: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	64, // 67: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	62, // 68: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	63, // 69: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	68, // 70: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	43, // 71: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	43, // 72: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	68, // 73: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	62, // 74: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	73, // 75: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	72, // 76: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	71, // 77: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	69, // 78: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	69, // 79: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	69, // 80: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	70, // 81: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	68, // 82: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	67, // 83: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	66, // 84: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	4,  // 85: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	5,  // 86: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	16, // 24: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
+	17, // 25: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
+	8,  // 26: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	9,  // 27: meridian.control.Row.access:type_name -> meridian.control.Access
+	10, // 28: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	1,  // 29: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	29, // 30: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	29, // 31: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	29, // 32: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	2,  // 33: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	37, // 34: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	0,  // 35: meridian.control.Observations.strain:type_name -> meridian.control.Strain
+	30, // 36: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	40, // 37: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	39, // 38: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	37, // 39: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	30, // 40: meridian.control.ReplicaStatus.frozen:type_name -> meridian.control.Frozen
+	40, // 41: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	43, // 42: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	44, // 43: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	47, // 44: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	46, // 45: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	42, // 46: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
+	3,  // 47: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	43, // 48: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	59, // 49: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	60, // 50: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	61, // 51: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	77, // 52: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	56, // 53: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	57, // 54: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	53, // 55: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	50, // 56: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	49, // 57: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	78, // 58: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	55, // 59: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	7,  // 60: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	63, // 61: meridian.control.Report.health:type_name -> meridian.control.Health
+	67, // 62: meridian.control.Report.load:type_name -> meridian.control.Load
+	76, // 63: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	79, // 64: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	58, // 65: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	54, // 66: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	51, // 67: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	80, // 68: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	66, // 69: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	64, // 70: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	65, // 71: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	70, // 72: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	45, // 73: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	45, // 74: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	70, // 75: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	64, // 76: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	75, // 77: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	74, // 78: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	73, // 79: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	71, // 80: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	71, // 81: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	71, // 82: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	72, // 83: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	70, // 84: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	69, // 85: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	68, // 86: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	4,  // 87: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	5,  // 88: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -7377,10 +7555,13 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Message_RestoredAt)(nil),
 		(*Message_Quota)(nil),
 		(*Message_QuotaUse)(nil),
+		(*Message_Migrate)(nil),
+		(*Message_Migrated)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[30].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[33].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[40].OneofWrappers = []any{
+	file_internal_protocol_control_control_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[35].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[42].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -7394,17 +7575,17 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Log)(nil),
 		(*Question_Inspect)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[44].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[52].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[59].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[62].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[46].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[54].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[61].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[64].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   69,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,7 @@ const (
 	KindGiven             // callee to caller: I have sent the outcomes of your calls up to Number, but for those whose numbers are in Body
 	KindWhichLack         // callee to caller: I have many copies of outcomes for you, up to the place Number
 	KindLacks             // the answer, with that Number: Body is the number of my latest call to anyone, and those whose outcomes you still owe me. After is how far its receiver has come with it
+	KindMigrate           // a group to its own service: Body is a module's hash and a handler's name. It never travels
 )
 
 // HasBacklog reports whether messages of this kind carry their sender's Backlog.
@@ -140,7 +141,7 @@ func (m *Message) Decode(b []byte) error {
 		m.Status = Status(r.Uint())
 	case KindInquiry, KindAskAfter, KindLost:
 		m.CallersEpoch = Epoch(r.Uint())
-	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindStandsStill, KindGiven, KindWhichLack:
+	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindStandsStill, KindGiven, KindWhichLack, KindMigrate:
 	case KindLacks:
 		m.After = r.Uint()
 	default:

@@ -31,6 +31,8 @@ func (w *shard) onMessage(s *service, message []byte) int64 {
 	case m.Decode(message) != nil:
 	case m.Kind == grid.KindCall:
 		return w.onCall(s, &m, message)
+	case m.Kind == grid.KindMigrate:
+		return w.migrate(s, &m)
 	case !endsCall(m.Kind):
 		w.onQuestion(s, &m)
 	case isStub(&m) && w.unspill(&m) == nil:

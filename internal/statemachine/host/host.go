@@ -149,6 +149,8 @@ func (h *Host) obey(m *control.Message) {
 		h.onFlush(m.Flush)
 	case *control.Message_Module:
 		h.onModule(m.Module)
+	case *control.Message_Migrate:
+		h.onMigrate(m.Migrate)
 	case *control.Message_ModuleBudget:
 		h.onModuleBudget(m.ModuleBudget)
 	case *control.Message_DropModule:

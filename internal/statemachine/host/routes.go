@@ -23,6 +23,8 @@ func (h *Host) knows(id grid.ServiceID) bool { return int(id) < len(h.rows) && h
 func (h *Host) Deliver(message []byte) {
 	kind, to, epoch, rest := grid.Header(message)
 	switch kind {
+	case grid.KindMigrate: // only the registry may order one
+		return
 	case grid.KindAskAfter:
 		h.onAskAfter(message)
 		return

@@ -56,6 +56,7 @@ type shard struct {
 	deletions []*service // that were put off, and may fit now
 	unspilled []unspilled
 	doubts    []inDoubtCall
+	migrated  []*control.Migrated
 	trace     uint64
 	wanted    []*residence // modules that services wait for, until the end of the entry
 
@@ -171,6 +172,7 @@ func (h *Host) merge(w *shard) {
 	}
 	w.deletions = nil
 	h.keepLogs(w)
+	h.reportMigrations(w)
 	h.sendOn(&w.sent)
 	for item, answer := range w.answers.drain {
 		h.env.Answer(item.to, answer)

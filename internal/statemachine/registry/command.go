@@ -220,12 +220,16 @@ func (r *Registry) attempt(p *record.Pending) {
 		r.records.Put(record.Key(record.PendingKeys, p.Number), p)
 		return
 	}
-	if upgrade := p.Command.GetUpgrade(); upgrade != nil && err == nil {
+	if upgrade := p.Command.GetUpgrade(); upgrade != nil && (err == nil || err == errMigrateFirst) {
 		for _, earlier := range r.pending {
 			if u := earlier.Command.GetUpgrade(); u != nil && u.Address == upgrade.Address && earlier.Number < p.Number {
 				r.decide(earlier, request.NewResponse(nil, overtaken(u)), nil)
 			}
 		}
+	}
+	if err == errMigrateFirst {
+		r.beginMigration(p)
+		return
 	}
 	r.decide(p, request.NewResponse(body, err), owners)
 }
@@ -269,6 +273,9 @@ func (r *Registry) advancePending() {
 
 // responseIfDue returns nil while a pending command should go on waiting.
 func (r *Registry) responseIfDue(p *record.Pending) *request.Response {
+	if p.Migration != nil {
+		return nil
+	}
 	waited := r.since(p.Since)
 	if p.Command != nil {
 		for _, group := range r.lacking(p.Module, p.Compiling) {

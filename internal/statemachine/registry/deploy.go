@@ -163,13 +163,21 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 	if err := r.requireModule(u.Module.Hash, owners); err != nil {
 		return nil, nil, err
 	}
+	if u.Migration != "" {
+		return nil, nil, cmp.Or(r.vetMigration(s, u), errMigrateFirst)
+	}
+	return r.switchModule(c, s), owners, nil
+}
+
+func (r *Registry) switchModule(c *request.Command, s *record.Service) *apiv1.UpgradeResponse {
+	u, previous := c.GetUpgrade(), s.Module
 	r.moves.Unstage(s.Id, "the service was upgraded")
 	r.audit(c, 0, "upgrade", "%s from module %.6x to %.6x", s.Address, s.Module, u.Module.Hash)
 	r.state.Version++
 	s.Upgraded, s.ModuleAsOf = r.state.Version, max(s.ModuleAsOf, c.AsOf)
 	s.Module, r.untidied = u.Module.Hash, append(r.untidied, s.Owner)
 	r.publish(s, s.Owner)
-	return &apiv1.UpgradeResponse{Service: r.describe(s), Version: r.state.Version}, owners, nil
+	return &apiv1.UpgradeResponse{Service: r.describe(s), Version: r.state.Version, PreviousModule: previous}
 }
 
 // delete leaves the service its owner, which goes on rejecting the calls that reach it.
@@ -181,7 +189,7 @@ func (r *Registry) delete(c *request.Command, address string) (*apiv1.DeleteResp
 		return nil, nil, err
 	}
 	s, err := r.live(address)
-	if err == nil && r.moves.Of(s.Id) != nil && moves.Undecided(r.moves.Of(s.Id)) {
+	if err == nil && s.Migration == 0 && r.moves.Of(s.Id) != nil && moves.Undecided(r.moves.Of(s.Id)) {
 		_, err = r.still(address)
 	}
 	if err == nil {

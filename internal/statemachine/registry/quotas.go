@@ -26,6 +26,9 @@ func (r *Registry) checkQuotasFor(tenant string, more int, module []byte, upgrad
 	services, before := r.holdingsOf(tenant, nil)
 	_, after := r.holdingsOf(tenant, upgraded)
 	after[string(module)] = true
+	for _, p := range r.migrationsOf(tenant) {
+		after[string(p.Module)] = true
+	}
 	if most := int(t.View.Quotas.GetServices()); most > 0 && more > 0 && services+more > most {
 		return request.Refuse(request.Response_FULL, "%s: it would have %d, and may have %d", grid.OverQuotaOf(tenant, "services"), services+more, most)
 	}

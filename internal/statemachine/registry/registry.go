@@ -112,6 +112,8 @@ func (r *Registry) Control(from grid.GroupID, m *control.Message) {
 		r.moduleReady(group, kind.ModuleReady.Hash)
 	case *control.Message_ModuleGone:
 		r.moduleGone(group, kind.ModuleGone)
+	case *control.Message_Migrated:
+		r.onMigrated(group, kind.Migrated)
 	case *control.Message_LookUp:
 		if g, err := r.member(group); err == nil {
 			r.sendMissedRows(g)

@@ -23,11 +23,17 @@ func rowOf(s *record.Service) *control.Row {
 
 // publish makes a changed service part of the current version, and returns the row that will be sent.
 func (r *Registry) publish(s *record.Service, former uint32) *control.Row {
+	if s.Migration != 0 && (s.Deleted || s.Owner != former) {
+		r.refuseMigration(s, "the service was deleted, or its group was lost, before its migration had ended")
+	}
 	s.Version, r.group(former).OwnedUntil = r.state.Version, r.state.Version
 	r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
 	r.records.Put(historyKey(s.Id, s.Version), s)
 	r.use.Update(s)
 	row := rowOf(s)
+	if s.Migration != 0 {
+		row.Module = nil
+	}
 	r.unsent = append(r.unsent, change{row: row, version: s.Version, former: former})
 	return row
 }
@@ -125,6 +131,9 @@ func (r *Registry) still(address string) (*record.Service, error) {
 	}
 	if m := r.moves.Of(s.Id); m != nil && !m.View.Staged {
 		return nil, conflict("%q is in move %d, to group %d: wait for that to end, or cancel it", address, m.View.Id, m.View.Destination)
+	}
+	if s.Migration != 0 {
+		return nil, conflict("%q is being upgraded: wait for its migration to end", address)
 	}
 	return s, nil
 }

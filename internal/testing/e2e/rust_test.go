@@ -49,4 +49,8 @@ func TestTheRustExampleRuns(t *testing.T) {
 	u.fails("call home author tea", "panic", "there is no such note")
 	u.fails("call work list-of nowhere", "unknown address")
 	u.fails("call home due forged", "unknown method")
+	u.fails("upgrade "+module+" --address home --migrate note", "nothing was changed", "unknown method")
+	u.run("upgrade %s --address home --migrate welcome", module)
+	u.prints("call home author welcome", "an upgrade")
+	u.mentions("logs home", "there is no such note", "call author:   in ", "reminders")
 }

@@ -288,6 +288,8 @@ func (s *simulation) meddle() {
 	switch n := s.Rand.IntN(100); {
 	case n < 5:
 		s.create(testservice.Module(1), pick(s.Rand, s.groups...).id)
+	case n < 8 && c.edition == 1:
+		s.migrateAmidCommands(c)
 	case n < 10 && c.edition == 1:
 		s.upgrade(c)
 	case n < 13 && !c.doomed && c != s.services[0]:

@@ -16,6 +16,8 @@ pub enum Message<'a> {
     Timer { method: &'a str, body: &'a [u8] },
     /// The time named to [`Context::defer_until`] has come. The handler's result is the reply.
     Timeout { method: &'a str, ticket: Ticket, body: &'a [u8] },
+    /// `meridian upgrade --migrate` is about to give the service this code. An error refuses the upgrade.
+    Migration { method: &'a str },
 }
 
 pub enum Outcome<'a> {
@@ -88,6 +90,7 @@ pub unsafe fn handle(size: usize, handler: fn(&mut Context, Message) -> Reply) -
         1 => Message::Outcome { method, context, outcome },
         2 => Message::Timer { method, body },
         3 => Message::Timeout { method, ticket: Ticket(number(context)), body },
+        4 => Message::Migration { method },
         _ => panic!("unknown kind of message"),
     };
     let mut c = Context { now: number(&header[..8]) as i64, seed: number(&header[8..16]), address: &address, caller: &caller };

@@ -618,6 +618,7 @@ type Service struct {
 	Tenant        string                 `protobuf:"bytes,70,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Audience      *v1.Audience           `protobuf:"bytes,71,opt,name=audience,proto3" json:"audience,omitempty"`
 	AudienceAsOf  uint64                 `protobuf:"varint,72,opt,name=audience_as_of,json=audienceAsOf,proto3" json:"audience_as_of,omitempty"`
+	Migration     uint64                 `protobuf:"varint,420,opt,name=migration,proto3" json:"migration,omitempty"` // the number of the pending command whose migration it has been sent, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +789,13 @@ func (x *Service) GetAudience() *v1.Audience {
 func (x *Service) GetAudienceAsOf() uint64 {
 	if x != nil {
 		return x.AudienceAsOf
+	}
+	return 0
+}
+
+func (x *Service) GetMigration() uint64 {
+	if x != nil {
+		return x.Migration
 	}
 	return 0
 }
@@ -1153,6 +1161,8 @@ type Pending struct {
 	Command   *request.Command `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
 	Module    []byte           `protobuf:"bytes,7,opt,name=module,proto3" json:"module,omitempty"`
 	Compiling []uint32         `protobuf:"varint,8,rep,packed,name=compiling,proto3" json:"compiling,omitempty"`
+	// or for a service to run this upgrade's migration, with that module,
+	Migration *request.Command `protobuf:"bytes,420,opt,name=migration,proto3" json:"migration,omitempty"`
 	// or it has been carried out, and waits for groups to acknowledge its rows.
 	Response      *request.Response `protobuf:"bytes,9,opt,name=response,proto3" json:"response,omitempty"`
 	Owners        []uint32          `protobuf:"varint,10,rep,packed,name=owners,proto3" json:"owners,omitempty"`
@@ -1245,6 +1255,13 @@ func (x *Pending) GetModule() []byte {
 func (x *Pending) GetCompiling() []uint32 {
 	if x != nil {
 		return x.Compiling
+	}
+	return nil
+}
+
+func (x *Pending) GetMigration() *request.Command {
+	if x != nil {
+		return x.Migration
 	}
 	return nil
 }
@@ -1726,7 +1743,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\xc6\x04\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\xe5\x04\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
 	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x0e\n" +
@@ -1749,7 +1766,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\rordered_as_of\x18\" \x01(\x04R\vorderedAsOf\x12\x16\n" +
 	"\x06tenant\x18F \x01(\tR\x06tenant\x121\n" +
 	"\baudience\x18G \x01(\v2\x15.meridian.v1.AudienceR\baudience\x12$\n" +
-	"\x0eaudience_as_of\x18H \x01(\x04R\faudienceAsOf\"\x95\x02\n" +
+	"\x0eaudience_as_of\x18H \x01(\x04R\faudienceAsOf\x12\x1d\n" +
+	"\tmigration\x18\xa4\x03 \x01(\x04R\tmigration\"\x95\x02\n" +
 	"\x06Tenant\x12'\n" +
 	"\x04view\x18\x01 \x01(\v2\x13.meridian.v1.TenantR\x04view\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x128\n" +
@@ -1789,7 +1807,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\tforgotten\x18\x04 \x01(\rR\tforgotten\x120\n" +
 	"\brefusals\x18\x05 \x03(\v2\x14.meridian.v1.RefusalR\brefusals\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\"\xc3\x03\n" +
+	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\"\xfd\x03\n" +
 	"\aPending\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\x06askers\x18\x02 \x03(\v2\x16.meridian.record.AskerR\x06askers\x12\x10\n" +
@@ -1798,7 +1816,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x123\n" +
 	"\acommand\x18\x06 \x01(\v2\x19.meridian.request.CommandR\acommand\x12\x16\n" +
 	"\x06module\x18\a \x01(\fR\x06module\x12\x1c\n" +
-	"\tcompiling\x18\b \x03(\rR\tcompiling\x126\n" +
+	"\tcompiling\x18\b \x03(\rR\tcompiling\x128\n" +
+	"\tmigration\x18\xa4\x03 \x01(\v2\x19.meridian.request.CommandR\tmigration\x126\n" +
 	"\bresponse\x18\t \x01(\v2\x1a.meridian.request.ResponseR\bresponse\x12\x16\n" +
 	"\x06owners\x18\n" +
 	" \x03(\rR\x06owners\x12+\n" +
@@ -1894,17 +1913,18 @@ var file_internal_statemachine_registry_record_record_proto_depIdxs = []int32{
 	23, // 13: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
 	9,  // 14: meridian.record.Pending.askers:type_name -> meridian.record.Asker
 	24, // 15: meridian.record.Pending.command:type_name -> meridian.request.Command
-	25, // 16: meridian.record.Pending.response:type_name -> meridian.request.Response
-	10, // 17: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	25, // 18: meridian.record.Memo.response:type_name -> meridian.request.Response
-	8,  // 19: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
-	26, // 20: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	14, // 21: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 16: meridian.record.Pending.migration:type_name -> meridian.request.Command
+	25, // 17: meridian.record.Pending.response:type_name -> meridian.request.Response
+	10, // 18: meridian.record.Pending.marks:type_name -> meridian.record.Mark
+	25, // 19: meridian.record.Memo.response:type_name -> meridian.request.Response
+	8,  // 20: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
+	26, // 21: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	14, // 22: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_record_record_proto_init() }

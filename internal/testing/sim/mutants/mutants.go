@@ -1,6 +1,16 @@
 package main
 
 var mutants = []mutant{
+	{"rows-undo-a-migration", []edit{{
+		"internal/statemachine/registry/table.go",
+		"row.Module = nil",
+		"_ = row",
+	}}},
+	{"keep-the-code-of-a-failed-migration", []edit{{
+		"internal/statemachine/host/migration.go",
+		"s.module, result.Failure = before,",
+		"_, result.Failure = before,",
+	}}},
 	{"frames-carry-no-cut", []edit{{
 		"internal/replica/streamsender.go",
 		"	c.hearOfCut(h.Cut)\n",

@@ -124,7 +124,11 @@ func (p program) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, err
 	r.random.Seed(m.Seed, 0)
 	r.loadHead()
 	p.observer.Saw(m.Self, m.Now)
-	switch {
+	if m.Kind == sandbox.KindMigration {
+		r.migrate()
+		return r.fuel, r.err
+	}
+	switch r.checkEdition(); {
 	case m.Kind != sandbox.KindCall:
 		r.resume()
 	case string(m.Method) == MethodRead:

@@ -1,0 +1,85 @@
+package registry
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// A migration is a handler of the new code that an upgrade runs first. Only the owner can run it, so the owner decides such an
+// upgrade, and the table follows. Until the owner has answered, the registry doesn't know which code the service runs. So meanwhile:
+//
+//   - The service is neither moved nor upgraded again.
+//   - Its rows name no module, or one for a new audience would bring back the old code.
+//   - The command stays pending, with no timeout. Only the service's deletion, or the loss of its group, ends it sooner.
+//
+// journal/migrations.md has the designs that were rejected.
+
+// migrationShare is the part of MaxPending that one tenant's migrations may take.
+const migrationShare = 16
+
+// errMigrateFirst is the error of an upgrade that has passed all checks, and has a migration.
+var errMigrateFirst = errors.New("waiting for a migration")
+
+func (r *Registry) migrationsOf(tenant string) (of []*record.Pending) {
+	for _, p := range r.pending {
+		if s, ok := r.addresses.Get(p.Migration.GetUpgrade().GetAddress()); ok && s.Tenant == tenant {
+			of = append(of, p)
+		}
+	}
+	return of
+}
+
+func (r *Registry) vetMigration(s *record.Service, u *apiv1.UpgradeRequest) error {
+	if len(u.Migration) > grid.MaxMethodBytes {
+		return invalid("a migration's name has at most %d bytes", grid.MaxMethodBytes)
+	}
+	if n := len(r.migrationsOf(s.Tenant)); r.limits.MaxPending.Reached(n * migrationShare) {
+		return request.Refuse(request.Response_FULL, "%d migrations are waiting for their services: try again later", n)
+	}
+	return nil
+}
+
+func (r *Registry) beginMigration(p *record.Pending) {
+	u := p.Command.GetUpgrade()
+	s, _ := r.addresses.Get(u.Address)
+	s.Migration, p.Migration, p.Command, p.Module, p.Compiling = p.Number, p.Command, nil, u.Module.Hash, nil
+	r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
+	r.records.Put(record.Key(record.PendingKeys, p.Number), p)
+	r.sendRows() // those name the old module
+	r.tell(s.Owner, &control.Message{Kind: &control.Message_Migrate{Migrate: &control.Migrate{Service: s.Id, Number: p.Number, Module: p.Module, Method: u.Migration}}})
+}
+
+func (r *Registry) onMigrated(from uint32, m *control.Migrated) {
+	if m.Service == 0 || int(m.Service) > len(r.services) {
+		return
+	}
+	s := r.services[m.Service-1]
+	switch {
+	case s.Migration == 0 || s.Migration != m.Number || s.Owner != from:
+	case m.Failure != nil:
+		r.refuseMigration(s, "the migration failed, so nothing was changed: "+strings.ToValidUTF8(string(m.Failure), "?"))
+	default:
+		p, c := r.endMigration(s)
+		r.decide(p, request.NewResponse(r.switchModule(c, s), nil), []uint32{s.Owner})
+	}
+}
+
+func (r *Registry) refuseMigration(s *record.Service, reason string) {
+	p, _ := r.endMigration(s)
+	r.untidied = append(r.untidied, s.Owner)
+	r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
+	r.decide(p, request.NewResponse(nil, conflict("%s", reason)), nil)
+}
+
+func (r *Registry) endMigration(s *record.Service) (p *record.Pending, c *request.Command) {
+	p = r.pending[slices.IndexFunc(r.pending, func(p *record.Pending) bool { return p.Number == s.Migration })]
+	c, p.Migration, s.Migration = p.Migration, nil, 0
+	return p, c
+}

@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+func TestCodeAndDataChangeTogetherOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	source, err := os.ReadFile("testdata/tally/main.go")
+	u.must(err)
+	for _, version := range []string{"v1", "v2"} {
+		u.must(os.Mkdir(filepath.Join(u.home, version), 0o700))
+		u.must(os.WriteFile(filepath.Join(u.home, version, "main.go"), bytes.ReplaceAll(source, []byte("VERSION"), []byte(version)), 0o600))
+	}
+	u.run("up --detach --groups 2 --replicas 3 --port 0")
+	u.run("tenant create acme")
+	acme := party{token: u.run("token create ann --tenant acme --role deploy")}
+	u.run("%s", acme.line("deploy ./v1 --address acme:tally --group 0"))
+
+	var stop atomic.Bool
+	var caller sync.WaitGroup
+	defer caller.Wait()
+	defer stop.Store(true)
+	var last atomic.Value
+	last.Store("")
+	caller.Go(func() {
+		for n := 1; !stop.Load(); n++ {
+			_, reply := u.post("/v1/call/acme:tally/count", "")
+			if last.Store(reply); !strings.HasSuffix(reply, fmt.Sprint(" ", n)) {
+				u.Errorf("call %d got %s", n, reply)
+				return
+			}
+		}
+	})
+	runs := func(version string) {
+		before := last.Load()
+		u.waitUntil(version+" answers", func() bool {
+			return u.Failed() || last.Load() != before && strings.HasPrefix(last.Load().(string), version)
+		})
+	}
+	upgrade := acme.line("upgrade --address acme:tally") + " "
+	runs("v1")
+	u.fails(upgrade+"./v2 --migrate refuse", "nothing was changed", "the data is not as expected")
+	u.fails(upgrade+"./v2 --migrate endless", "out of fuel")
+	u.fails(upgrade+"./v2 --migrate count", "unknown method count")
+	u.fails("call acme:tally rename", "unknown method")
+	u.mentions("logs acme:tally", "migration endless: failed: out of fuel", "in main.init")
+	u.run("move acme:tally --to 1")
+	runs("v1")
+
+	u.killLeader(1)
+	upgraded := decoded[struct {
+		Previous string `json:"previous_module"`
+	}](u, "%s./v2 --migrate rename", upgrade)
+	runs("v2")
+	u.run("move acme:tally --to 0")
+	runs("v2")
+	u.fails(upgrade+strings.Repeat("ab", 32), "has no module")
+	u.fails(upgrade+upgraded.Previous[:12], "all 64 digits")
+	u.mentions(upgrade+upgraded.Previous+" --migrate rename", "To go back")
+	runs("v1")
+}

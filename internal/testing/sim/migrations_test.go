@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/sim/testservice"
+)
+
+func TestARowOrAMoveCannotUndoAMigrationThatTheRegistryHasNotHeardOf(t *testing.T) {
+	scenario(t, calm(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 0)
+		c := services[0]
+		s.migrate(services[1], testservice.Migration) // so that the group keeps the module
+		s.migrate(c, testservice.FailingMigration)
+		s.await(waitLimit, s.operator.pending)
+		s.expect(s.reached["migration refused"] == 1, "a failing migration was not refused")
+
+		stop := s.keepCalling(c, 20*time.Millisecond, testservice.Task{})
+		s.outcomeOf(s.ask(c, testservice.Task{}))
+		mend := s.cutLinks(0, grid.Registry)
+		s.migrate(c, testservice.Migration)
+		s.await(waitLimit, func() string { return unless(s.reached["event: migrated"] >= 2*len(s.groups[0].members), "the migration has not run") })
+		s.setAudience(c, &apiv1.Audience{All: true}, func() {})
+		order := s.give(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, 1)}})
+		s.expect(len(order.Refusals) == 1 && c.edition == unsureEdition, "the service could move before its upgrade had ended: %v", order)
+		s.later(2*time.Second, mend)
+		s.await(waitLimit, s.operator.pending)
+		s.expect(c.edition == testservice.MigratedEdition, "the upgrade was refused")
+		s.move(c, 1)
+		stop()
+	})
+}
+
+func TestADeletionEndsAMigrationWhoseGroupIsSilent(t *testing.T) {
+	scenario(t, calm(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 0)
+		s.migrate(services[0], testservice.Migration)
+		s.await(waitLimit, s.operator.pending)
+		mend := s.cutLinks(grid.Registry, 0)
+		s.migrate(services[1], testservice.Migration)
+		s.later(time.Second, func() { s.delete(services[1]) })
+		s.await(waitLimit, func() string { return unless(s.reached["migration refused"] == 1, "the upgrade has no answer") })
+		mend()
+	})
+}
