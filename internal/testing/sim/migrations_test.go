@@ -22,7 +22,9 @@ func TestARowOrAMoveCannotUndoAMigrationThatTheRegistryHasNotHeardOf(t *testing.
 		s.outcomeOf(s.ask(c, testservice.Task{}))
 		mend := s.cutLinks(0, grid.Registry)
 		s.migrate(c, testservice.Migration)
-		s.await(waitLimit, func() string { return unless(s.reached["event: migrated"] >= 2*len(s.groups[0].members), "the migration has not run") })
+		s.await(waitLimit, func() string {
+			return unless(s.reached["event: migrated"] >= 2*len(s.groups[0].members), "the migration has not run")
+		})
 		s.setAudience(c, &apiv1.Audience{All: true}, func() {})
 		order := s.give(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, 1)}})
 		s.expect(len(order.Refusals) == 1 && c.edition == unsureEdition, "the service could move before its upgrade had ended: %v", order)
