@@ -467,6 +467,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 
 - [earlier-figures](earlier-figures.md): all benchmarks of the builds up to the first release.
 - [earlier-full-grid](earlier-full-grid.md): 343 replicas on separate machines, on a build from before the first release.
+- [four-groups-after-the-redesign](four-groups-after-the-redesign.md): the main job on 31 machines, and what is still in its way.
 - [runs-of-the-outside-check](runs-of-the-outside-check.md): every run up to the first release, with the failures.
 - [results-by-promise](results-by-promise.md): what those runs showed of each promise.
 - [trying-fixes-tenants-and-zones](trying-fixes-tenants-and-zones.md): an outside trial of the fixes of wrong answers, of tenants, zones and rollouts.
