@@ -39,3 +39,6 @@ One run each on 32 cores, shortened, and with 3 ms in place of today's 4 as the 
 | `hot-group`, whose median was 35 ms before its surge | 6.1 s | 18.9 s; it never cooled | 1.33× |
 
 The first copy went at about 115 MiB/s, with bystanders at their target's bound of 1.5×. With one replica a group, in memory, a copy went at 340 MiB/s while its rate rose to 950. So I take the rate to be what held it back, and raised the 3 ms.
+
+Later, at `d6a902c4` and before copies rested, one run each: `storm` took 7.4 s. `hot-group`'s moves were committed 1.4 to 1.7 s after the order, with a longest wait of 861 ms, but its p99 then stayed
+between 58 and 140 ms, so it counted as cooled after 8 s. Both miss their targets. Of that wait, 647 ms were spent applying entries; why was not found.
