@@ -56,19 +56,6 @@ Older pages use [older words](#older-words).
 - [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
 - [transcripts](transcripts.md): running a handler on some replicas, not all seven. Since replaced.
 - [crews](crews.md): running a group's services side by side, with the same result in any order.
-- [tenants](tenants.md): where a call is checked, sharing a group by tenant, and quotas that no move counts twice.
-- [service-logs](service-logs.md): where a service's log lives, how it goes on after a move, and how a trap gets its stack.
-- [migrations](migrations.md): why a service's owner, and not the registry, decides an upgrade that runs a handler first.
-- [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.
-- [router-resends](router-resends.md): when a gateway sends a call again.
-- [backlog-at-the-gateway](backlog-at-the-gateway.md): one window for each service, and refusing early and evenly.
-- [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
-- [pacing-streams](pacing-streams.md): how often and how much a leader sends to other groups, and how round trips are measured.
-- [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
-- [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
-- [gateway-cost](gateway-cost.md): the CPU of each protocol, by the size of the body.
-- [overload](overload.md): finishing old work first, and moving a backlog back to where it comes from.
-- [after-an-outage](after-an-outage.md): four reasons why calls stuck or crawled when a group came back.
 - [short-hot-path](short-hot-path.md): the host in parts, cheap copies of outcomes, and what is left of a call's bookkeeping.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
@@ -98,6 +85,7 @@ Older pages use [older words](#older-words).
 - [many-modules](many-modules.md): hundreds of modules in a group: mapped code, a shared image, a budget, and what cold code costs.
 - [loaded-modules](loaded-modules.md): keeping more modules busy than fit in memory, with no neighbour waiting for a load.
 - [service-logs](service-logs.md): where a service's log lives, how it goes on after a move, and how a trap gets its stack.
+- [migrations](migrations.md): why a service's owner, and not the registry, decides an upgrade that runs a handler first.
 
 ### Storage
 
@@ -465,9 +453,9 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 
 ## Records of runs
 
+- [four-groups-after-the-redesign](four-groups-after-the-redesign.md): the main job on 31 machines, and what is still in its way.
 - [earlier-figures](earlier-figures.md): all benchmarks of the builds up to the first release.
 - [earlier-full-grid](earlier-full-grid.md): 343 replicas on separate machines, on a build from before the first release.
-- [four-groups-after-the-redesign](four-groups-after-the-redesign.md): the main job on 31 machines, and what is still in its way.
 - [runs-of-the-outside-check](runs-of-the-outside-check.md): every run up to the first release, with the failures.
 - [results-by-promise](results-by-promise.md): what those runs showed of each promise.
 - [trying-fixes-tenants-and-zones](trying-fixes-tenants-and-zones.md): an outside trial of the fixes of wrong answers, of tenants, zones and rollouts.
