@@ -14,10 +14,12 @@ import (
 	"meridian/internal/node"
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/provision"
+	"meridian/internal/protocol/grid"
 )
 
 func restoreCommand() *cobra.Command {
 	var id string
+	var noWait bool
 	var spec provision.Spec
 	var local localgrid.Options
 	elsewhere := provisionCommandFor(&spec)
@@ -30,7 +32,8 @@ before the backup began, once. Timers, moves and calls between services go on fr
 Without hosts, it starts the grid on this machine. With them, it writes the nodes' folders
 as "meridian provision" does, with their data in them.
 
-The grid has new keys, so every client needs a new token. Stop the old grid first.`,
+The grid has new keys, so every client needs a new token. Stop the old grid first.
+A restore takes at least a minute, so that no call of the old grid can pass for a new one.`,
 		Example: `  meridian restore /backups/grid --dir restored
   meridian restore s3://backups/grid --id 12 --dir grid --hosts-file hosts --gateway-hosts gw1,gw2`,
 		Args: arguments("PLACE"),
@@ -50,10 +53,19 @@ The grid has new keys, so every client needs a new token. Stop the old grid firs
 			if spec.Groups = m.GroupNumbers(); !f.Changed("replicas") {
 				spec.Replicas = m.Replicas
 			}
+			lead := grid.MaxStampLead // of the last calls that the old grid has run
+			if noWait {
+				lead = 0
+			}
+			lostUntil := time.Now().Add(lead)
 			spec.Furnish = func(plan *provision.Plan) error {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restoring %s and %s from backup %s, which began at %s.\n",
 					counted(m.Total().Services, "service"), sizeText(m.Total().Bytes), m.ID, timeText(m.Began))
-				return node.Restore(cmd.Context(), plan, from, m)
+				if err := node.Restore(cmd.Context(), plan, from, m, lostUntil); err != nil || time.Until(lostUntil) <= 0 {
+					return err
+				}
+				fmt.Fprintf(cmd.ErrOrStderr(), "Waiting %s, so that no call of the old grid can pass for a new one: its client's clock may be ahead.\n", durationText(time.Until(lostUntil)))
+				return pause(cmd.Context(), time.Until(lostUntil))
 			}
 			if onHosts {
 				return adviseOnDamage(elsewhere.RunE(cmd, nil))
@@ -62,14 +74,19 @@ The grid has new keys, so every client needs a new token. Stop the old grid firs
 			if local.Port, local.Partly = gatewayPort, true; f.Changed("port") {
 				local.Port = spec.Port
 			}
+			timeout, _ := f.GetDuration("timeout")
 			if !f.Changed("timeout") { // the wait for the nodes includes the copying
-				cobra.CheckErr(f.Set("timeout", (localTimeout + time.Duration(m.Total().Bytes/slowestRestore)*time.Second).String()))
+				timeout = localTimeout + time.Duration(m.Total().Bytes/slowestRestore)*time.Second
 			}
+			cobra.CheckErr(f.Set("timeout", (timeout + lead).String()))
 			return adviseOnDamage(up(cmd, local))
 		}),
 	}
 	f := cmd.Flags()
 	addBackupIDFlag(cmd, &id)
+	// Gains up to a minute. Off, since a lost call whose stamp is ahead could run again. Give it if the old grid has been down
+	// for over a minute. See journal/lost-calls-on-a-new-group.md.
+	f.BoolVar(&noWait, "no-wait", false, "the old grid has been down for over a minute, so don't wait for one to pass")
 	f.IntVar(&local.Gateways, "gateways", 1, "gateways of a grid on this machine")
 	f.BoolVar(&local.Detach, "detach", true, "leave a grid on this machine running, and return")
 	elsewhere.Flags().VisitAll(func(flag *pflag.Flag) {

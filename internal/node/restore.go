@@ -26,8 +26,9 @@ import (
 const restoredFolder = "restored"
 
 // Restore gives the folders of a new plan the states of a backup. It is a provision.Spec's Furnish.
-func Restore(ctx context.Context, plan *provision.Plan, from place.Place, m *backup.Manifest) error {
-	at := grid.Time(time.Now().UnixNano())
+// The grid will run no call that was first sent up to lostUntil.
+func Restore(ctx context.Context, plan *provision.Plan, from place.Place, m *backup.Manifest, lostUntil time.Time) error {
+	at := grid.Time(lostUntil.UnixNano())
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(4)
 	for _, g := range m.Groups {

@@ -151,7 +151,7 @@ func TestABackupOfABusyGridIsRestoredWhole(t *testing.T) {
 		r := newUser(t)
 		r.must(os.MkdirAll(r.gridDir(), 0o700))
 		r.must(os.Symlink(filepath.Join(u.gridDir(), "cache"), filepath.Join(r.gridDir(), "cache")))
-		r.run("restore %s --id %d --port 0", place, i+1)
+		r.run("restore %s --id %d --port 0 --no-wait", place, i+1)
 		r.checkMoney()
 		if _, body := r.post("/v1/call/visits/add", "1000000", lost...); !strings.Contains(body, "expired") {
 			t.Errorf("the resend of a call that the backup lacks was told: %s", body)
@@ -185,7 +185,7 @@ func TestBackupsInAFolder(t *testing.T) {
 		u.fails("backup verify "+place, "not every backup is whole")
 		u.mentions("backup list "+place, "DAMAGED")
 		u.mentions("backup verify "+place+" --id "+decoded[backupSummary](u, "backup %s", place).ID, "whole")
-		r.run("restore %s --port 0 --replicas 1", place)
+		r.run("restore %s --port 0 --replicas 1 --no-wait", place)
 		r.prints("call visits count 7", "64")
 	})
 	u.step("status says when a backup is overdue", func(u user) {
@@ -239,7 +239,7 @@ func (u user) keepBackups(place string) {
 	u.mentions("backup verify "+place, second.ID, "whole")
 
 	r := newUser(u.T)
-	r.mentions("restore "+place+" --port 0", "2 groups of 3")
+	r.mentions("restore "+place+" --port 0 --no-wait", "2 groups of 3")
 	r.prints("call visits get", "5")
 	r.run("move visits --to 2")
 	r.prints("call visits count 63", "64")
@@ -302,7 +302,7 @@ func TestAGridIsRestoredOnNewMachines(t *testing.T) {
 	}
 	for _, flags := range []string{"", " --data " + t.TempDir()} {
 		host := drawLoopback()
-		u.run("restore backups --dir plan-%s --hosts %[1]s --admin-host %[1]s%s", host, flags)
+		u.run("restore backups --no-wait --dir plan-%s --hosts %[1]s --admin-host %[1]s%s", host, flags)
 		u.must(os.CopyFS(filepath.Join(u.home, host), os.DirFS(filepath.Join(u.home, "plan-"+host, "nodes"))))
 		folders, err := os.ReadDir(filepath.Join(u.home, host))
 		u.must(err)
@@ -322,4 +322,22 @@ func TestAGridIsRestoredOnNewMachines(t *testing.T) {
 		u.run("backup backups%s", reach)
 		u.run("replace 0/1 --dir plan-%s", host)
 	}
+}
+
+func TestALostCallWhoseStampIsAheadDoesNotRunAfterARestore(t *testing.T) {
+	t.Parallel()
+	u, r := newUser(t), newUser(t)
+	u.run("up --groups 1 --replicas 1 --port 0 --detach")
+	u.run("deploy hoard --address visits")
+	u.run("backup backups")
+	lost := []string{"Meridian-Call", fmt.Sprintf("ahead/1/%d", time.Now().Add(40*time.Second).UnixMilli())}
+	if response, body := u.post("/v1/call/visits/add", "5", lost...); response.StatusCode != http.StatusOK {
+		t.Fatal(body)
+	}
+	u.run("down")
+	r.run("restore %s --port 0", filepath.Join(u.home, "backups"))
+	if _, body := r.post("/v1/call/visits/add", "5", lost...); !strings.Contains(body, "expired") {
+		t.Errorf("the resend was told: %s", body)
+	}
+	r.prints("call visits add 1", "1")
 }
