@@ -80,6 +80,6 @@ func (r *Registry) refuseMigration(s *record.Service, reason string) {
 
 func (r *Registry) endMigration(s *record.Service) (p *record.Pending, c *request.Command) {
 	p = r.pending[slices.IndexFunc(r.pending, func(p *record.Pending) bool { return p.Number == s.Migration })]
-	c, p.Migration, s.Migration = p.Migration, nil, 0
+	c, p.Migration, p.Since, s.Migration = p.Migration, nil, r.state.Clock, 0
 	return p, c
 }
