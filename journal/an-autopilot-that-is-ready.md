@@ -51,3 +51,16 @@ Groups of 7, one run each, with the workloads cut short. These are from before b
 `cooled_s` is now mostly a question of the p99 of a one-core group that is 60% busy. A single replica has 50 ms there with no move at all, so any background work takes it over 100.
 
 **What staging costs a group that never gets hot.** In `surge`, the p99 rose from 20 to 30 ms to 90 to 180, for 20 of the 23 s after 1.1 GiB were ordered staged. It then fell back to 32 ms.
+
+## Again, on a starved machine
+
+With both of those changes, one run each. The host denied these runs 48 to 279 s of CPU time, against at most 8 above, so the two tables can't be compared.
+
+| | measured |
+|---|---|
+| `hot-group` | cooled in 4 s, with a stall of 1.4 s. The wait of 6 s was gone. A destination refused calls in the last 3 s |
+| `surge --autopilot` | not cooled in 12 s, with a longest wait of 1.2 s. It ordered 102 moves, of which only one was staged, and one took 19 s |
+| `storm` | 27.6 s, with a stall of 6.7 s. The whole machine was overloaded |
+| `draw squeeze 77002` | not cooled in 20 s. Its large service was committed only after the traffic, 40 s from the order |
+
+**Yielding has a price.** Off an overloaded single replica, 192 MiB were committed after 7.8 s with it and 3.9 s without, in one run each. An urgent copy should not yield, but a lane doesn't know that it serves one. That is open.
