@@ -66,7 +66,6 @@ func (s *simulation) setClocks(skew time.Duration, clocks ...*simworld.Hardware)
 // than a gateway's clock has been, but for the small steps that a group takes on its replicas' word.
 func (m *member) Saw(service string, now int64) {
 	s := m.s
-	m.begun = callID{}
 	if s.lastLead = grid.Time(now).Sub(s.TrueTime()); s.lastLead > s.mayLead+time.Second && m.running() {
 		s.fail("%s on replica %v was given a time that is %v ahead", service, m.id, s.lastLead)
 	}

@@ -46,7 +46,6 @@ func (s *simulation) drawDeadline() grid.Time {
 func (m *member) Began(caller string, number uint64) {
 	m.begun = callID{caller, number}
 	m.timings = append(m.timings, timing{m.s.Steps(), testservice.Ran, callID{caller, number}, 0})
-	m.lastRun.timings = len(m.timings)
 }
 
 // Timed implements testservice.Observer.

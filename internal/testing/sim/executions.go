@@ -13,6 +13,7 @@ type execution struct {
 	wall               grid.Time
 	drafts             []draft
 	timings            []timing
+	attempts           []attemptRun
 	strayed            bool
 	takenOver, offered []grid.MoveID
 }
@@ -21,11 +22,11 @@ type execution struct {
 func (m *member) Executed(index, trace uint64, wall grid.Time) {
 	e := execution{
 		index: index, trace: trace, wall: wall, strayed: m.stray.since != 0,
-		drafts:  slices.DeleteFunc(m.drafts, func(d draft) bool { return d.step != m.s.Steps() }),
-		timings: slices.DeleteFunc(m.timings, func(t timing) bool { return t.step != m.s.Steps() }),
+		drafts:   slices.DeleteFunc(m.drafts, func(d draft) bool { return d.step != m.s.Steps() }),
+		timings:  slices.DeleteFunc(m.timings, func(t timing) bool { return t.step != m.s.Steps() }),
+		attempts: slices.DeleteFunc(m.attempts, func(a attemptRun) bool { return a.step != m.s.Steps() }),
 	}
-	m.settleAttempt()
-	if m.drafts, m.timings = nil, nil; !m.running() {
+	if m.drafts, m.timings, m.attempts = nil, nil, nil; !m.running() {
 		return
 	}
 	if host := m.replica.Holdings().Host; host != nil && !e.strayed {
@@ -59,6 +60,9 @@ func (m *member) checkTrace(e execution) {
 		return
 	}
 	m.checkLines(e.drafts)
+	for _, a := range e.attempts {
+		m.s.noteAttempt(a.serial, attemptRan)
+	}
 	if first, ok := m.group.traces[e.index]; !ok {
 		m.group.traces[e.index] = e.trace
 		m.noteMoves(e)

@@ -46,7 +46,7 @@ type member struct {
 	drafts    []draft
 	begun     callID // by the handler that is running, if that is a call's
 	timings   []timing
-	lastRun   lastRun
+	attempts  []attemptRun
 	held      held
 
 	regain func() // undoes its loss; nil unless it is lost for good
@@ -118,14 +118,16 @@ func (w stopwatch) Lap(time.Duration) time.Duration {
 }
 
 func (m *member) load(code []byte) (sandbox.Program, error) {
-	if program, ok := testservice.Load(code, m); ok && m.s.wrap != nil {
-		return m.s.wrap(program), nil
-	} else if ok && m.s.setup.wide != nil {
-		return watched{program, m}, nil
-	} else if ok {
-		return program, nil
+	program, ok := testservice.Load(code, m)
+	switch {
+	case !ok:
+		return m.s.load(code)
+	case m.s.wrap != nil:
+		program = m.s.wrap(program)
+	case m.s.setup.wide != nil:
+		program = watched{program, m}
 	}
-	return m.s.load(code)
+	return &retractable{Program: program, m: m}, nil
 }
 
 func (m *member) running() bool { return m.life != nil && !m.life.Ended() }
@@ -278,7 +280,6 @@ func (m *member) event(name string) {
 	if opening := m.life == nil; opening || m.running() {
 		m.s.say("%v: %s", m.id, name)
 		m.s.count("event: " + name)
-		m.dropUndoneDraft(name)
 		m.admitted = m.admitted || name == "admitted"
 		m.steady = m.steady || name == "log caught up" || name == "log remembered"
 		if name == "wrong digest" && !m.s.hasDivergedSource(m.group) {

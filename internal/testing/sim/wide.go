@@ -57,11 +57,10 @@ type watched struct {
 
 func (p watched) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, error) {
 	s, message := p.m.s, *m
-	p.m.settleAttempt()
 	if m.Kind == sandbox.KindCall && m.Caller == "" && len(m.Body) >= serialBytes {
 		end := len(m.Body) - serialBytes
 		message.Body = m.Body[:end]
-		p.m.lastRun.attempt = new(binary.BigEndian.Uint32(m.Body[end:]))
+		p.m.attempts = append(p.m.attempts, attemptRun{s.Steps(), binary.BigEndian.Uint32(m.Body[end:])})
 	}
 	if string(m.Method) == testservice.MethodRead && p.m.running() && p.m.agrees() && testservice.HasStrayed(h) {
 		s.fail("promise 3: %s has kept a value that only a diverged replica wrote, on replica %v", m.Self, p.m.id)
@@ -96,11 +95,17 @@ func (h *stumbling) Put(key, value []byte) error {
 // Each attempt of a client's call ends with its serial number, so that a handler shows which of them has run.
 const serialBytes = 4
 
+// An attemptRun is a handler's run for an attempt, in an entry that the replica may yet abandon.
+type attemptRun struct {
+	step   uint64 // of the universe
+	serial uint32
+}
+
 // A fate is what is known of an attempt.
 type fate uint8
 
 const (
-	attemptBegan fate = 1 << iota
+	attemptRan fate = 1 << iota
 	attemptRefused
 )
 
@@ -128,7 +133,7 @@ type attempt struct {
 
 func (s *simulation) noteAttempt(serial uint32, f fate) {
 	a := &s.clients.attempts[serial]
-	if a.fate |= f; a.fate == attemptBegan|attemptRefused {
+	if a.fate |= f; a.fate == attemptRan|attemptRefused {
 		s.fail("promise 1: an attempt of call %d from %s ran, though its gateway refused it as %v", a.call.number, a.call.session.name, a.told)
 	}
 }

@@ -58,6 +58,9 @@ const (
 // Undone reports whether the handler is to run again, as if it never had.
 func (v Verdict) Undone() bool { return v >= NoRoom }
 
+// An Undoable program is told when its latest run is undone. So a test's program can know which of its runs count.
+type Undoable interface{ Undone() }
+
 // A DiskError is a refusal for want of disk space.
 type DiskError string
 
@@ -143,6 +146,9 @@ func (x *Executor) Execute(m *sandbox.Message, s State) *Effects {
 		e.Verdict = t.judge(e.Err, m.Kind, s.Fuel)
 		for _, u := range slices.Backward(t.undo) {
 			t.store.Revert(t.space, u.key, u.old)
+		}
+		if p, ok := s.Program.(Undoable); ok && e.Verdict.Undone() {
+			p.Undone()
 		}
 	}
 	return e
