@@ -41,7 +41,7 @@ It reserves nothing. So stop one set of replicas at a time, and ask again before
 			if halted := health.Halted(status.Groups, stops); len(halted) > 0 {
 				return advise(fmt.Errorf("not now: %s would be without a ready majority", groupList(halted)), `"meridian status %s" shows which replicas are not ready.`, halted[0])
 			}
-			return report(r.cmd, map[string]bool{"can_stop": true}, "Yes: every group would keep a ready majority.")
+			return report(r.cmd, map[string]bool{"can_stop": true}, "Yes: every group would keep a ready majority. Gateways are not checked.")
 		}),
 	}
 	cmd.Flags().StringSliceVar(&zones, "zone", nil, "all replicas of this zone")

@@ -110,7 +110,7 @@ func (u user) runScript(script string) {
 	u.must(os.Symlink(gridtest.Binary(u), filepath.Join(bin, "meridian")))
 	u.must(os.Symlink(program, filepath.Join(bin, "fault")))
 
-	ctx, cancel := context.WithTimeout(u.Context(), waitLimit)
+	ctx, cancel := context.WithTimeout(u.Context(), 2*waitLimit) // a page has many commands, and a restore alone takes a minute
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "bash", "-c", script)
 	cmd.Dir = u.home
