@@ -78,6 +78,11 @@ With --migrate, that migration of the new code runs first. If it fails, nothing 
 			if err != nil {
 				return err
 			}
+			if migration != "" { // a build that has no Inspect would ignore the migration, and change the code without it
+				if _, err := ask(ctx, r, r.api.Inspect, new(apiv1.InspectRequest)); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+					return advise(fmt.Errorf("nothing was changed, since the grid could not be checked: %s", reason(err)), `If the grid's build is older than migrations, run "meridian rollout" first.`)
+				}
+			}
 			return forEachAddress(addresses, 1, func(a string) error {
 				upgraded, err := ask(ctx, r, r.api.Upgrade, &apiv1.UpgradeRequest{Address: a, Module: module, Migration: migration})
 				if err != nil {
