@@ -79,7 +79,7 @@ With --migrate, that migration of the new code runs first. If it fails, nothing 
 				return err
 			}
 			if migration != "" { // a build that has no Inspect would ignore the migration, and change the code without it
-				if _, err := ask(ctx, r, r.api.Inspect, new(apiv1.InspectRequest)); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+				if _, err := ask(ctx, r, r.api.Inspect, new(apiv1.InspectRequest)); mayHaveHappened(err) || connect.CodeOf(err) == connect.CodeUnimplemented {
 					return advise(fmt.Errorf("nothing was changed, since the grid could not be checked: %s", reason(err)), `If the grid's build is older than migrations, run "meridian rollout" first.`)
 				}
 			}
