@@ -39,6 +39,26 @@ func TestADivergedLeaderGivesNoWrongAnswer(t *testing.T) {
 	})
 }
 
+// Hashes come with the acknowledgements, so a leader that hears all its followers is outvoted as it commits. Here enough of
+// them answer to commit the entry, and too few to outvote it.
+func TestADivergedLeaderWithABareMajorityGivesNoWrongAnswer(t *testing.T) {
+	scenario(t, calm(1, 7), func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		sound := s.outcomeOf(s.ask(c, testservice.Task{Swayed: true}))
+		away := except(g.members, g.leader())[:3]
+		mend := s.sever(func(from, to grid.NodeID) bool { return among(away, from) || among(away, to) })
+		g.leader().stray = stray{armed: true}
+		from := s.newSession(c)
+		s.perform(from, testservice.Task{})
+		swayed := s.perform(from, testservice.Task{Swayed: true})
+		s.pass(time.Second)
+		s.expect(s.reached["replica diverged"] == 1, "no replica has diverged")
+		mend()
+		s.expect(len(s.outcomeOf(swayed).body) == len(sound.body), "a client has a reply that 6 of 7 replicas never gave")
+		s.outvote(c)
+	})
+}
+
 // The audit finds a call that has run, and that its caller never made.
 func TestADivergedLeaderSendsNoWrongCall(t *testing.T) {
 	scenario(t, calm(2, 7), func(s *simulation) {
