@@ -4,6 +4,7 @@
 
 **The cause.** A read is a call like any other, so its outcome must be saved for resends. A service refuses calls while it keeps `MaxSavedBytes` of outcomes: 1 byte in that seed, and 128 MiB by default.
 A trace of the seed at d62a20c showed what filled the service: the record of one deferred reply, whose work the full disks held up for 80 s.
+Wide seed 20165 at d135e0ea is the same: its trace shows the reads refused by that limit, with 45 bytes saved and one deferred reply open.
 
 **Open.** Two mends were weighed, and neither was built. Saving the read's outcome anyway removes the bound. Answering without saving it lets a resend run a second time, and see other data.
 By default it takes clients that leave 128 MiB unacknowledged, behind replies that are held up.

@@ -1,8 +1,9 @@
 // Mutants shows that the simulation can fail. It breaks one rule of the system at a time, in a build of its
 // own, and counts the seeds that it takes to notice. Run it from the root of the repository:
 //
-//	go run ./internal/testing/sim/mutants [-seeds N] [-workers N] [NAME...]
+//	go run ./internal/testing/sim/mutants [-seeds N] [-seeds-only] [-workers N] [NAME...]
 //
+// A mutant that seeds are slow to catch is put to one test instead (scenarios.go).
 // The edits are laid over the source by the compiler, so the real code has no hooks for them.
 package main
 
@@ -38,7 +39,10 @@ type edit struct{ file, old, new string }
 func main() {
 	seeds := flag.Int("seeds", 2000, "give up on a mutant after this many seeds")
 	workers := flag.Int("workers", runtime.GOMAXPROCS(0), "seeds to run at once")
-	flag.Parse()
+	seedsOnly := flag.Bool("seeds-only", false, "use seeds even for a mutant that has a scenario")
+	if flag.Parse(); *seedsOnly {
+		clear(scenarios)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	if err := huntAll(ctx, flag.Args(), *seeds, *workers); err != nil {
@@ -70,15 +74,18 @@ type failure struct {
 	Violation string
 }
 
-// hunt returns the first seed that fails. Seeds count from 1, so that is also how many it took.
+// hunt returns the first seed that fails. Seeds count from 1, so that is also how many it took. A scenario takes none.
 func (m mutant) hunt(ctx context.Context, seeds, workers int) (failure, error) {
 	dir, err := os.MkdirTemp("", "meridian-mutant-")
 	if err != nil {
 		return failure{}, err
 	}
 	defer os.RemoveAll(dir)
+	if s, ok := scenarios[m.name]; ok {
+		return failure{Violation: s.test}, s.catch(ctx, m, dir)
+	}
 	binary := filepath.Join(dir, "meridian")
-	if err := m.build(ctx, dir, "-o", binary, "./cmd/meridian"); err != nil {
+	if err := m.runGo(ctx, dir, "build", "-o", binary, "./cmd/meridian"); err != nil {
 		return failure{}, err
 	}
 	out, runErr := exec.CommandContext(ctx, binary, "sim", "--json", "--max-failures=1", "--wide="+strconv.FormatBool(m.wide()),
@@ -93,8 +100,8 @@ func (m mutant) hunt(ctx context.Context, seeds, workers int) (failure, error) {
 	return summary.Failures[0], nil
 }
 
-// build runs go build with these arguments on the edited source, which it keeps in dir.
-func (m mutant) build(ctx context.Context, dir string, args ...string) error {
+// runGo runs a command of go on the edited source, which it keeps in dir.
+func (m mutant) runGo(ctx context.Context, dir, command string, args ...string) error {
 	sources, err := m.apply(".")
 	if err != nil {
 		return err
@@ -109,7 +116,7 @@ func (m mutant) build(ctx context.Context, dir string, args ...string) error {
 	if err = errors.Join(err, encodeErr, os.WriteFile(overlayFile, encoded, 0o600)); err != nil {
 		return err
 	}
-	if out, err := exec.CommandContext(ctx, "go", append([]string{"build", "-overlay", overlayFile}, args...)...).CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(ctx, "go", append([]string{command, "-overlay", overlayFile}, args...)...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w\n%s", err, out)
 	}
 	return nil

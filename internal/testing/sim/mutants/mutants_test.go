@@ -37,7 +37,7 @@ func TestTheCheckOfTypesAgreesWithTheCompiler(t *testing.T) {
 	const file, head = "internal/testing/sim/mutants/main.go", "func (m mutant) wide() bool {"
 	for statement, fits := range map[string]bool{"_ = m.name": true, "_ = m.gone": false, "unused := 1": false, "os.Exit(m.name)": false, "(": false} {
 		m := mutant{statement, []edit{{file, head, head + statement}}}
-		checked, built := p.check(m), m.build(t.Context(), t.TempDir(), "-o", os.DevNull, "./"+path.Dir(file))
+		checked, built := p.check(m), m.runGo(t.Context(), t.TempDir(), "build", "-o", os.DevNull, "./"+path.Dir(file))
 		if (checked == nil) != fits || (built == nil) != fits {
 			t.Errorf("with %s, the check gives %v, and the build %v", statement, checked, built)
 		}
