@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -157,7 +158,7 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 	catalog.Sort(services)
 	var mu sync.Mutex
 	var timers, calls, replies int
-	var absent, partial []string
+	var absent, partial, upgraded []string
 	if err := eachService(services, func(s *apiv1.Service) error {
 		saved, found := catalog.Find(s)
 		estate, err := saved.Send(ctx, func(string, []byte) error { return nil })
@@ -170,6 +171,8 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 			absent = append(absent, s.Address)
 		} else if estate.Partial() {
 			partial = append(partial, s.Address)
+		} else if old := estate.Module(); !bytes.Equal(old, s.Module) {
+			upgraded = append(upgraded, fmt.Sprintf("%s had module %x", s.Address, old))
 		}
 		return nil
 	}); err != nil {
@@ -185,6 +188,12 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 	}
 	if slices.Sort(partial); len(partial) > 0 {
 		v.note("  These were still being imported, and can't be resumed: %s.", strings.Join(partial, ", "))
+	}
+	if slices.Sort(upgraded); len(upgraded) > 0 {
+		v.note("  These have been upgraded since, and get their latest code. If that needed a migration, upgrade them to their old modules before --resume:")
+		for _, line := range upgraded {
+			v.note("    %s", line)
+		}
 	}
 	if !v.sure {
 		return advise(errors.New("nothing was changed"), "If group %d can be brought back, do that instead. Otherwise add --yes.", v.group)

@@ -74,6 +74,9 @@ With --migrate, that migration of the new code runs first. If it fails, nothing 
   meridian upgrade ./shop --address shop --migrate to-v2`,
 		Args: arguments("MODULE"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			if r.cmd.Flags().Changed("migrate") && migration == "" {
+				return misuse(r.cmd, errors.New("--migrate needs the name of a migration"))
+			}
 			module, err := findModule(ctx, args[0])
 			if err != nil {
 				return err

@@ -212,6 +212,13 @@ func (e *Estate) Sort(key, value []byte) (method string) {
 // LastPage returns the one for grid.MethodRevive that ends the loading, if the data matches. It does for a service with no pairs too.
 func (e *Estate) LastPage() []byte { return store.AppendPair(nil, headKey, e.head) }
 
+// Module returns the hash of the code that the service had.
+func (e *Estate) Module() []byte {
+	r := wire.Read(e.head)
+	module := readHead(&r).module
+	return module[:]
+}
+
 // Partial reports whether the service had only part of its state, because it was being imported or revived.
 func (e *Estate) Partial() bool {
 	r := wire.Read(e.head)

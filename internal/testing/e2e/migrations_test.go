@@ -11,8 +11,8 @@ import (
 	"testing"
 )
 
-func TestCodeAndDataChangeTogetherOrNotAtAll(t *testing.T) {
-	t.Parallel()
+// newTallyUser has a running grid, and two versions of a service in ./v1 and ./v2.
+func newTallyUser(t *testing.T) user {
 	u := newUser(t)
 	source, err := os.ReadFile("testdata/tally/main.go")
 	u.must(err)
@@ -21,6 +21,30 @@ func TestCodeAndDataChangeTogetherOrNotAtAll(t *testing.T) {
 		u.must(os.WriteFile(filepath.Join(u.home, version, "main.go"), bytes.ReplaceAll(source, []byte("VERSION"), []byte(version)), 0o600))
 	}
 	u.run("up --detach --groups 2 --replicas 3 --port 0")
+	return u
+}
+
+func TestARevivalNamesTheCodeThatItsDataNeeds(t *testing.T) {
+	t.Parallel()
+	u := newTallyUser(t)
+	u.run("deploy ./v1 --address tally --group 1")
+	u.run("call tally count")
+	old := decoded[struct{ Module string }](u, "inspect tally").Module
+	u.run("backup backups")
+	u.run("upgrade ./v2 --address tally --migrate rename")
+	u.fault("kill", "1")
+	u.fails("revive 1 backups", "tally had module "+old)
+	u.run("revive 1 backups --yes")
+	u.run("upgrade %s --address tally", old)
+	u.run("revive 1 --resume")
+	u.prints("call tally count", "v1 2")
+	u.run("upgrade ./v2 --address tally --migrate rename")
+	u.prints("call tally count", "v2 3")
+}
+
+func TestCodeAndDataChangeTogetherOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	u := newTallyUser(t)
 	u.run("tenant create acme")
 	acme := party{token: u.run("token create ann --tenant acme --role deploy")}
 	u.run("%s", acme.line("deploy ./v1 --address acme:tally --group 0"))
@@ -48,6 +72,7 @@ func TestCodeAndDataChangeTogetherOrNotAtAll(t *testing.T) {
 	}
 	upgrade := acme.line("upgrade --address acme:tally") + " "
 	runs("v1")
+	u.fails(upgrade+"./v2 --migrate=", "needs the name")
 	u.fails(upgrade+"./v2 --migrate refuse", "nothing was changed", "the data is not as expected")
 	u.fails(upgrade+"./v2 --migrate endless", "out of fuel")
 	u.fails(upgrade+"./v2 --migrate count", "unknown method count")
