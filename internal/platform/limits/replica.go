@@ -141,7 +141,7 @@ type Replica struct {
 	// FlightBytes is how much may be sent to a near group and not acknowledged. It grows with the round trip.
 	FlightBytes Bytes `default:"4MiB" draw:"1B.."`
 	// LeastFrameCost is the least that sending a frame is taken to cost. The measured cost spaces the rounds of sending: see pacing.Rounds.
-	LeastFrameCost Duration `default:"5us" draw:"1us..625us"`
+	LeastFrameCost Duration `default:"37500ns" draw:"1us..625us"`
 	// MinPause is the shortest pause between rounds that is worth a timer.
 	MinPause Duration `default:"1ms" draw:"1us..10ms"`
 	// AckDelay is how long an acknowledgement waits for something to travel with, plus a millisecond for each peer.

@@ -28,7 +28,7 @@ func NewRounds(least time.Duration) Rounds { return Rounds{least: least, cost: l
 // Observe takes the time that it took to send one frame.
 func (r *Rounds) Observe(bytes int, took time.Duration) {
 	switch step := r.cost/costStep + 1; {
-	case bytes > smallFrameBytes:
+	case bytes > 0:
 	case min(took, maxFrameCost) > r.cost:
 		r.cost += step
 	default:

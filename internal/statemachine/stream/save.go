@@ -58,7 +58,10 @@ const nameBytes = 16
 
 // Unsaved returns how many bytes the next checkpoint has to write for the streams, and how many of those no later one has to.
 func (s *Set) Unsaved() (bytes, once int) {
-	for _, e := range s.all {
+	for _, e := range &s.peers {
+		if e == nil {
+			continue
+		}
 		if s.inPieces(e) {
 			once += e.backlog() - e.disk.bytes
 			bytes += nameBytes * (len(e.unacked) + len(e.senders.turns))
@@ -96,7 +99,10 @@ func (v *saver) piece(head []byte, id uint64, data []byte) {
 func (s *Set) Save() (parts [][]byte, piles []store.Pile) {
 	count := 0
 	parts = append(parts, nil)
-	for _, e := range s.all {
+	for _, e := range s.peers {
+		if e == nil {
+			continue
+		}
 		count++
 		v := saver{parts: parts, disk: &e.disk, inPieces: s.inPieces(e), lowest: math.MaxUint64}
 		if !v.inPieces {
@@ -158,7 +164,7 @@ func (s *Set) Load(r *wire.Reader, pile func(number uint16) (map[uint64][]byte, 
 			e.bytes += len(slice.Data)
 		}
 		s.loadSenders(e, l)
-		s.add(e)
+		s.peers[peer] = e
 	}
 	return nil
 }

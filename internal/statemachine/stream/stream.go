@@ -11,7 +11,6 @@ package stream
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -66,7 +65,6 @@ type Set struct {
 
 	limits  *limits.Machine
 	peers   [grid.Registry + 1]*ends
-	all     []*ends // those that exist, in the order of their groups
 	touched []*ends
 	long    []*ends // those for which messages wait
 	now     grid.Time
@@ -76,16 +74,11 @@ type Set struct {
 // NewSet returns a set with no streams yet.
 func NewSet(l *limits.Machine) Set { return Set{limits: l} }
 
-func (s *Set) add(e *ends) {
-	i, _ := slices.BinarySearchFunc(s.all, e, func(a, b *ends) int { return cmp.Compare(a.peer, b.peer) })
-	s.peers[e.peer], s.all = e, slices.Insert(s.all, i, e)
-}
-
 func (s *Set) touch(peer grid.GroupID) *ends {
 	e := s.peers[peer]
 	if e == nil {
 		e = &ends{peer: peer}
-		s.add(e)
+		s.peers[peer] = e
 	}
 	if !e.touched {
 		e.touched = true
@@ -190,8 +183,8 @@ func (s *Set) Closed(peer grid.GroupID) bool { return s.peers[peer] != nil && s.
 // Flush gives every message that waits its place on its stream, and returns the Mark of each group that has something to acknowledge.
 func (s *Set) Flush() (marks map[grid.GroupID]uint64) {
 	marks = map[grid.GroupID]uint64{}
-	for _, e := range s.all {
-		if s.Backlog(e.peer) == 0 {
+	for _, e := range s.peers {
+		if e == nil || s.Backlog(e.peer) == 0 {
 			continue
 		}
 		for s.touch(e.peer); e.senders.bytes > 0; {
@@ -224,8 +217,10 @@ func (e *ends) update(newest int, cut uint64) Update {
 // All describes every stream, between entries, with every slice that has not been acknowledged.
 func (s *Set) All() []Update {
 	var all []Update
-	for _, e := range s.all {
-		all = append(all, e.update(len(e.unacked), s.Cut))
+	for _, e := range s.peers {
+		if e != nil {
+			all = append(all, e.update(len(e.unacked), s.Cut))
+		}
 	}
 	return all
 }
@@ -240,8 +235,10 @@ func (s *Set) Backlog(to grid.GroupID) int {
 
 // Bytes returns the backlogs toward all groups.
 func (s *Set) Bytes() (bytes int) {
-	for _, e := range s.all {
-		bytes += e.backlog()
+	for _, e := range &s.peers {
+		if e != nil {
+			bytes += e.backlog()
+		}
 	}
 	return bytes
 }

@@ -110,7 +110,7 @@ func (d *disk) write(b *Batch) error {
 		return nil
 	}
 	for _, s := range b.released {
-		d.release(s.name, s.size <= d.segmentBytes && !s.short)
+		d.release(s.name, s.size <= d.segmentBytes)
 	}
 	return d.deleteSurplus(maxSpares)
 }
@@ -132,7 +132,6 @@ func (d *disk) begin(s *segment) (err error) {
 		return err
 	}
 	if s.name = d.takeSpare(); s.name == "" {
-		s.grows.Store(true)
 		if s.name, err = d.create(0); err != nil {
 			return err
 		}
@@ -170,12 +169,6 @@ func (d *disk) zeroFill(name string, size int64) error {
 		err = d.writeDurably(f, zeros[:min(size-offset, zeroFillBytes)], offset)
 	}
 	return errors.Join(err, f.Close())
-}
-
-func (d *disk) hasSpare() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return len(d.spares) > 0
 }
 
 func (d *disk) takeSpare() string {

@@ -254,26 +254,3 @@ func FuzzSegment(f *testing.F) {
 		}
 	})
 }
-
-func TestAGrowingFileIsLeftForASpareAndNotUsedAgain(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	l := openSmall(t, fs)
-	for index := range uint64(3) {
-		l.Append([]Entry{entry(index+1, 1)})
-		must(t, l.Pending().Flush())
-		must(t, l.Prepare())
-	}
-	first := l.slots[0].segment
-	if len(l.segments) != 2 || l.slots[1].segment == first {
-		t.Fatalf("three small entries are in %d segments", len(l.segments))
-	}
-	if after := look(t, openSmall(t, crash(fs))); !after.equal(look(t, l)) {
-		t.Fatalf("a crash left %v", after)
-	}
-	l.Truncate(1)
-	must(t, l.Pending().Flush())
-	must(t, l.Prepare())
-	if _, err := fs.Stat(l.disk.path(first.name)); err == nil {
-		t.Error("the short file was kept as a spare")
-	}
-}

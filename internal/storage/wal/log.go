@@ -24,7 +24,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"sync/atomic"
 
 	"meridian/internal/storage/diskspace"
 )
@@ -103,9 +102,6 @@ type segment struct {
 	size  int64
 	name  string // chosen by the log lane when it writes the first frame
 	seal  uint32 // of that frame, and the log lane's too
-
-	grows atomic.Bool // it found no spare, so each flush lengthens its file
-	short bool        // it was left for a spare before it was full
 }
 
 // State returns the latest state, flushed or not.
@@ -281,9 +277,6 @@ func (l *Log) Pending() *Batch {
 		body += fresh[i].size
 	}
 	b.size = roundUp(headerBytes+body, l.disk.alignment)
-	if l.tail != nil && l.tail.grows.Load() && l.disk.hasSpare() {
-		l.tail.short, l.tail = true, nil // a flush that lengthens a file costs several times as much
-	}
 	if l.tail == nil || l.tail.size+b.size > l.disk.segmentBytes {
 		l.tail = &segment{first: l.next}
 		l.segments = append(l.segments, l.tail)
