@@ -50,6 +50,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [router-resends](router-resends.md): when a gateway sends a call again.
 - [backlog-at-the-gateway](backlog-at-the-gateway.md): one window for each service, and refusing early and evenly.
 - [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
+- [pacing-streams](pacing-streams.md): how often and how much a leader sends to other groups, and how round trips are measured.
 - [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
 - [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
 - [overload](overload.md): finishing old work first, and moving a backlog back to where it comes from.
@@ -86,6 +87,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [wrong-clocks](wrong-clocks.md): two times for each group, running no call twice whatever they show, and taking no jump on the replicas' word alone.
 - [deadlines](deadlines.md): rejecting a call in its turn, by which clock, and how the simulation judges that exactly.
 - [sharing-the-commit-index](sharing-the-commit-index.md): why followers tell the leader what is committed.
+- [runtime-settings](runtime-settings.md): what the collector, the scheduler and timers cost, and the settings that gained nothing.
 - [heap-slack](heap-slack.md): how much garbage a node may keep.
 
 ## Operating
