@@ -19,6 +19,7 @@ type tracker struct {
 
 	active   []*service // all that have calls, and until the next tick some that no longer do
 	filled   []*group   // those with calls in their buffers
+	open     int        // calls
 	spare    []*call
 	attempt  grid.AttemptID // the latest; it starts at random, so that those of an earlier life are not ours
 	timers   timers
@@ -154,6 +155,7 @@ func stampsApart(c *call, in *Call) bool {
 
 func (t *tracker) newCall(f *flow, in *Call) *call {
 	var c *call
+	t.open++
 	if n := len(t.spare); n > 0 {
 		c, t.spare = t.spare[n-1], t.spare[:n-1]
 	} else {
@@ -327,6 +329,7 @@ func (t *tracker) takenWait(c *call) time.Duration {
 func (t *tracker) finish(c *call, o Outcome) {
 	t.history.record(&c.service.waits, t.now, t.now-c.arrived)
 	t.cfg.Timeline.Call(0, c.service.id, t.now-c.arrived)
+	t.open--
 	c.service.remove(c)
 	c.service.flows.remove(c)
 	t.timers.stop(c)

@@ -67,6 +67,7 @@ type Router struct {
 	tracker  *tracker
 
 	ticking, flushing bool
+	flushedAt         time.Duration
 }
 
 // New starts a router. The caller has the world deliver to it.
@@ -194,7 +195,12 @@ func (r *Router) run(f func()) {
 	f()
 	if !r.flushing && (len(r.tracker.filled) > 0 || r.resolver.mayLookUp()) {
 		r.flushing = true
-		r.do(r.flush)
+		if wait := r.flushedAt + r.limits.FlushGap.Get() - r.now; wait > 0 && r.limits.BusyCalls.Reached(r.tracker.open) {
+			r.limits.FlushGap.Use()
+			r.after(wait, r.flush)
+		} else {
+			r.do(r.flush)
+		}
 	}
 	if !r.ticking && len(r.tracker.active)+len(r.asker.waiting) > 0 {
 		r.ticking = true
@@ -203,7 +209,7 @@ func (r *Router) run(f func()) {
 }
 
 func (r *Router) flush() {
-	r.flushing = false
+	r.flushing, r.flushedAt = false, r.now
 	r.resolver.startLookups()
 	r.tracker.sendFrames()
 }

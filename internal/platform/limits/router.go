@@ -32,6 +32,11 @@ type Router struct {
 	TakenResend Duration `default:"8s" draw:"100ms.."`
 	// FrameBytes is the size at which a frame of calls is closed.
 	FrameBytes Bytes `default:"256KiB" draw:"1B.."`
+	// FlushGap is the least time between frames of calls, while BusyCalls are under way. Requests of HTTP come one by one, and
+	// a frame for each would cost a write here and a wake-up at the leader.
+	FlushGap Duration `default:"300us" draw:"1us..5ms"`
+	// BusyCalls is that number. With fewer, calls are sent at once.
+	BusyCalls Count `default:"64" draw:"1.."`
 	// LargeCallsBytes is how many bytes of calls above Replica.SmallCallBytes may be on their way to one group.
 	LargeCallsBytes Bytes `default:"4MiB" draw:"1B.."`
 	// FirstLargeCallsBytes is how many may be, beyond as many as that group has lately answered.
