@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/replica/pacing"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/stream"
@@ -30,7 +31,7 @@ type streamSender struct {
 
 	dirty     []*link       // with slices to send
 	pause     time.Duration // after the last round
-	sendAt    time.Duration
+	rounds    pacing.Rounds
 	sendTimer bool
 	ackTimer  bool
 	unlogged  []*link       // with an acknowledgement that isn't in the log yet
@@ -72,6 +73,9 @@ type link struct {
 	dirty, unlogged, urgent bool
 }
 
+// peer is the replica that is taken to lead the group.
+func (k *link) peer() grid.NodeID { return grid.NodeID{Group: k.group, Index: k.leader.Index} }
+
 func (c *streamSender) link(group grid.GroupID) *link {
 	if c.links[group] == nil {
 		c.links[group] = &link{group: group, probed: int(c.r.cfg.Self.Index), heardAt: -time.Hour}
@@ -83,6 +87,7 @@ func (c *streamSender) link(group grid.GroupID) *link {
 
 func (c *streamSender) begin(streams []stream.Update) {
 	c.begun, c.links, c.all, c.dirty, c.unlogged = true, [grid.Registry + 1]*link{}, nil, nil, nil
+	c.rounds = pacing.NewRounds(c.r.limits.LeastFrameCost.Use())
 	for _, u := range streams {
 		c.hearOfCut(u.Cut)
 		if u.Closed {
@@ -133,18 +138,18 @@ func (c *streamSender) sendDirty() {
 	if len(c.dirty) == 0 || c.sendTimer {
 		return
 	}
-	if pause := c.sendAt - now; c.r.limits.MinPause.Reached(pause) {
+	if pause := c.rounds.Wait(now); c.r.limits.MinPause.Reached(pause) {
 		c.sendTimer = true
 		c.r.control.After(pause, func() {
-			c.sendTimer, c.sendAt = false, 0
+			c.sendTimer = false
 			if c.r.leader == c.l {
 				c.sendDirty()
 			}
 		})
 		return
 	}
-	c.pause = time.Duration(len(c.dirty)) * c.r.limits.FrameCost.Use()
-	c.sendAt = now + c.pause
+	c.pause = c.rounds.Pause(len(c.dirty))
+	c.rounds.Begin(now, len(c.dirty))
 	for _, k := range c.dirty {
 		k.dirty = false
 		c.send(k)
@@ -199,7 +204,7 @@ func (k *link) rewind(from uint64) {
 
 // unsent returns the slices that may go now.
 func (c *streamSender) unsent(k *link) []stream.Slice {
-	if c.r.limits.FlightBytes.Reached(k.flying) {
+	if near := &c.r.limits.FlightBytes; near.Reached(k.flying) && k.flying >= pacing.Window(near.Get(), c.r.world.RoundTrip(k.peer())) {
 		return nil
 	}
 	return k.slices[k.sent-k.acked:]
@@ -245,7 +250,9 @@ func (c *streamSender) sendFrame(k *link, h stream.Header) {
 	if k.told, k.urgent = k.received, false; k.told == k.queued {
 		k.untold = 0
 	}
-	c.r.world.Send(grid.NodeID{Group: k.group, Index: k.leader.Index}, grid.Urgent, frame)
+	began := c.r.world.Elapsed()
+	c.r.world.Send(k.peer(), grid.Urgent, frame)
+	c.rounds.Observe(len(frame), c.r.world.Elapsed()-began)
 }
 
 func (c *streamSender) onSlices(from grid.NodeID, content []byte) {
@@ -444,8 +451,9 @@ func (c *streamSender) tick() {
 	now := c.r.world.Elapsed()
 	for _, k := range c.all {
 		waiting, waitLimit := k.sent > k.acked, &c.r.limits.ProbeAfter
-		silent := waitLimit.Exceeded(now - k.heardAt - c.ackDelay())
-		overdue := waiting && waitLimit.Exceeded(now-k.waitedAt-c.ackDelay())
+		ackTime := pacing.AckTime(c.ackDelay(), c.r.world.RoundTrip(k.peer()))
+		silent := waitLimit.Exceeded(now - k.heardAt - ackTime)
+		overdue := waiting && waitLimit.Exceeded(now-k.waitedAt-ackTime)
 		if !k.leader.Known || silent && overdue || now < k.doubt.until {
 			c.probe(k)
 			c.doubtSelf(k)

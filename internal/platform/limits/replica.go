@@ -136,17 +136,16 @@ type Replica struct {
 
 	// FrameBytes is the size at which a frame of slices is closed.
 	FrameBytes Bytes `default:"512KiB" draw:"1B.."`
-	// FlightBytes is how much may be sent to one group and not acknowledged.
+	// FlightBytes is how much may be sent to a near group and not acknowledged. It grows with the round trip.
 	FlightBytes Bytes `default:"4MiB" draw:"1B.."`
-	// FrameCost spaces the rounds of sending by the number of frames in the last, so that a leader with 47 peers
-	// batches more instead of spending its core on packets.
-	FrameCost Duration `default:"300us" draw:"1us..5ms"`
+	// LeastFrameCost is the least that sending a frame is taken to cost. The measured cost spaces the rounds of sending: see pacing.Rounds.
+	LeastFrameCost Duration `default:"5us" draw:"1us..625us"`
 	// MinPause is the shortest pause between rounds that is worth a timer.
 	MinPause Duration `default:"1ms" draw:"1us..10ms"`
 	// AckDelay is how long an acknowledgement waits for something to travel with, plus a millisecond for each peer.
 	// One for half of Move.WindowBytes doesn't wait.
 	AckDelay Duration `default:"8ms" draw:"1us..30ms"`
-	// ProbeAfter is the time without an acknowledgement after which a group's leader is polled, and if that is silent,
+	// ProbeAfter is the time without an acknowledgement, beyond the round trip, after which a group's leader is polled, and if that is silent,
 	// its other replicas are asked who leads.
 	ProbeAfter Duration `default:"120ms" draw:"1ms..500ms"`
 	// HeardLately is how long after its leader's last word a group counts as reachable for a freeze. It must span a

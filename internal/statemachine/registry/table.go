@@ -51,12 +51,14 @@ func (r *Registry) sendRows() {
 			g.MissedFrom = r.unsent[0].version
 		}
 		rows := make([]*control.Row, 0, len(r.unsent))
+		awaited := false
 		for _, c := range r.unsent {
-			if g.MissedFrom == 0 || g.Id == c.row.Owner || g.Id == c.former {
-				rows = append(rows, c.row)
+			if acts := g.Id == c.row.Owner || g.Id == c.former; acts || g.MissedFrom == 0 {
+				// Nobody waits for a third group to hear of a move: the source forwards its calls meanwhile.
+				rows, awaited = append(rows, c.row), awaited || acts || c.row.Move == 0
 			}
 		}
-		r.tellRows(g.Id, rows)
+		r.tellRows(g.Id, rows, awaited)
 	}
 	r.unsent = nil
 }
@@ -77,18 +79,23 @@ func (r *Registry) sendTable(group uint32, from uint64) {
 			rows = append(rows, rowOf(s))
 		}
 	}
-	r.tellRows(group, rows)
+	r.tellRows(group, rows, true)
 	r.sendQuotas(group)
 }
 
-func (r *Registry) tellRows(group uint32, rows []*control.Row) {
+func (r *Registry) tellRows(group uint32, rows []*control.Row, urgent bool) {
 	for chunk := range slices.Chunk(rows, max(1, r.limits.RowsPerMessage.Clamp(len(rows)))) {
 		for i, row := range chunk {
 			if row.Owner != group { // the hash would be most of the row
 				chunk[i] = &control.Row{Service: row.Service, Address: row.Address, Owner: row.Owner, Epoch: row.Epoch, Deleted: row.Deleted, Move: row.Move, Access: row.Access}
 			}
 		}
-		r.tell(group, &control.Message{Kind: &control.Message_Rows{Rows: &control.Rows{Version: r.state.Version, Rows: chunk}}})
+		m := &control.Message{Kind: &control.Message_Rows{Rows: &control.Rows{Version: r.state.Version, Rows: chunk}}}
+		if urgent {
+			r.tell(group, m)
+		} else {
+			r.env.Streams.Send(grid.GroupID(group), m.Encode())
+		}
 	}
 }
 
