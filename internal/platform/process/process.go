@@ -144,7 +144,7 @@ type lane struct {
 
 func (l *lane) After(d time.Duration, f func()) {
 	if !l.world.stopped.Load() {
-		time.AfterFunc(d, func() { l.Do(f) })
+		afterFunc(d, func() { l.Do(f) })
 	}
 }
 
