@@ -3,11 +3,15 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"meridian/internal/identity/topology"
 	"meridian/internal/protocol/grid"
@@ -33,7 +37,9 @@ const (
 
 // tuneRuntime fits Go's defaults to a node, wherever the environment hasn't chosen.
 func tuneRuntime(ctx context.Context, config *topology.Config) {
-	shortenTimeSlices()
+	if os.Getenv("X") != "noslice" {
+		shortenTimeSlices()
+	}
 	slack := gatewayHeapSlack
 	if config.ID().Group != grid.Gateways {
 		slack = replicaHeapSlack
@@ -63,6 +69,9 @@ func (p *pacer) collected() {
 	}
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(heap)
+	if os.Getenv("X") == "huge" {
+		hugeHeap()
+	}
 	debug.SetGCPercent(p.percent(time.Now(), int(heap[0].Value.Uint64()), heap[1].Value.Uint64()))
 	runtime.AddCleanup(new(*byte), (*pacer).collected, p) // garbage already, so this runs after the next collection
 }
@@ -72,6 +81,33 @@ func (p *pacer) percent(now time.Time, live int, allocated uint64) int {
 		p.slack = min(int(float64(allocated-p.allocated)*float64(wantedCycle)/float64(window)), p.most)
 		p.since, p.allocated = now, allocated
 	}
+	if os.Getenv("X") == "slack" {
+		p.slack = max(p.slack, 128<<20)
+	}
 	live = max(live, smallestHeap)
 	return 100 * max(p.slack, min(live, largeHeap), live/2) / live
+}
+
+var inHeap *[64]byte
+var hugeAt time.Time
+
+func hugeHeap() {
+	if time.Since(hugeAt) < time.Second {
+		return
+	}
+	hugeAt, inHeap = time.Now(), new([64]byte)
+	at := uintptr(unsafe.Pointer(inHeap))
+	maps, _ := os.ReadFile("/proc/self/maps")
+	for line := range strings.Lines(string(maps)) {
+		var from, to uintptr
+		var mode string
+		fmt.Sscanf(line, "%x-%x %s", &from, &to, &mode)
+		if from > at+1<<32 {
+			return
+		}
+		if mode == "rw-p" && to+1<<32 > at {
+			syscall.Syscall(syscall.SYS_MADVISE, from, to-from, 14)
+			syscall.Syscall(syscall.SYS_MADVISE, from, to-from, 25)
+		}
+	}
 }

@@ -29,7 +29,7 @@ const (
 // theAlarm is nil if the kernel has none to give.
 var theAlarm = sync.OnceValue(func() *alarm {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err != nil {
+	if err != nil || os.Getenv("X") != "alarm" {
 		return nil
 	}
 	return &alarm{file: os.NewFile(uintptr(fd), "alarm"), fd: uintptr(fd)}
