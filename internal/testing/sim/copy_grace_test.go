@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,24 +11,28 @@ import (
 	"meridian/internal/testing/sim/testservice"
 )
 
-// Three replicas of seven can't reach the source. The others have their copies at once, but no leader lasts for 10 s.
+// Two or three replicas of seven can't reach the source. The others have their copies at once, but no leader lasts for 10 s.
 func TestAMoveGoesOnWithoutALateReplicaThoughLeadersKeepChanging(t *testing.T) {
-	scenario(t, calm(2, 7), func(s *simulation) {
-		mover, g := s.deployOn(0)[0], s.groups[1]
-		s.fill(mover, 100<<10)
-		s.awaitCalls()
-		mend := s.cutFromSource(except(g.members, g.leader())[:3]...)
-		id := s.startMove(mover, 1)
-		for range 6 {
-			s.pass(4 * time.Second)
-			leader := s.awaitLeader(g)
-			leader.kill()
-			s.pass(3 * time.Second)
-			leader.start()
-		}
-		s.expectDone(id)
-		mend()
-	})
+	for _, late := range []int{2, 3} {
+		t.Run(fmt.Sprint(late, " late"), func(t *testing.T) {
+			scenario(t, calm(2, 7), func(s *simulation) {
+				mover, g := s.deployOn(0)[0], s.groups[1]
+				s.fill(mover, 100<<10)
+				s.awaitCalls()
+				mend := s.cutFromSource(except(g.members, g.leader())[:late]...)
+				id := s.startMove(mover, 1)
+				for range 6 {
+					s.pass(4 * time.Second)
+					leader := s.awaitLeader(g)
+					leader.kill()
+					s.pass(3 * time.Second)
+					leader.start()
+				}
+				s.expectDone(id)
+				mend()
+			})
+		})
+	}
 }
 
 // S410: a copy by rounds has two steps, and a replica that can't reach the source was waited for at both. The group can't spare three.

@@ -104,12 +104,20 @@ func storingCopies(shape setup) setup {
 	return shape
 }
 
+func withEitherCopies(shape setup) map[string]setup {
+	return map[string]setup{"inline": shape, "stored": storingCopies(shape)}
+}
+
 // stripOn has a group hear of a delete while its disks are too full for the service's copies of outcomes.
 func (s *simulation) stripOn(g *group, hearOfDelete func()) {
 	free := s.leaveSpace(g.members, 0, 9)
 	s.pass(5 * time.Second)
 	hearOfDelete()
-	s.expectEvent("deleted service stripped")
+	if s.newLimits().Host.InlineOutcomesBytes.Get() == 1 {
+		s.expectEvent("deleted service stripped")
+	} else {
+		s.pass(5 * time.Second) // inline copies leave nothing to strip
+	}
 	free()
 	s.pass(5 * time.Second)
 }
@@ -117,30 +125,38 @@ func (s *simulation) stripOn(g *group, hearOfDelete func()) {
 // The dead group has never had a service or a message. The caller has moved, and the outcomes of its calls are safe in its
 // old owner, which has yet to forward them. The callee is deleted on full disks, and keeps its copies.
 func TestRetiringAnEmptyGroupLosesNoOutcomeThatIsBeingForwarded(t *testing.T) {
-	scenario(t, storingCopies(cramped(4, 3)), func(s *simulation) {
-		services := s.deployOn(0, 2)
-		caller, callee := services[0], services[1]
-		s.killGroup(s.groups[3])
-		calleeHears := s.cutLinks(grid.Registry, 2)
-		s.move(caller, 1)
-		forward := s.cutLinks(0, 1)
-		s.outcomeOf(s.ask(caller, relay(callee, 5)))
-		s.expectEvent("forwarded")
-		calleeHears()
-		s.stripOn(s.groups[2], func() { s.delete(callee) })
-		gone := s.retireDead()
-		s.pass(time.Second)
-		s.expect(s.reached["event: outcome sent again from its copy"] >= 5, "the callee has not sent its copies")
-		forward()
-		s.groups = s.groups[:gone.id]
-		s.readDiaries()
-		s.expect(s.heard(caller, grid.Lost, "retired") == 0, "%d of 5 outcomes were replaced by Lost", s.heard(caller, grid.Lost, "retired"))
-	})
+	for copies, shape := range withEitherCopies(cramped(4, 3)) {
+		t.Run(copies, func(t *testing.T) {
+			scenario(t, shape, func(s *simulation) {
+				services := s.deployOn(0, 2)
+				caller, callee := services[0], services[1]
+				s.killGroup(s.groups[3])
+				calleeHears := s.cutLinks(grid.Registry, 2)
+				s.move(caller, 1)
+				forward := s.cutLinks(0, 1)
+				s.outcomeOf(s.ask(caller, relay(callee, 5)))
+				s.expectEvent("forwarded")
+				calleeHears()
+				s.stripOn(s.groups[2], func() { s.delete(callee) })
+				gone := s.retireDead()
+				s.pass(time.Second)
+				s.expect(s.reached["event: outcome sent again from its copy"] >= 5, "the callee has not sent its copies")
+				forward()
+				s.groups = s.groups[:gone.id]
+				s.readDiaries()
+				s.expect(s.heard(caller, grid.Lost, "retired") == 0, "%d of 5 outcomes were replaced by Lost", s.heard(caller, grid.Lost, "retired"))
+			})
+		})
+	}
 }
 
 // As before, but the call is made after the retirement, so that no inquiry of that time names it.
 func TestALaterCallIsNotLeftWaitingByARetiredGroupThatComesBack(t *testing.T) {
-	swallowLaterOutcome(t, storingCopies(cramped(3, 3)), true, true)
+	for copies, shape := range withEitherCopies(cramped(3, 3)) {
+		t.Run(copies, func(t *testing.T) {
+			swallowLaterOutcome(t, shape, true, true)
+		})
+	}
 }
 
 func TestAnOutcomeThatARetiredGroupSwallowedIsSentAgain(t *testing.T) {
