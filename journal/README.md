@@ -357,6 +357,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P150](P150-safe-to-retire-and-refused.md): `drain` called a group safe to retire, and `retire` was refused.
 - [P160](P160-a-retired-replica-was-replaced.md): `replace` set a retired replica's disk aside, and then failed for ten minutes.
 - [a backup in a revival](a-backup-in-a-revival.md): a schedule pruned the backup from which services were being revived.
+- [reviving across a migration](reviving-across-a-migration.md): a revived service got its latest code with its old data.
 
 ### Work was not charged at its real cost
 

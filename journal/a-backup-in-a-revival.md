@@ -21,7 +21,8 @@ A revived service begins empty, and a backup took it as it was.
 
 Each group's snapshot lists its services that are not loaded. An heir may not have heard of its services yet, so each also counts the revivals in its table, and must have as many as the registry.
 
-One case is not seen: an unloaded service that is moved, if the cut comes after its source has heard of the commit and before its destination has, and no other service is unloaded.
+That first missed one case: an unloaded service that is moved, if the cut comes after its source has heard of the commit and before its destination has.
+Now a destination that awaits the commit for a revived service counts as one that has yet to hear, and the backup tries again.
 
 ## The test
 

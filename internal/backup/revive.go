@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -19,6 +21,7 @@ type Service struct {
 	epoch  uint32
 	chunks []chunk
 	reader *chunkReader
+	code   *codeReader
 }
 
 // A Catalog finds services in a backup, whichever group had them then.
@@ -33,6 +36,7 @@ type serviceName struct {
 // ReadCatalog reads a backup's indices.
 func ReadCatalog(ctx context.Context, p place.Place, m *Manifest) (Catalog, error) {
 	catalog, reader := Catalog{}, &chunkReader{place: p}
+	code := &codeReader{reader: reader, read: map[string][]byte{}}
 	arriving, left := map[uint64]serviceName{}, map[uint64]Service{} // by move
 	for _, g := range m.Groups {
 		x, err := readIndex(ctx, p, g)
@@ -45,8 +49,11 @@ func ReadCatalog(ctx context.Context, p place.Place, m *Manifest) (Catalog, erro
 				chunks[t.Space] = append(chunks[t.Space], c)
 			}
 		}
+		if g.Group != grid.Registry {
+			code.groups = append(code.groups, chunks[host.ModuleSpace])
+		}
 		for _, s := range x.Spaces {
-			switch name, found := (serviceName{s.Service, s.Address}), (Service{s.Space, s.Epoch, chunks[s.Space], reader}); {
+			switch name, found := (serviceName{s.Service, s.Address}), (Service{s.Space, s.Epoch, chunks[s.Space], reader, code}); {
 			case s.Service == 0:
 				left[s.Move] = found
 			case s.Move != 0:
@@ -80,9 +87,9 @@ func (c Catalog) Sort(services []*apiv1.Service) {
 // pageBytes is where a page is closed, so that it fits the call that carries it.
 const pageBytes = 512 << 10
 
-// Send reads a service, and has send make the calls that load it into its revived self: see host/revival.go. The loading of one that had
-// only part of its state never ends.
-func (s Service) Send(ctx context.Context, send func(method string, page []byte) error) (*host.Estate, error) {
+// Send reads a service, and has send make the calls that load it into its revived self: see host/revival.go. If that has another
+// module than the backup's, upgrade must give it the backup's. The loading of one that had only part of its state never ends.
+func (s Service) Send(ctx context.Context, module []byte, send func(method string, page []byte) error, upgrade func(*apiv1.Module) error) (*host.Estate, error) {
 	estate, pages := new(host.Estate), map[string][]byte{}
 	flush := func(method string) (err error) {
 		if len(pages[method]) > 0 {
@@ -91,28 +98,63 @@ func (s Service) Send(ctx context.Context, send func(method string, page []byte)
 		pages[method] = nil
 		return err
 	}
-	for _, c := range s.chunks {
-		pairs, err := s.reader.read(ctx, c.Object)
-		if err != nil {
-			return nil, err
+	if err := s.reader.eachPair(ctx, s.chunks, s.space, func(key, value []byte) (err error) {
+		method := estate.Sort(key, value)
+		if method == "" {
+			return nil
+		} else if len(pages[method])+len(key)+len(value) > pageBytes {
+			err = flush(method)
 		}
-		if err := store.EachOfSpace(pairs, s.space, func(key, value []byte) (err error) {
-			method := estate.Sort(key, value)
-			if method == "" {
-				return nil
-			} else if len(pages[method])+len(key)+len(value) > pageBytes {
-				err = flush(method)
-			}
-			pages[method] = store.AppendPair(pages[method], key, value)
-			return err
-		}); err != nil {
-			return nil, err
-		}
+		pages[method] = store.AppendPair(pages[method], key, value)
+		return err
+	}); err != nil {
+		return nil, err
 	}
 	if err := cmp.Or(flush(grid.MethodImport), flush(grid.MethodRevive)); err != nil || estate.Partial() {
 		return estate, err
 	}
+	if old := estate.Module(); old != nil && !bytes.Equal(old, module) {
+		code, err := s.code.find(ctx, old)
+		if err == nil {
+			err = upgrade(&apiv1.Module{Hash: old, Code: code})
+		}
+		if err != nil {
+			return nil, fmt.Errorf("giving it the code that it had in the backup: %w", err)
+		}
+	}
 	return estate, send(grid.MethodRevive, estate.LastPage())
+}
+
+// A codeReader finds modules in a backup. The registry of the running grid may have forgotten them.
+type codeReader struct {
+	reader *chunkReader
+	groups [][]chunk // those with each group's modules
+	mu     sync.Mutex
+	read   map[string][]byte // by hash
+}
+
+func (r *codeReader) find(ctx context.Context, hash []byte) ([]byte, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if code, ok := r.read[string(hash)]; ok {
+		return code, nil
+	}
+	for _, chunks := range r.groups {
+		var code []byte
+		if err := r.reader.eachPair(ctx, chunks, host.ModuleSpace, func(key, part []byte) error {
+			if host.IsPartOfModule(key, hash) {
+				code = append(code, part...)
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+		if code != nil {
+			r.read[string(hash)] = code
+			return code, nil
+		}
+	}
+	return nil, fmt.Errorf("the backup has no module %x", hash)
 }
 
 // A chunkReader keeps the last few chunks, since hundreds of small services may share one.
@@ -120,6 +162,19 @@ type chunkReader struct {
 	place  place.Place
 	mu     sync.Mutex
 	recent map[object]func() ([]byte, error)
+}
+
+func (r *chunkReader) eachPair(ctx context.Context, chunks []chunk, space store.SpaceID, visit func(key, value []byte) error) error {
+	for _, c := range chunks {
+		pairs, err := r.read(ctx, c.Object)
+		if err == nil {
+			err = store.EachOfSpace(pairs, space, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *chunkReader) read(ctx context.Context, o object) ([]byte, error) {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -38,8 +37,8 @@ func reviveCommand() *cobra.Command {
 		Use:   "revive GROUP PLACE",
 		Short: "Bring a lost group's services back from a backup, at their own addresses",
 		Long: `Revive retires a group that is down for good, and gives its services to the other groups,
-with the state that they had in a backup. All that they have done since is lost, while the
-rest of the grid keeps what it has done. Without --yes, it only says what would be lost.
+with the state and code that they had in a backup. All that they have done since is lost, while
+the rest of the grid keeps what it has done. Without --yes, it only says what would be lost.
 
 Each call in doubt, to or from them, ends as "lost". Their timers may repeat what they did
 after the backup, so the services reject calls and run nothing until you give --resume.
@@ -161,7 +160,11 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 	var absent, partial, upgraded []string
 	if err := eachService(services, func(s *apiv1.Service) error {
 		saved, found := catalog.Find(s)
-		estate, err := saved.Send(ctx, func(string, []byte) error { return nil })
+		var old []byte
+		estate, err := saved.Send(ctx, s.Module, func(string, []byte) error { return nil }, func(m *apiv1.Module) error {
+			old = m.Hash
+			return nil
+		})
 		if err != nil {
 			return err
 		}
@@ -171,8 +174,8 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 			absent = append(absent, s.Address)
 		} else if estate.Partial() {
 			partial = append(partial, s.Address)
-		} else if old := estate.Module(); !bytes.Equal(old, s.Module) {
-			upgraded = append(upgraded, fmt.Sprintf("%s had module %x", s.Address, old))
+		} else if old != nil {
+			upgraded = append(upgraded, fmt.Sprintf("%s, from module %x to %x", s.Address, s.Module, old))
 		}
 		return nil
 	}); err != nil {
@@ -190,7 +193,7 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 		v.note("  These were still being imported, and can't be resumed: %s.", strings.Join(partial, ", "))
 	}
 	if slices.Sort(upgraded); len(upgraded) > 0 {
-		v.note("  These have been upgraded since, and get their latest code. If that needed a migration, upgrade them to their old modules before --resume:")
+		v.note("  These have been upgraded since, and go back to the code that fits their data. Repeat those upgrades, with their migrations:")
 		for _, line := range upgraded {
 			v.note("    %s", line)
 		}
@@ -243,8 +246,11 @@ func (v *revival) load(ctx context.Context, s *apiv1.Service, catalog backup.Cat
 		return err
 	}
 	saved, _ := catalog.Find(s)
-	_, err := saved.Send(ctx, func(method string, page []byte) error {
+	_, err := saved.Send(ctx, s.Module, func(method string, page []byte) error {
 		_, err := ask(ctx, v.remote, v.api.Import, &apiv1.ImportRequest{Address: s.Address, Page: page, Revival: method == grid.MethodRevive})
+		return err
+	}, func(old *apiv1.Module) error {
+		_, err := ask(ctx, v.remote, v.api.Upgrade, &apiv1.UpgradeRequest{Address: s.Address, Module: old})
 		return err
 	})
 	return err

@@ -20,6 +20,14 @@ func readModuleHash(r *wire.Reader) (hash moduleHash) {
 	return hash
 }
 
+// ModuleSpace is where a group's store has its modules. Their parts sort in order.
+const ModuleSpace = moduleSpace
+
+// IsPartOfModule reports whether a key of ModuleSpace holds part of a module's code.
+func IsPartOfModule(key, hash []byte) bool {
+	return len(key) == len(hash)+1 && bytes.HasPrefix(key, hash)
+}
+
 func (h *Host) onModule(m *control.Module) {
 	if len(m.Hash) != sha256.Size {
 		return

@@ -20,6 +20,7 @@ import (
 	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/host/timers"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
 )
 
@@ -32,10 +33,12 @@ import (
 //   - Its callees drop the lost one's calls that come late, or wait for one that never will (doubts.go).
 //
 // It begins empty, like a service that is being imported. The operator sends its data as for an import, and its unfinished work
-// with grid.MethodRevive. That work may repeat effects, so nothing runs until grid.MethodResume.
+// with grid.MethodRevive. The loading ends only once it has the backup's code too, since a later migration may have changed
+// what the data means. The unfinished work may repeat effects, so nothing runs until grid.MethodResume.
 
 const (
 	errWaiting   sandbox.Reject = "the service is being revived from a backup, and has not been resumed"
+	errOtherCode sandbox.Reject = "the service doesn't have the code that it had in the backup"
 	errNotLoaded sandbox.Reject = "the service's state has not been loaded from the backup yet"
 )
 
@@ -131,9 +134,13 @@ func (s *service) inherit(key, value []byte, _ bool) error {
 	case record.TagUsage:
 		s.usage.calls, s.usage.fuel = v.Uint(), int64(v.Uint())
 	case record.TagHead:
-		if s.loaded = readHead(&v).data.Digest == s.data.Digest; !s.loaded {
+		switch lost := readHead(&v); {
+		case lost.data.Digest != s.data.Digest:
 			return errImportHash
+		case len(value) > 0 && lost.module != s.module:
+			return errOtherCode
 		}
+		s.loaded = true
 	default:
 		return errBadImport
 	}
@@ -155,10 +162,16 @@ func (s *service) inheritOutcome(id timers.RetryID, r timers.Retry) error {
 	return nil
 }
 
-// Revivals returns how many the group has heard of, and which of its services have yet to be loaded.
+// Revivals returns how many the group has heard of, and which of its services have yet to be loaded. It leaves out those of a service
+// that it may be about to take over: no group would say whether that one is loaded.
 func (h *Host) Revivals() (known uint64, unloaded []string) {
 	for i := range h.rows {
 		known += uint64(h.rows[i].Revivals)
+	}
+	for _, a := range h.arrivals {
+		if a.state == movestate.Prepared && h.knows(a.service.id) {
+			known -= uint64(h.rows[a.service.id].Revivals)
+		}
 	}
 	for s := range h.services {
 		if s.importing && s.revived() && !s.loaded && !s.deleted {
@@ -212,8 +225,11 @@ func (e *Estate) Sort(key, value []byte) (method string) {
 // LastPage returns the one for grid.MethodRevive that ends the loading, if the data matches. It does for a service with no pairs too.
 func (e *Estate) LastPage() []byte { return store.AppendPair(nil, headKey, e.head) }
 
-// Module returns the hash of the code that the service had.
+// Module returns the hash of the code that the service had, or nil if it is newer than the backup.
 func (e *Estate) Module() []byte {
+	if e.head == nil {
+		return nil
+	}
 	r := wire.Read(e.head)
 	module := readHead(&r).module
 	return module[:]

@@ -24,7 +24,7 @@ func newTallyUser(t *testing.T) user {
 	return u
 }
 
-func TestARevivalNamesTheCodeThatItsDataNeeds(t *testing.T) {
+func TestARevivalBringsBackTheCodeThatItsDataNeeds(t *testing.T) {
 	t.Parallel()
 	u := newTallyUser(t)
 	u.run("deploy ./v1 --address tally --group 1")
@@ -33,10 +33,8 @@ func TestARevivalNamesTheCodeThatItsDataNeeds(t *testing.T) {
 	u.run("backup backups")
 	u.run("upgrade ./v2 --address tally --migrate rename")
 	u.fault("kill", "1")
-	u.fails("revive 1 backups", "tally had module "+old)
-	u.run("revive 1 backups --yes")
-	u.run("upgrade %s --address tally", old)
-	u.run("revive 1 --resume")
+	u.fails("revive 1 backups", "tally, from module ", " to "+old)
+	u.run("revive 1 backups --yes --resume")
 	u.prints("call tally count", "v1 2")
 	u.run("upgrade ./v2 --address tally --migrate rename")
 	u.prints("call tally count", "v2 3")

@@ -66,13 +66,17 @@ func (b *backups) loadServicesOf(g *group) []*apiv1.Service {
 	s.expect(err == nil, "%v", err)
 	for _, c := range list.Services {
 		saved, found := catalog.Find(c)
-		_, err := saved.Send(ctx, func(method string, page []byte) error {
+		_, err := saved.Send(ctx, c.Module, func(method string, page []byte) error {
 			for range 2 { // as when an answer is lost
 				if o := s.asOperator(c.Address, method, page); o.Code != code.Replied {
 					return fmt.Errorf("%v: %s", o.Code, o.Body)
 				}
 			}
 			return nil
+		}, func(old *apiv1.Module) (err error) {
+			s.command(&request.Command{Kind: &request.Command_Upgrade{Upgrade: &apiv1.UpgradeRequest{Address: c.Address, Module: old}}}, nil, func(e error) { err = e })
+			s.await(waitLimit, s.operator.pending)
+			return err
 		})
 		s.expect(found && err == nil, "%s was not loaded: %v", c.Address, err)
 	}
@@ -235,9 +239,46 @@ func TestNoBackupIsTakenUntilARevivedServiceIsLoaded(t *testing.T) {
 		mend()
 		s.pass(5 * time.Second)
 		refused(lost.address)
+		lost.doomed = true // so that its moves may begin at its heir
+		s.when(phasePrepared, func(*sighting) { mend = s.cutLinks(grid.Registry, 1) })
+		move := s.startMove(lost, 1)
+		s.awaitPhase(move, phaseCommitted)
+		s.pass(time.Second)
+		refused("has yet to hear") // neither end has it
+		mend()
+		s.expectDone(move)
+		refused(lost.address)
 		b.loadServicesOf(dead)
 		b.mustTake()
-		lost.doomed = true // so that its moves may begin at its heir
+		s.expectReply(lost, grid.MethodResume, "", grid.RevivalOver)
+	})
+}
+
+func TestARevivedServiceIsLoadedOnlyWithItsBackupsCode(t *testing.T) {
+	scenario(t, calm(3, 3), func(s *simulation) {
+		lost, b := s.deployOn(0, 1, 2)[2], s.newBackups()
+		b.mustTake()
+		edition := lost.edition
+		s.upgrade(lost)
+		s.await(waitLimit, s.operator.pending)
+		s.killGroup(s.groups[2])
+		dead, ctx := b.retireLast(), context.Background()
+
+		list := new(apiv1.ListServicesResponse)
+		s.query(&request.Query{Kind: &request.Query_Services{Services: &apiv1.ListServicesRequest{RevivedFrom: new(uint32(dead.id))}}}, list)
+		catalog, err := backup.ReadCatalog(ctx, b.place, b.last.Manifest)
+		s.expect(err == nil, "%v", err)
+		saved, _ := catalog.Find(list.Services[0])
+		var last *router.Outcome
+		_, err = saved.Send(ctx, list.Services[0].Module, func(method string, page []byte) error {
+			last = s.asOperator(lost.address, method, page)
+			return nil
+		}, func(*apiv1.Module) error { return nil }) // as if another upgrade had followed it
+		s.expect(err == nil && last.Code == code.Rejected, "with other code, the last page got %v %q (%v)", last.Code, last.Body, err)
+		s.expect(s.asOperator(lost.address, grid.MethodResume, nil).Code == code.Rejected, "it was resumed with other code")
+
+		b.loadServicesOf(dead)
+		lost.doomed, lost.edition = true, edition
 		s.expectReply(lost, grid.MethodResume, "", grid.RevivalOver)
 	})
 }
