@@ -149,6 +149,9 @@ func (f *observations) keepsUp(s *control.ReplicaStatus) bool {
 			return false
 		}
 	}
+	if slices.ContainsFunc(s.GetLacking(), f.binds) { // it stops at that takeover, or has stopped there
+		return false
+	}
 	return s.GetSound() && !f.r.limits.MaxSuccessorLag.Exceeded(f.r.state.applied-min(f.r.state.applied, s.Applied))
 }
 

@@ -129,3 +129,25 @@ func TestALeaderThatIsDeniedCPUTimeDoesNotHandOverToOneThatLacksACopy(t *testing
 		mend()
 	})
 }
+
+// S530. A move leaves a replica behind. That one has stopped at the takeover, and is the only one with a whole machine.
+func TestALeaderThatIsDeniedCPUTimeHandsOverToOneThatWasLeftBehindOnlyOnceItHasCaughtUp(t *testing.T) {
+	scenario(t, calm(2, 5), func(s *simulation) {
+		services, g := s.deployOn(0, 1), s.groups[1]
+		mover, resident := services[0], services[1]
+		s.fill(mover, 200<<10)
+		s.awaitCalls()
+		spared := except(g.members, g.leader())[0]
+		defer s.sever(func(from, to grid.NodeID) bool { return from.Group == 0 && to == spared.id })()
+		s.startMove(mover, 1)
+		s.expectEvent("waited for a copy")
+		calls := len(s.clients.outcomes)
+		defer s.keepCalling(resident, 200*time.Millisecond, testservice.Task{})()
+		for _, m := range except(g.members, spared) {
+			m.hardware = throttled
+		}
+		s.expectEvent("catch-up done")
+		s.expect(s.handOvers() == 0, "the lead was handed over %d times, and a call waited %v", s.handOvers(), s.longestWait(resident, calls))
+		s.await(waitLimit, func() string { return unless(g.leader() == spared, "the replica with a whole machine doesn't lead") })
+	})
+}
