@@ -23,3 +23,11 @@ its caller waits, and its ticket counts against the share of the service that fo
 
 A line that is always refilled looks the same as one chain of calls that passes it again and again. So a fix needs calls to carry the tickets that they serve, also
 through clients, or a weaker promise. A service that needs its reply to end on time has `DeferUntil`.
+
+**No rule of the group can end it while D20 stands.** `TestADeferredReplyWaitsForAChainThatPassesALineAgainAndAgain` gives a group the same log as this bug's test, for all of that test's six minutes. Then the line's last call makes the call back.
+D20 demands that this client has been told nothing by then, and the bug's test that it has been told `no_reply`. A group is a function of its log, so at most one of the two can pass.
+
+**Carrying tickets in calls would not help,** though the paragraph above guessed so. A call back need not descend from the handler that deferred: a service may defer until some event, which any later call can bring.
+Calls that carry tickets could only prove that a call does serve one, and never that it doesn't.
+
+So the choice is between two promises. The third row is the smallest loss, and would keep one tenant from delaying another's `no_reply`. It would add a tenant to each answer to the roll, and lose the call back that comes through a client of two tenants.

@@ -347,6 +347,18 @@ func TestAForgottenReplyEndsBesideALongLineThatIsAlwaysRefilled(t *testing.T) {
 	g.expect(g.told(), "1 no reply")
 }
 
+// This has the same log as the test above, until that one's end. The line may be one chain of calls, whose last makes the call back.
+func TestADeferredReplyWaitsForAChainThatPassesALineAgainAndAgain(t *testing.T) {
+	g, pass := withSlowCaller(t)
+	pass(3*grid.MaxReplyWait, 20)
+	g.expect(g.told(), "")
+	pass(10*time.Second, 0)
+	last := g.host.rows[b].service.incoming.LastRun(far)
+	g.stream(1, call(b, last+1, last, "back"))
+	pass(time.Second, 0)
+	g.expect(g.told(), "1 replied")
+}
+
 // Here it is a timer or an outcome of b's that makes the call back, and is stopped because its own large reply has no room.
 func TestADeferredReplyWaitsForAHandlerThatLacksRoomElsewhere(t *testing.T) {
 	for _, by := range []string{"timer", "outcome"} {
