@@ -176,6 +176,9 @@ func (t *handler) roomToSave(to *tickets.Asker, body []byte) bool {
 	return !l.SmallReplyBytes.Exceeded(len(body)) || !l.MaxSavedBytes.Reached((s.SavedBytes+promised)/2) || s.sessions.SavesLittle(to.Session)
 }
 
+// DeferredReplies implements sessions.Service.
+func (s *service) DeferredReplies() int { return s.tickets.ForClients() }
+
 // promisedBytes is what the replies that have been put off may add to the saved outcomes. A small reply is never refused,
 // so each of those to a client counts as one.
 func (s *service) promisedBytes() int64 {

@@ -3,15 +3,11 @@ package sim
 import (
 	"testing"
 
-	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/testservice"
 )
 
-// S460. Full disks hold up the work that a deferred reply waits for, and its record fills the service meanwhile.
+// S460. Full disks hold up the work that a deferred reply waits for, and its record used to fill the service meanwhile.
 func TestAServiceThatIsFullOfOutcomesAnswersAReadOnFullDisks(t *testing.T) {
-	if knownbug.Open(t, "S460", `answers no read`) {
-		return
-	}
 	shape := calm(1, 3)
 	shape.drawn.values = map[string]int64{"Host.MaxSavedBytes": 1, "Replica.ReserveBytes": 32 << 20}
 	scenario(t, shape, func(s *simulation) {

@@ -66,7 +66,7 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 		t.acknowledge(c)
 	}
 	switch {
-	case t.account.Limits.MaxSavedBytes.Reached(t.head.SavedBytes) && !t.SavesLittle(id.Session) || !exists && !t.mayAddSession(id.Session):
+	case t.full() && !t.SavesLittle(id.Session) || !exists && !t.mayAddSession(id.Session):
 		return refuse(grid.OverShare)
 	case !t.account.DiskAllows(diskspace.ClientCall):
 		return refuse(grid.Busy)

@@ -136,10 +136,20 @@ func (t *Table) dropOutcomes(id ID, s *Session, upTo uint64, expiredBy grid.Time
 	}
 }
 
+// deferredRecordBytes is the most that the record of a deferred reply adds to Head.SavedBytes: a key, a status, a group and four numbers.
+const deferredRecordBytes = outcomeKeyBytes + 1 + binary.MaxVarintLen16 + 4*binary.MaxVarintLen64
+
+// full reports whether the service keeps all the outcomes that it may. Deferred replies alone never fill it. They have a limit of their
+// own, and their records last for as long as a fault holds up their work, so they would keep every other call out until that has ended.
+func (t *Table) full() bool {
+	saved := t.head.SavedBytes
+	return t.account.Limits.MaxSavedBytes.Reached(saved) && saved > int64(t.service.DeferredReplies())*deferredRecordBytes
+}
+
 // keptFullBy reports whether the service is full, and a session has later outcomes, which can't go before its first. Those
 // sessions that have far less than the average don't count: all of them together can't keep it full.
 func (t *Table) keptFullBy(s *Session) bool {
-	return t.account.Limits.MaxSavedBytes.Reached(t.head.SavedBytes) && s.Ran > s.Dropped+1 && 4*s.saved >= t.head.SavedBytes/int64(t.Len())
+	return t.full() && s.Ran > s.Dropped+1 && 4*s.saved >= t.head.SavedBytes/int64(t.Len())
 }
 
 func (t *Table) dropOutcome(id CallID, s *Session) {

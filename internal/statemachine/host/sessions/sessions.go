@@ -97,6 +97,8 @@ type Service interface {
 	SweepBy(at grid.Time)
 	// ChargeWrite accounts for the time that the disk takes for so many bytes.
 	ChargeWrite(bytes int)
+	// DeferredReplies counts those that clients wait for.
+	DeferredReplies() int
 	Deleted() bool
 	// StandIn reports whether it was deleted, and its records were lost with a dead group.
 	StandIn() bool
