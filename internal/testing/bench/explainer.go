@@ -64,7 +64,7 @@ func (x *explainer) finish(ctx context.Context, p *Part) {
 }
 
 func (p *Part) slowCalls() []*SlowCall {
-	return slices.AppendSeq(slices.Clone(p.Worst), maps.Values(p.StallCalls))
+	return slices.AppendSeq(slices.Concat(p.Worst, p.Usual), maps.Values(p.StallCalls))
 }
 
 // unknown returns a part's slow calls that have no explanation yet, the longest first. One burst may set many moves' stalls.

@@ -126,6 +126,7 @@ func (p *Part) add(other *Part) {
 		}
 	}
 	p.Worst = worstApart(slices.DeleteFunc(slices.Concat(p.Worst, other.Worst), func(c *SlowCall) bool { return c == nil }))
+	p.Usual = slices.DeleteFunc(slices.Concat(p.Usual, other.Usual), func(c *SlowCall) bool { return c == nil })
 	for id, b := range other.Bystanders {
 		sum := p.Bystanders[id]
 		sum.Before.merge(b.Before)
@@ -147,6 +148,7 @@ func mergeEach[T any](sums, others []T, merge func(*T, T)) []T {
 // report works out the figures of a whole run.
 func report(plan *workload.Plan, total *Part) *Report {
 	r := &Report{Violations: []string{}, Notes: []string{}, Workload: plan.Fingerprint(), Seed: plan.Seed, Probes: total.Probes, Worst: total.Worst}
+	r.Usual = usualWaits(total.Usual)
 	r.addCalls(plan, total)
 	r.addTraffic(total.Blocks)
 	r.addMoves(plan, total)

@@ -41,6 +41,7 @@ type Part struct {
 	Stalls     map[uint64]time.Duration `json:"stalls"`      // by move
 	StallCalls map[uint64]*SlowCall     `json:"stall_calls"` // the calls that had those waits
 	Worst      []*SlowCall              `json:"worst"`
+	Usual      []*SlowCall              `json:"usual"`
 	Bystanders map[uint64]Bystanders    `json:"bystanders"` // by order
 	Stayers    Stayers                  `json:"stayers"`
 	Probes     []Probe                  `json:"probes"`
@@ -76,6 +77,7 @@ func (g *Generator) part(o *orderer, used GeneratorUsage) *Part {
 		Moves: g.reportedMoves(o.due), Refused: o.refused, NotOrdered: o.notOrdered,
 	}
 	p.findSlowCalls(g.Plan, t.recorder)
+	p.Usual = t.recorder.usualCalls(g.Plan)
 	orders := ordersOf(p.Moves)
 	p.Bystanders = t.recorder.bystanders(g.Plan, orders)
 	if len(orders) > 0 {

@@ -30,10 +30,11 @@ const (
 // exact, and a trace of who took part in each burst, which in a very large run is a random sample.
 // Beside the sample it traces each burst that is the slowest of its second so far, or a movable service's.
 type recorder struct {
-	slot    time.Duration
-	column  []int32 // of each service in peaks, or -1
-	columns int
-	sample  float64 // the share of bursts that are traced
+	duration time.Duration // of the traffic
+	slot     time.Duration
+	column   []int32 // of each service in peaks, or -1
+	columns  int
+	sample   float64 // the share of bursts that are traced
 
 	mu     sync.Mutex
 	blocks []BlockSeconds
@@ -43,6 +44,7 @@ type recorder struct {
 	lately Second       // by when the outcome came, for the live view
 	last   time.Duration
 	ends   outcomeTimes
+	usual  usualBursts
 }
 
 // BlockSeconds is what became of the calls of one block of traffic, second by second.
@@ -102,7 +104,7 @@ func (s *Second) merge(other Second) {
 
 func newRecorder(plan *workload.Plan, share workload.Share, anyMayMove bool) *recorder {
 	seconds := int(plan.Duration.D()/time.Second) + 1
-	r := &recorder{blocks: make([]BlockSeconds, len(plan.Traffic)), trace: make([][][]uint32, seconds)}
+	r := &recorder{duration: plan.Duration.D(), blocks: make([]BlockSeconds, len(plan.Traffic)), trace: make([][][]uint32, seconds)}
 	for i := range r.blocks {
 		r.blocks[i].Due = make([]Second, seconds)
 	}
@@ -159,6 +161,9 @@ func (r *recorder) record(f *history.Flight, now, late time.Duration, t history.
 	}
 	r.blocks[f.Block].add(f.Due, now, t)
 	r.lately.add(wait, t)
+	if t.Answered == len(f.Calls) {
+		r.usual.offer(f, wait, late, r.duration)
+	}
 	r.last = max(r.last, now)
 	if raiseTop(r.columns); float64(f.ID>>11)/(1<<53) < r.sample {
 		r.addTrace(f, micros, late, 0)

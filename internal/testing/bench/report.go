@@ -35,6 +35,7 @@ type Report struct {
 	Generator GeneratorReport    `json:"generator"`
 	Series    Series             `json:"series"`
 	Worst     []*SlowCall        `json:"worst_waits"` // no two overlap in time
+	Usual     []UsualWait        `json:"usual_waits"`
 	Orders    []OrderReport      `json:"orders"`
 	Probes    []Probe            `json:"probes"`
 	FaultLog  []FaultReport      `json:"fault_log"`

@@ -89,6 +89,7 @@ func (r *Report) summariseDetails(line func(label, format string, args ...any)) 
 	if r.Control != nil {
 		summariseWorst(line, "in control", r.Control.Worst)
 	}
+	summariseUsual(line, r.Usual)
 	aborts := map[string]int64{}
 	for _, m := range r.Moves.Each {
 		if m.Phase == "aborted" {
