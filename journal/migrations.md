@@ -18,3 +18,12 @@ So a row names no module during a migration. The mutant `rows-undo-a-migration` 
 
 **Left as it is.** A migration doesn't wait for its module to be loaded again, if the group's budget has just unloaded that. The entry then opens it from the machine's cache.
 To wait for both modules at once could last for ever in a group with room for one.
+
+## The model
+
+[`model/migrations_test.go`](../internal/testing/model/migrations_test.go) was written after the code, and found no fault in it: 163,381 states for any four commands, and 1,071,593 for five.
+It checks that no handler could meet data of another form, that the operator is told what the migration did, and that at rest the table names the code that runs. It fails without any one of ten rules.
+
+One of those was in the code for another reason. Rows go out before a move begins, so that no group hears of an unknown service. That also keeps an upgrade's row from reaching a frozen service, which would ignore it.
+
+A wrong first version had the source tell the registry that a move was prepared. A move and a migration then seemed safe together, since the migration's answer could not be overtaken. It is the destination that says so, on another stream.

@@ -1,6 +1,6 @@
 // Package model explores every state of a small model of a protocol, breadth first.
 //
-// The models are tests. Those of moves, of who holds a copy, and of inquiries are in this package. The one of
+// The models are tests. Those of moves, of who holds a copy, of inquiries and of migrations are in this package. The one of
 // elections and recovery is in package consensus, because it calls that package's own rules.
 package model
 
