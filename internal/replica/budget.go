@@ -4,34 +4,62 @@ import (
 	"time"
 
 	"meridian/internal/platform/limits"
+	"meridian/internal/statemachine/host"
 )
 
-// A budget is how much work, in fuel's worth, each entry may do. Too little leaves the machine lane idle
-// between entries while calls wait; too much makes control messages wait behind them. Fuel is only a
-// rough measure of time, and commits may be slow, so the right amount is found by watching that lane.
+// A budget is how much work, in fuel's worth, the handlers of one entry may do. Too little keeps calls in their mailboxes
+// while cores are free. Too much makes new calls and a move's messages wait behind a backlog.
+//
+// So handlers get a span of the machine lane's time, and the budget is what they have lately done in so long, on all the
+// cores that they could use. The span grows with whatever else an entry costs, and never with its own effect: an earlier rule
+// watched how busy the lane was, and so starved the handlers just when moves kept it busy. See journal/entry-budget.md.
 type budget struct {
-	work       time.Duration
-	spent      bool // by some entry, with calls left waiting
-	entries    int
-	busy       time.Duration
+	last    laneTimes
+	recent  laneTimes // sums that fade with each entry
+	entries float64   // in those
+
 	lookedAt   time.Duration
 	lookedBusy time.Duration
 }
 
-// busyShare returns for what share of the time since the last adjustment the machine lane has worked.
-func (b *budget) busyShare(now time.Duration) float64 {
-	return float64(b.busy-b.lookedBusy) / float64(now-b.lookedAt+1)
+// laneTimes is what the machine lane has spent on entries so far.
+type laneTimes struct {
+	busy  time.Duration
+	turns host.Turns // a part of that
 }
 
-func (b *budget) adjust(now, commitTime time.Duration, l *limits.Set) {
-	busy, usual := b.busy-b.lookedBusy, l.Host.DefaultWork.Get()
-	// An entry that outlasts a commit leaves the lane no need to wait: if it is idle, the core is.
-	long := busy/time.Duration(max(1, b.entries)) > 2*max(commitTime, usual)
-	switch share := b.busyShare(now); {
-	case !b.spent || long || share > 0.9:
-		b.work = b.work * 7 / 8
-	case share < 0.8:
-		b.work = l.Replica.MaxWork.Clamp(max(b.work, usual) * 5 / 4)
+const (
+	// budgetMemory is over about how many entries the times are averaged.
+	budgetMemory = 8
+	// turnsPerRest is how many times as long as the rest of an entry its handlers may always take.
+	turnsPerRest = 2
+)
+
+// observe takes the times after an entry.
+func (b *budget) observe(now laneTimes) {
+	add := func(sum *time.Duration, now, before time.Duration) { *sum += max(now-before, 0) - *sum/budgetMemory }
+	if b.last.busy > 0 {
+		add(&b.recent.busy, now.busy, b.last.busy)
+		add(&b.recent.turns.Took, now.turns.Took, b.last.turns.Took)
+		add(&b.recent.turns.Work, now.turns.Work, b.last.turns.Work)
+		b.entries += 1 - b.entries/budgetMemory
 	}
-	b.spent, b.entries, b.lookedAt, b.lookedBusy = false, 0, now, b.busy
+	b.last = now
+}
+
+// work returns the budget of an entry, if entries can't follow each other sooner than this.
+func (b *budget) work(interval time.Duration, l *limits.Set) time.Duration {
+	rest := float64(b.recent.busy-b.recent.turns.Took) / max(b.entries, 1)
+	span := max(float64(l.Host.DefaultWork.Get()), float64(interval), turnsPerRest*rest)
+	// A few short turns say little of the speed, so they are joined by one at which fuel and time agree.
+	prior := max(l.Host.DefaultWork.Get(), 1)
+	speed := float64(b.recent.turns.Work+prior) / float64(b.recent.turns.Took+prior)
+	return l.Replica.MaxWork.Clamp(time.Duration(span * speed))
+}
+
+// busyShare returns for what share of the time since it was last called the machine lane has worked.
+func (b *budget) busyShare(now time.Duration) float64 {
+	share := float64(b.last.busy-b.lookedBusy) / float64(now-b.lookedAt+1)
+	b.lookedAt, b.lookedBusy = now, b.last.busy
+	return share
 }

@@ -50,7 +50,8 @@ func (p *proposer) propose() bool {
 		return false
 	}
 	hurried := p.urgent || p.l.observations.news != nil || len(p.l.queue.batches) > 1 || p.backlogged
-	at = max(at, p.pacer.ProposedAt()+p.pacer.Gap(now, hurried, last > commit))
+	gap := p.pacer.Gap(now, hurried, last > commit)
+	at = max(at, p.pacer.ProposedAt()+gap)
 	if rate := p.l.observations.logRate(); rate > 0 {
 		at = max(at, p.pacer.ProposedAt()+time.Duration(float64(p.proposedBytes)/rate*float64(time.Second)))
 	}
@@ -58,7 +59,7 @@ func (p *proposer) propose() bool {
 		p.wakeAt(at)
 		return false
 	}
-	stamp, observations := p.l.stamp(p.gatherObservations())
+	stamp, observations := p.l.stamp(p.gatherObservations(gap))
 	if !r.node.Propose(r.build.Entry(stamp, observations, p.l.streamSender.acks(), batch)) {
 		return false // leadership is being handed over
 	}
@@ -137,7 +138,7 @@ func (p *proposer) wakeAt(at time.Duration) {
 // replaySteps is in about how many steps the log counts up to ReplayTime. Most entries then need no figure.
 const replaySteps = 64
 
-func (p *proposer) gatherObservations() *control.Observations {
+func (p *proposer) gatherObservations(gap time.Duration) *control.Observations {
 	f := p.l.observations.news
 	if f == nil {
 		f = new(control.Observations)
@@ -147,8 +148,8 @@ func (p *proposer) gatherObservations() *control.Observations {
 	if reach := p.r.state.tasks.Reach; len(reach) > 0 {
 		f.Reachable, f.RoundTripMicros = p.l.streamSender.reachable(reach), uint32(p.r.longestRoundTrip(reach).Microseconds())
 	}
-	if p.budget.work > p.r.cfg.Limits.Host.DefaultWork.Get() {
-		f.WorkMicros = uint32(p.budget.work.Microseconds())
+	if work := p.budget.work(max(gap, p.pacer.CommitTime()-p.r.node.MajorityRoundTrip()), p.r.cfg.Limits); work > p.r.cfg.Limits.Host.DefaultWork.Get() {
+		f.WorkMicros = uint32(work.Microseconds())
 	}
 	if tasks := &p.r.state.tasks; len(tasks.Offers)+len(tasks.Copies) > 0 || tasks.Moving {
 		f.Strain = p.l.waits.Strain()
@@ -169,17 +170,15 @@ func (p *proposer) gatherObservations() *control.Observations {
 
 // onProgress takes the machine lane's report.
 func (p *proposer) onProgress(report *progress) {
-	p.budget.busy, p.storeBehind = report.busy, report.storeBehind
+	p.storeBehind = report.storeBehind
 	p.replayCost, p.overtime = p.replayCost+report.replay, append(p.overtime, report.overtime...)
 	if out := report.output; out != nil {
 		p.wake, p.backlogged = out.Wake, out.Wake <= out.Now
-		p.budget.entries++
-		p.budget.spent = p.budget.spent || p.backlogged
+		p.budget.observe(laneTimes{report.busy, report.turns})
 	}
 }
 
 func (p *proposer) tick() {
 	now := p.r.world.Elapsed()
 	p.pacer.Observe(p.r.node.MajorityRoundTrip(), p.budget.busyShare(now))
-	p.budget.adjust(now, p.pacer.CommitTime(), p.r.cfg.Limits)
 }

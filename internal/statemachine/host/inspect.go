@@ -32,6 +32,7 @@ type meters struct {
 
 	calls, forwarded uint64
 	fuel             int64
+	took             time.Duration // by the rounds
 	busy             float64
 	refusals         uint64
 	refused          []*control.Refused // in the last period

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
@@ -25,17 +26,39 @@ var Formats = []int{savedFormat}
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
 func (h *Host) Tidy() (done bool) {
-	for records := 0; !h.limits.TidyRecords.Reached(records); h.tidied++ {
-		if h.tidied >= len(h.rows) {
-			h.tidied = 0
-			return true
-		}
-		if s := h.rows[h.tidied].service; s != nil && s.unsaved {
+	h.tidied = h.saveServices(h.tidied, h.limits.TidyRecords.Reached)
+	if done = h.tidied >= len(h.own); done {
+		h.tidied = 0
+	}
+	return done
+}
+
+// recordsPerMicrosecond is about how fast records are written back.
+const recordsPerMicrosecond = 2
+
+// saveServices writes back the services from a place in Host.own on, until that is enough records. It returns where it has stopped.
+func (h *Host) saveServices(next int, enough func(records int) bool) int {
+	var unsaved [store.Parts][]*service
+	records := 0
+	for ; next < len(h.own) && !enough(records); next++ {
+		if s := h.rows[h.own[next]].service; s.unsaved {
 			records += 4 + s.records.Unsaved + s.sessions.UnsavedOutcomes()
+			unsaved[s.space.Part()] = append(unsaved[s.space.Part()], s)
+		}
+	}
+	save := func(part int) {
+		for _, s := range unsaved[part] {
 			s.save()
 		}
 	}
-	return false
+	if h.worthSpreading(time.Duration(records/recordsPerMicrosecond) * time.Microsecond) {
+		h.parallelism.Spread(store.Parts, save)
+		return next
+	}
+	for part := range unsaved {
+		save(part)
+	}
+	return next
 }
 
 // Save implements machine.Logic. It returns all that is in no service's space.
@@ -43,8 +66,8 @@ func (h *Host) Save() (parts [][]byte) {
 	b := append(make([]byte, 0, mailbox.PartBytes), savedFormat)
 	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.routes.Version), h.pumpedAt), h.overdrawn))
 	h.saveTenants()
+	h.saveServices(0, func(int) bool { return false })
 	for s := range h.services {
-		s.save()
 		b = s.appendState(wire.Uint(b, s.id))
 	}
 	b = wire.Uint(b, 0)

@@ -10,7 +10,6 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/host/mailbox"
@@ -206,7 +205,18 @@ type Parallelism struct {
 	Spread func(n int, job func(i int))
 	// Above is the work, beside that of the busiest shard, for which it is worth waking other cores.
 	Above time.Duration
+	// Elapsed, if set, times the rounds for Turns.
+	Elapsed func() time.Duration
 }
+
+// Turns is what the services' turns have cost since the host was loaded.
+type Turns struct {
+	Work time.Duration // by their fuel
+	Took time.Duration // on this replica, however many cores shared them
+}
+
+// Turns is for the leader, to set the budget of entries.
+func (h *Host) Turns() Turns { return Turns{h.Work(), h.meters.took} }
 
 // Use sets the parallelism for the entries to come.
 func (h *Host) Use(parallelism Parallelism) { h.parallelism = parallelism }
@@ -234,12 +244,19 @@ func workInOrder(shards []*shard) {
 	}
 }
 
+func (h *Host) worthSpreading(work time.Duration) bool {
+	return h.parallelism.Spread != nil && work >= h.parallelism.Above
+}
+
 func (h *Host) runRound(shards []*shard) {
+	if elapsed := h.parallelism.Elapsed; elapsed != nil {
+		defer func(began time.Duration) { h.meters.took += elapsed() - began }(elapsed())
+	}
 	var all, most int64
 	for _, w := range shards {
 		all, most = all+w.expected(), max(most, w.expected())
 	}
-	if h.parallelism.Spread != nil && len(shards) > 1 && all-most >= h.parallelism.Above.Microseconds()*sandbox.FuelPerMicrosecond {
+	if len(shards) > 1 && h.worthSpreading(timeOf(all-most)) {
 		longest := slices.Clone(shards)
 		slices.SortStableFunc(longest, func(a, b *shard) int { return cmp.Compare(b.expected(), a.expected()) })
 		h.parallelism.Spread(len(longest), func(i int) { workInOrder(longest[i : i+1]) })

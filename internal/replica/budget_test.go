@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/platform/limits"
+)
+
+func TestAnEntrysBudgetFollowsTheHandlersSpeedAndTheRestOfTheEntry(t *testing.T) {
+	const ms = time.Millisecond
+	l := limits.Default()
+	for _, c := range []struct {
+		name                       string
+		work, took, rest, interval time.Duration
+		least, most                time.Duration
+	}{
+		{"one core", 3 * ms, 3 * ms, 0, 0, 3 * ms, 3 * ms},
+		{"four cores", 12 * ms, 3 * ms, 0, 0, 10 * ms, 12 * ms},
+		{"moves keep the lane busy", 3 * ms, 3 * ms, 10 * ms, 0, 19 * ms, 21 * ms},
+		{"slow commits", 3 * ms, 3 * ms, 0, 8 * ms, 8 * ms, 8 * ms},
+		{"long entries don't make themselves longer", 40 * ms, 40 * ms, 0, 0, 3 * ms, 3 * ms},
+		{"handlers that take no time", 3 * ms, 0, time.Second, 0, l.Replica.MaxWork.Get(), l.Replica.MaxWork.Get()},
+	} {
+		var b budget
+		var times laneTimes
+		for range 100 {
+			times.busy += c.took + c.rest
+			times.turns.Work += c.work
+			times.turns.Took += c.took
+			b.observe(times)
+		}
+		if got := b.work(c.interval, l); got < c.least || got > c.most {
+			t.Errorf("%s: a budget of %v, want %v to %v", c.name, got, c.least, c.most)
+		}
+	}
+}
