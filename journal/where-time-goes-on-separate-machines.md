@@ -8,3 +8,14 @@ On 32 cores 28 replicas take each other's CPU time, so there a waiting lane can'
 What do the leaders and followers of `four-groups` do just before and after its order, where does a call of `light` wait, and how far are those two draws from their controls?
 
 The smallest cluster for those workloads is again 28 machines of 4 cores, two of 8 and one of 2. It is held for one series, with profiles and execution traces.
+
+One run of each, at 6d9f239c. The round trip was 3 ms, and hosts were denied up to 2.5 cores in single seconds. Every promise held.
+
+| run | result |
+|---|---|
+| `four-groups`, cut to 36 s, under the profiler and tracer | p50 43 ms. 2.0% refused, in the third and fourth second after the order. The moves took 26.7 s. The stall was 1,233 ms, of which 997 in a mailbox of the hot group, whose leader used under 2 cores. All four groups changed their leader |
+| `light`, under the profiler | p50 19.1 ms, p99 42.5 |
+| `draw crowd 53101`, cut to 25 s | a stall of 126 ms, against 51 in the control; bystanders 1.14 |
+| `draw haul 53101`, cut to 25 s | 418 MiB in 21.7 s; a stall of 136 ms, against 41; bystanders 2.83 |
+
+A first try at the two draws failed to start: hosts that had finished one folder began the next while the first host was still on the last. Play one folder in a command.
