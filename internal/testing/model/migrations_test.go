@@ -244,8 +244,8 @@ func (m migrations) migrate(x *moduleTable, g int, succeeds bool) {
 	n := r.mailbox.pop()
 	switch {
 	case r.deleted:
-	case succeeds:
-		if r.form+1 != n.module.form && !r.loading {
+	case succeeds && !r.loading:
+		if r.form+1 != n.module.form {
 			x.broken = "a migration ran on data of another form"
 		}
 		r.module, r.form, x.ran = n.module, n.module.form, x.ran|1<<n.number

@@ -18,7 +18,8 @@ type service struct {
 	confirmed uint64   // the highest line that a client's reply has quoted
 	era       grid.Era // the last that a client was given
 	edition   uint8    // the last that was ordered
-	doomed    bool     // its deletion has been ordered
+	doomed    bool     // its deletion has been ordered, or it has lost the end of its diary in a revival
+	revivals  int
 	// diary is read through a gateway at the end. A deleted service takes its diary with it.
 	diary  []testservice.Line
 	route  grid.Route // where it was read
@@ -115,9 +116,20 @@ func (a *audit) check(services []*service, clients []*outcome) error {
 // readRuns checks that a service ran each caller's calls at most once, and in order.
 func (a *audit) readRuns(s *service) {
 	a.ran[s], a.answered[s] = map[callID]testservice.Mark{}, map[callID]bool{}
-	last, edition := map[string]uint64{}, uint8(0)
+	last, edition, restarts := map[string]uint64{}, uint8(0), map[string]int{}
 	for _, line := range s.diary {
 		id := callID{line.Peer, line.Number}
+		if caller := a.services[line.Peer]; caller != nil && caller.revivals > 0 { // its numbers go back once with each revival
+			if line.Deed == testservice.Ran && id.number <= last[id.caller] {
+				if restarts[id.caller]++; restarts[id.caller] > caller.revivals {
+					a.broken(2, "%s ran call %d from %s after call %d, and no revival explains that", s.address, id.number, id.caller, last[id.caller])
+				}
+			}
+			if line.Deed == testservice.Ran {
+				last[id.caller] = id.number
+			}
+			continue
+		}
 		if line.Edition < edition {
 			a.broken(3, "%s went back to older code at line %d", s.address, line.Mark.Line)
 		}
@@ -242,7 +254,7 @@ func (a *audit) checkOwners(clients []*outcome) {
 	owners, firstLine := map[reign]grid.GroupID{}, map[reign]uint64{}
 	var plain []*outcome
 	for _, o := range clients {
-		if o.status != grid.Replied || o.ending != testservice.Reply {
+		if o.status != grid.Replied || o.ending != testservice.Reply || o.callee.revivals > 0 {
 			continue
 		}
 		plain = append(plain, o)

@@ -337,7 +337,9 @@ func (m *member) checkLines(drafts []draft) {
 	for _, d := range drafts {
 		id, here := lineID{d.service, d.head.Line}, authorship{m.id.Group, d.head}
 		switch first, ok := m.s.lines[id]; {
-		case m.s.lostLines[id] == here:
+		case m.s.lostLines[lostLine{id, here}]:
+		case !ok && d.call != callID{} && m.s.handled[d.call] && m.s.isRevived(d.service) && !m.s.isRevived(d.call.caller):
+			m.s.fail("promise 1: %s has run call %d from %s again after its revival", d.service, d.call.number, d.call.caller)
 		case !ok:
 			if m.s.lines[id], m.s.handled[d.call] = here, true; m.group.retired {
 				m.s.stale[id] = true

@@ -48,3 +48,25 @@ func TestADeletionEndsAMigrationWhoseGroupIsSilent(t *testing.T) {
 		mend()
 	})
 }
+
+// What it wrote would be mixed with the backup's data, which could then never be loaded.
+func TestNoMigrationRunsOnAServiceThatIsStillBeingLoaded(t *testing.T) {
+	scenario(t, calm(3, 3), func(s *simulation) {
+		lost, b := s.deployOn(0, 1, 2)[2], s.newBackups()
+		s.outcomeOf(s.ask(lost, testservice.Task{}))
+		b.mustTake()
+		s.killGroup(s.groups[2])
+		dead := b.retireLast()
+		s.forgetLines(lost)
+		s.migrate(lost, testservice.Migration)
+		s.await(waitLimit, s.operator.pending)
+		b.loadServicesOf(dead)
+		s.expect(s.reached["migration refused"] == 1, "the migration was not refused")
+
+		s.expectReply(lost, grid.MethodResume, "", grid.RevivalOver)
+		s.migrate(lost, testservice.Migration)
+		s.await(waitLimit, s.operator.pending)
+		s.expect(lost.edition == testservice.MigratedEdition, "the migration was refused after the revival too")
+		s.checkRevived(lost, s.clients.outcomes)
+	})
+}

@@ -83,15 +83,20 @@ func (s *simulation) timeoutWithDeadGroup() time.Duration {
 	return waitLimit
 }
 
-// abandon orders the deletion of a dead group's services.
-func (s *simulation) abandon(g *group) {
+// cancelMovesFrom is for a dead group, for which each would take its turn at waiting.
+func (s *simulation) cancelMovesFrom(g *group) {
 	for _, m := range s.listMoves(&apiv1.ListMovesRequest{Active: true}) {
-		if m.Source == uint32(g.id) { // or each would take its turn at waiting for the group
+		if m.Source == uint32(g.id) {
 			s.cancelMove(m.Id)
 		}
 	}
+}
+
+// abandon orders the deletion of a dead group's services.
+func (s *simulation) abandon(g *group) {
+	s.cancelMovesFrom(g)
 	for _, c := range s.servicesOn(g) {
-		if !c.doomed {
+		if !c.doomed || c.revivals > 0 {
 			s.delete(c)
 		}
 	}

@@ -16,24 +16,6 @@ import (
 	"meridian/internal/testing/sim/testservice"
 )
 
-// asOperator makes a call with the service's era, which it first asks for.
-func (s *simulation) asOperator(address, method string, body []byte) *router.Outcome {
-	call := func(method string, body []byte, era grid.Era) *router.Outcome {
-		return s.attemptOnce(router.Call{
-			Address: []byte(address), Method: []byte(method), Body: body, Session: grid.SessionID{s.Rand.Uint64()}, Number: 1,
-			FirstSent: s.TrueTime(), Eras: router.ClientsEra, Era: era,
-		})
-	}
-	return call(method, body, call(grid.MethodRevive, nil, 0).Era)
-}
-
-func (s *simulation) attemptOnce(c router.Call) (said *router.Outcome) {
-	c.Timeout = 20 * time.Second
-	s.gateways[0].router.Call([]router.Call{c}, func(o router.Outcome) { said = &o })
-	s.await(waitLimit, func() string { return unless(said != nil, "the gateway has said nothing") })
-	return said
-}
-
 func (s *simulation) expectReply(c *service, method, body, want string) {
 	o := s.asOperator(c.address, method, []byte(body))
 	s.expect(o.Code == code.Replied && string(o.Body) == want, "%s of %s gave %v %q, not %q", method, c.address, o.Code, o.Body, want)
@@ -198,16 +180,9 @@ func TestSurvivorsAreUntouchedByARevival(t *testing.T) {
 				s.pass(100 * time.Millisecond)
 				going = false
 
-				s.lostLines = map[lineID]authorship{}
 				for _, revived := range b.reviveLast() {
 					c := services[revived.Id-1]
-					c.doomed = true // its diary has lost lines
-					for id, written := range s.lines {
-						if id.service == c.address {
-							s.lostLines[id] = written
-							delete(s.lines, id)
-						}
-					}
+					s.forgetLines(c)
 					s.expectReply(c, grid.MethodResume, "", grid.RevivalOver)
 					s.await(waitLimit, func() string {
 						page, err := testservice.DecodePage(testservice.Mark{}, s.asOperator(c.address, testservice.MethodRead, testservice.ReadRequest(testservice.Mark{})).Body)

@@ -148,10 +148,10 @@ type simulation struct {
 	handled   map[callID]bool // see audit
 	deadlines deadlines
 	lines     map[lineID]authorship
-	undone    map[callID]bool       // the calls of which a run was undone, for an overload
-	lostLines map[lineID]authorship // those that a service wrote before it was revived, which a replay writes again
-	stale     map[lineID]bool       // those that a retired group wrote
-	stopped   atomic.Bool           // some replica has asked to be stopped
+	undone    map[callID]bool   // the calls of which a run was undone, for an overload
+	lostLines map[lostLine]bool // those that a service wrote before it was revived, which a replay writes again
+	stale     map[lineID]bool   // those that a retired group wrote
+	stopped   atomic.Bool       // some replica has asked to be stopped
 	reached   map[string]int
 	err       error
 }
@@ -160,7 +160,7 @@ func newSimulation(seed uint64, log io.Writer) *simulation {
 	s := &simulation{
 		Universe: simworld.New(seed), seed: seed, log: log, coverage: limits.NewCoverage(),
 		deadlines: deadlines{of: map[callID]grid.Time{}}, lines: map[lineID]authorship{}, reached: map[string]int{}, handled: map[callID]bool{},
-		undone: map[callID]bool{},
+		undone: map[callID]bool{}, lostLines: map[lostLine]bool{},
 		builds: map[string]build{}, stale: map[lineID]bool{}, watch: watch{moves: map[uint64]*sighting{}}, operator: operator{aborted: map[uint64]bool{}},
 	}
 	s.Tap = s.overhear
@@ -255,6 +255,11 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 type lineID struct {
 	service string
 	line    uint64
+}
+
+type lostLine struct {
+	lineID
+	authorship
 }
 
 // authorship is where a line of a diary was first written.
