@@ -38,6 +38,8 @@ func (p *prefetcher) fetchPage() {
 	size := p.a.r.limits.PrefetchPageBytes.Use()
 	if !p.a.pressed { // the group keeps up, and its calls would only wait behind the pages
 		size = max(1, size/64)
+	} else {
+		world.Hurry(p.a.r.world)
 	}
 	p.reader.Do(func() {
 		pairs := prefetch.Read(size)

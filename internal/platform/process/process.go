@@ -8,7 +8,6 @@ package process
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -83,9 +82,8 @@ func (w *World) RoundTrip(peer grid.NodeID) time.Duration { return w.network.Rou
 
 // NewLane implements world.World.
 func (w *World) NewLane(_ string, work world.Work) world.Lane {
-	l := &lane{world: w, inline: work == world.Brief, syncs: work == world.Sync || work == world.Probe}
+	l := &lane{world: w, work: work, inline: work == world.Brief, syncs: work == world.Sync || work == world.Probe}
 	l.busy = map[world.Work]timeline.Kind{world.Brief: timeline.ControlBusy, world.Compute: timeline.MachineBusy}[work]
-	l.yields = work == world.Background && runtime.GOMAXPROCS(0) == 1
 	l.changed.L = &l.mu
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -133,7 +131,7 @@ type lane struct {
 	world  *World
 	inline bool
 	syncs  bool
-	yields bool          // see giveTurn
+	work   world.Work
 	busy   timeline.Kind // as which its long functions are recorded, or 0
 
 	mu      sync.Mutex
@@ -141,9 +139,8 @@ type lane struct {
 	running bool
 	queue   []func()
 
-	delays    threadDelays
-	yieldedAt time.Duration
-	taken     []func() // the runner's share of the queue; the two swap their arrays
+	delays threadDelays
+	taken  []func() // the runner's share of the queue; the two swap their arrays
 }
 
 func (l *lane) After(d time.Duration, f func()) {
@@ -213,7 +210,13 @@ func (l *lane) serve() {
 		if stopped {
 			return
 		}
+		if l.work != world.Compute {
+			l.drain(0)
+			continue
+		}
+		theTurns().compute(1)
 		l.drain(0)
+		theTurns().compute(-1)
 	}
 }
 
@@ -236,8 +239,8 @@ func (l *lane) run(next int, limit time.Duration) {
 			f := l.taken[next]
 			l.taken[next] = nil
 			l.call(f)
-			if l.yields {
-				l.giveTurn()
+			if l.work == world.Background {
+				GiveTurn()
 			}
 		}
 		if next = 0; !l.take() {

@@ -31,12 +31,3 @@ var yield = sync.OnceValue(func() func() {
 		}
 	}
 })
-
-// giveTurn comes between the functions of a background lane on one CPU. Entries yield twice a millisecond, and the lane would
-// otherwise keep the CPU for 10 ms each time.
-func (l *lane) giveTurn() {
-	if l.world.Elapsed()-l.yieldedAt > yieldInterval {
-		yield()()
-		l.yieldedAt = l.world.Elapsed()
-	}
-}

@@ -71,3 +71,10 @@ func HandOff(lane Lane, f func()) {
 		lane.Do(f)
 	}
 }
+
+// Hurry says that for the next moment callers are waiting for background work. Where cores are few, it no longer gives way to their calls.
+func Hurry(w World) {
+	if w, ok := w.(interface{ Hurry() }); ok {
+		w.Hurry()
+	}
+}

@@ -39,6 +39,11 @@ func (p *Puller) relieves(l *pull) bool {
 	return l.Urgent || !l.Copy.Staged && p.end(l.Source).strain == control.Strain_OVERLOADED
 }
 
+// urgent reports whether a copy does callers more harm by lasting than by taking its share of the cores at both ends.
+func (p *Puller) urgent(l *pull) bool {
+	return l.Copy.Move == 0 || l.needed || l.Until != 0 || p.relieves(l)
+}
+
 // paces yields each rate that a copy follows, with where the time is kept before which it asks for no more.
 func (p *Puller) paces(l *pull) iter.Seq2[*time.Duration, int64] {
 	return func(yield func(*time.Duration, int64) bool) {

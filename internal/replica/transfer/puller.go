@@ -226,7 +226,7 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 	f := fetch{
 		nonce: w.nonce, first: w.taken, pages: uint64(w.inFlight), askedAt: now,
 		move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.Replicas-1,
-		unshared: l.unshared, maxBytes: size, from: from, end: w.end,
+		unshared: l.unshared, urgent: p.urgent(l), maxBytes: size, from: from, end: w.end,
 	}
 	f.unconfirmed = l.needed || l.shunned // the source may have no majority to confirm a state, and the copy is verified anyway
 	if l.Copy.Move != 0 && l.at.Next != nil {
@@ -380,6 +380,9 @@ func (p *Puller) take(l *pull, got page) {
 func (p *Puller) write(l *pull, got page) {
 	now := p.World.Elapsed()
 	l.heardAt, l.unknownTo, l.forgottenBy, l.turns = now, 0, 0, 0
+	if p.urgent(l) {
+		world.Hurry(p.World)
+	}
 	if l.refusals >= p.Replicas {
 		l.refusals = p.Replicas - 1 // it goes on insisting, since nobody else has served it
 	}

@@ -86,6 +86,9 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	if err != nil {
 		return
 	}
+	if f.urgent {
+		world.Hurry(s.World)
+	}
 	switch {
 	case f.move != 0:
 		s.sendPages(from, f, func(f *fetch, shelf Shelf) page {

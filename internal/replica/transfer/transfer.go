@@ -32,6 +32,7 @@ type fetch struct {
 	upTo        uint64        // the index of the round's earlier pages, beyond which no change is needed; or 0
 	atLeast     uint64        // the lowest index of which a page is of any use
 	insist      bool          // even if the sender leads, and has better things to do
+	urgent      bool          // see Puller.urgent
 	unshared    bool          // a new image need not be one that other replicas have pinned too
 	unconfirmed bool          // a move's page need not be from a confirmed state: a takeover waits, or all have refused
 	missed      Wait          // at which the receiver gave up its own state, once all have refused it another
@@ -51,7 +52,7 @@ func (f *fetch) frame() []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, f.first), f.pages), f.askedAt), f.move)
 	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendImageID(b, f.image), f.since), f.atLeast), f.insist), f.unshared)
 	b = wire.Bytes(wire.Uint(wire.Uint(wire.Bool(b, f.unconfirmed), f.upTo), f.maxBytes), f.from)
-	return wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, f.end), f.stripeBytes), f.missed.Move), f.missed.Index)
+	return wire.Bool(wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, f.end), f.stripeBytes), f.missed.Move), f.missed.Index), f.urgent)
 }
 
 func decodeFetch(content []byte) (fetch, error) {
@@ -61,6 +62,7 @@ func decodeFetch(content []byte) (fetch, error) {
 		move: grid.MoveID(r.Uint()), image: readImageID(&r), since: r.Uint(), atLeast: r.Uint(), insist: r.Bool(),
 		unshared: r.Bool(), unconfirmed: r.Bool(), upTo: r.Uint(), maxBytes: int(min(r.Uint(), maxPageBytes)), from: r.Bytes(),
 		end: keyOrNil(r.Bytes()), stripeBytes: int(min(r.Uint(), maxPages*maxPageBytes)), missed: Wait{grid.MoveID(r.Uint()), r.Uint()},
+		urgent: r.Bool(),
 	}, r.Err()
 }
 

@@ -20,11 +20,6 @@ const (
 	// tableBufferBytes is how much of a table goes to the disk at a time. Pebble would make a system call for each
 	// block of 4 KiB, and the kernel would queue megabytes ahead of the log's flushes.
 	tableBufferBytes = 128 << 10
-	// A table's writer rests after it has worked for this long. Go lets a goroutine keep its processor for
-	// 10 ms, and looks at the network only when one is free: on one or two cores, each hop of each call would
-	// wait that long while a checkpoint or a compaction runs.
-	tableStint = 500 * time.Microsecond
-	tableRest  = 100 * time.Microsecond
 
 	// Tables share the disk with the log, whose every flush waits for whatever has been written before it.
 	// So they go slowly, but in proportion to what has lately been checkpointed: they must keep up.
@@ -71,6 +66,7 @@ type disk struct {
 func (d *disk) Hurry() {
 	d.reaper.finish()
 	d.liftPace(hurryMemory)
+	process.Hurry()
 }
 
 // Idle implements diskspace.Hurrier. Tables still yield to other processes on a congested disk.
@@ -123,33 +119,26 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 		process.RunInBackground() // Pebble starts a goroutine for each compaction
 	}
 	out := &trickle{file: f, yield: func() time.Duration { return d.yield(category) }}
-	return &table{File: f, disk: d, category: category, buffer: bufio.NewWriterSize(out, tableBufferBytes), restedAt: time.Now()}, nil
+	return &table{File: f, disk: d, category: category, buffer: bufio.NewWriterSize(out, tableBufferBytes), pacedAt: time.Now()}, nil
 }
 
 // A table is a file that is written once, from start to end.
 type table struct {
 	vfs.File
-	disk                *disk
-	category            vfs.DiskWriteCategory
-	unpaced             int // bytes since the last rest
-	buffer              *bufio.Writer
-	restedAt, writtenAt time.Time
-	stint               stint
+	disk     *disk
+	category vfs.DiskWriteCategory
+	unpaced  int // bytes since pacedAt
+	buffer   *bufio.Writer
+	pacedAt  time.Time
 }
 
 func (t *table) Write(p []byte) (n int, _ error) {
-	now := time.Now()
-	if now.Sub(t.writtenAt) > 4*tableStint { // it has been waiting for something else
-		t.restedAt = now
+	if t.category != store.CategoryIngest && t.unpaced >= tableBufferBytes { // a copy has a rate of its own
+		now := time.Now()
+		time.Sleep(t.disk.pace(t.category, t.unpaced, now) - now.Sub(t.pacedAt))
+		t.pacedAt, t.unpaced = time.Now(), 0
 	}
-	if t.category == store.CategoryIngest { // which has a rate of its own
-		t.stint.restIfOver()
-	} else if worked := now.Sub(t.restedAt); worked > tableStint || t.unpaced >= tableBufferBytes {
-		if rest := t.disk.pace(t.category, t.unpaced, now) - worked; rest > 0 || worked > tableStint {
-			time.Sleep(max(rest, tableRest))
-		}
-		t.restedAt, t.unpaced = time.Now(), 0
-	}
+	process.GiveTurn()
 	t.unpaced += len(p)
 	// Only whole buffers go to the file. A half-filled page might be written back twice, and on btrfs the second time needs
 	// space that was never allocated.
@@ -159,7 +148,6 @@ func (t *table) Write(p []byte) (n int, _ error) {
 			return n, err
 		}
 	}
-	t.writtenAt = time.Now()
 	return n, nil
 }
 

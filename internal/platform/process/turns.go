@@ -1,0 +1,104 @@
+package process
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Go has no priorities: it lets a goroutine keep its processor for 10 ms, and takes those that are ready in turn. On one or two
+// cores a copy, a checkpoint and a compaction would each take as much time as all calls together. So they work in short stints, and
+// begin one only while no entry is being applied. They keep a ninth of a core that is never idle, so that they end, and half of it
+// while callers are waiting for them (Hurry). See journal/background-turns.md.
+const (
+	// With more cores than this, a call finds a free one.
+	fewCores = 2
+	// A stint is as short as this while there is idle time.
+	shortestStint = 250 * time.Microsecond
+	// Go would take the processor away after this long anyway.
+	longestStint = 10 * time.Millisecond
+	// longestRest is how long background work waits for idle time. Its next stint is an eighth of its rest.
+	longestRest  = 8 * time.Millisecond
+	restPerStint = 8
+	// hurryTime outlasts the pause between two pages of a copy.
+	hurryTime = 200 * time.Millisecond
+)
+
+// turns shares a few cores between entries and background work.
+type turns struct {
+	born        time.Time
+	few         bool
+	stintEndsAt atomic.Int64 // since born
+	hurriedTo   atomic.Int64
+
+	mu        sync.Mutex
+	computing int           // lanes
+	idle      chan struct{} // to close when none is, or nil if nobody waits
+}
+
+var theTurns = sync.OnceValue(func() *turns { return &turns{born: time.Now(), few: runtime.GOMAXPROCS(0) <= fewCores} })
+
+// GiveTurn lets calls go first. Background work calls it every 100 µs or so, and must hold no lock that they need.
+func GiveTurn() { theTurns().give() }
+
+// Hurry says that for the next moment callers are waiting for background work, which then shares the cores evenly with their calls.
+func Hurry() { theTurns().hurry() }
+
+// Hurry serves world.Hurry.
+func (*World) Hurry() { Hurry() }
+
+func (t *turns) now() int64 { return int64(time.Since(t.born)) }
+
+func (t *turns) hurry() { t.hurriedTo.Store(t.now() + int64(hurryTime)) }
+
+func (t *turns) give() {
+	if !t.few {
+		return
+	}
+	began := t.now()
+	if began < t.stintEndsAt.Load() {
+		return
+	}
+	yield()()
+	runtime.Gosched() // behind those whose sockets were ready too
+	divisor := time.Duration(1)
+	if began >= t.hurriedTo.Load() {
+		t.awaitIdle(longestRest - time.Duration(t.now()-began))
+		divisor = restPerStint
+	}
+	now := t.now()
+	t.stintEndsAt.Store(now + int64(min(max(time.Duration(now-began)/divisor, shortestStint), longestStint)))
+}
+
+func (t *turns) awaitIdle(limit time.Duration) {
+	t.mu.Lock()
+	if t.computing > 0 && t.idle == nil {
+		t.idle = make(chan struct{})
+	}
+	idle := t.idle
+	t.mu.Unlock()
+	if idle == nil {
+		return
+	}
+	timer := time.NewTimer(limit)
+	defer timer.Stop()
+	select {
+	case <-idle:
+		yield()() // the entry's results leave first
+	case <-timer.C:
+	}
+}
+
+// compute counts a lane that begins to apply entries, or with -1 one that has no more.
+func (t *turns) compute(lanes int) {
+	if !t.few {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.computing += lanes; t.computing == 0 && t.idle != nil {
+		close(t.idle)
+		t.idle = nil
+	}
+}
