@@ -83,6 +83,13 @@ func (r *Replica) inquire() {
 	}
 }
 
+// seekConfirmation is for a server that has pages of a state which it doesn't know to be verified.
+func (r *Replica) seekConfirmation() {
+	if r.inquire(); r.state.verification.verified.index < r.state.applied && !r.state.restoring {
+		r.askOnce(r.state.applied)
+	}
+}
+
 func (r *Replica) askPeers() {
 	q := &r.state.inquiry
 	if !q.open {

@@ -140,7 +140,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
 		Strain:         new(transfer.Gauge),
 		NeedCheckpoint: r.needCheckpoint,
-		NeedWitnesses:  func() { r.control.Do(r.inquire) },
+		NeedWitnesses:  func() { r.control.Do(r.seekConfirmation) },
 	}
 	r.pull = &heldLane{lane: w.NewLane("pull", world.Background)}
 	r.verifier = &transfer.Verifier{

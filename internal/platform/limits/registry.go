@@ -66,10 +66,14 @@ type Registry struct {
 
 	// SmallMoveBytes is the size up to which a move is small.
 	SmallMoveBytes DiskBytes `default:"32MiB" draw:"1B.."`
-	// WaveMoves is how many moves of one class leave a group at once, and how many arrive.
-	WaveMoves Count `default:"512" draw:"1.."`
-	// WaveBytes is their size together, unless there is only one.
-	WaveBytes DiskBytes `default:"256MiB" draw:"1B.."`
+	// RoomMoves is how many moves of one class leave a group at once, and how many arrive.
+	RoomMoves Count `default:"512" draw:"1.."`
+	// RoomBytes is their size together, unless there is only one.
+	RoomBytes DiskBytes `default:"256MiB" draw:"1B.."`
+	// RunningBytes is the same for the small moves that are undecided and get on. A mirror lasts about as long as this takes to copy.
+	RunningBytes DiskBytes `default:"32MiB" draw:"1B.."`
+	// HaltingAfter is how long a move may make no progress before it is no longer among those, and holds no large copy back.
+	HaltingAfter Duration `default:"1s" draw:"1ms.."`
 	// StagedBytes is how much may be staged on one group.
 	StagedBytes DiskBytes `default:"64GiB" draw:"1B.."`
 

@@ -18,6 +18,7 @@ import (
 // A Shelf is what a replica has to offer.
 type Shelf struct {
 	Offers     map[grid.MoveID]host.Offer
+	Unwritten  map[grid.MoveID]*store.Unwritten // of some of those, from when their mirrors started
 	Kept       map[grid.MoveID]store.SpaceID    // see host.Tasks
 	Finals     []*store.Duplicate               // of those, the ones that no checkpoint has passed
 	Sealed     map[grid.MoveID]*store.Duplicate // see host.Tasks
@@ -34,7 +35,7 @@ type Wait struct {
 	Index uint64
 }
 
-// A Server answers fetches. It reads from checkpoints, which holds up no state machine.
+// A Server answers fetches. It reads from checkpoints and what has been set aside for it, which holds up no state machine.
 type Server struct {
 	Self   grid.NodeID
 	Store  *store.Store
@@ -112,11 +113,16 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 
 func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 	offer, offered := shelf.Offers[f.move]
-	switch oldest := max(offer.Since, f.since, f.atLeast); {
+	oldest, unwritten := max(offer.Since, f.since, f.atLeast), shelf.Unwritten[f.move]
+	if unwritten != nil && (shelf.Checkpoint >= oldest || unwritten.Index < oldest) {
+		unwritten = nil
+	}
+	switch {
 	case !offered:
 		return page{verdict: unknown}
 	case shelf.Leading && !f.insist:
 		return page{verdict: busy}
+	case unwritten != nil:
 	case shelf.Checkpoint < oldest:
 		s.NeedCheckpoint(oldest)
 		s.NeedWitnesses()
@@ -130,10 +136,31 @@ func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 	}
 	// A replica that has diverged would spoil every copy that it sends a page of.
 	s.NeedWitnesses()
+	if unwritten != nil {
+		return s.serveUnwritten(f, offer, unwritten)
+	}
 	p := s.readCheckpoint(f, offer)
 	if p.verdict == served && p.Index > s.confirmed.Load() && !f.unconfirmed {
 		p.Release()
 		return page{verdict: soon}
+	}
+	return p
+}
+
+// serveUnwritten gives a page that is newer than the last checkpoint.
+func (s *Server) serveUnwritten(f *fetch, offer host.Offer, u *store.Unwritten) page {
+	if u.Index > s.confirmed.Load() && !f.unconfirmed {
+		return page{verdict: soon}
+	}
+	older := *f
+	older.since, older.upTo = min(f.since, u.Base), 0
+	p := s.readCheckpoint(&older, offer)
+	switch f.end = older.end; {
+	case p.verdict == forgotten && older.since < f.since: // the next checkpoint will have the changes that are asked for
+		s.NeedCheckpoint(u.Index)
+		return page{verdict: soon}
+	case p.verdict == served && p.Index < u.Index:
+		p.Page, p.total = u.Over(p.Page, f.from, f.since != 0, f.maxBytes), store.Sum{}
 	}
 	return p
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -60,6 +61,7 @@ func shape(n uint32, move func(i uint32) (service, to uint32)) *request.Order {
 	return o
 }
 
+// A group has room for sixteen of these moves at a time.
 func TestWaves(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, c := range []struct {
@@ -67,16 +69,16 @@ func TestWaves(t *testing.T) {
 		order *request.Order
 		waves int
 	}{
-		{"40 off one group", shape(40, func(i uint32) (uint32, uint32) { return 8*i + 1, 1 + i%7 }), 1},
-		{"500 in a cycle", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1) % 8 }), 1},
-		{"500 at random", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1 + random.Uint32N(7)) % 8 }), 1},
-		// The first group needs 4 waves by itself, and its queue must not keep the others from moving meanwhile.
+		{"40 off one group", shape(40, func(i uint32) (uint32, uint32) { return 8*i + 1, 1 + i%7 }), 3},
+		{"500 in a cycle", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1) % 8 }), 4},
+		{"500 at random", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1 + random.Uint32N(7)) % 8 }), 5},
+		// The first group needs 32 waves by itself, and its queue must not keep the others from moving meanwhile.
 		{"500 off one group, then 1,000 among the rest", shape(1500, func(i uint32) (uint32, uint32) {
 			if i < 500 {
 				return 8*i + 1, 1 + i%7
 			}
 			return 8*((i-500)/7) + 2 + i%7, 1 + (i+1)%7
-		}), 4},
+		}), 32},
 	} {
 		h := newHarness(t, false)
 		h.found(8, 4000)
@@ -87,6 +89,30 @@ func TestWaves(t *testing.T) {
 		if len(done) != len(c.order.Sizes) || len(h.listMoves(&apiv1.ListMovesRequest{Active: true}).Moves) > 0 {
 			t.Errorf("%s: not all moves are done", c.name)
 		}
+	}
+}
+
+// A hot move that stopped getting on held every large copy at its two groups, until it was aborted.
+func TestAHotMoveThatHaltsHoldsNoLargeCopyBack(t *testing.T) {
+	h := newHarness(t, false)
+	h.found(3, 6)
+	o := shape(2, func(i uint32) (uint32, uint32) { return 3*i + 1, 1 + i })
+	o.Sizes[0].Load, o.Sizes[1].Bytes = 0.3, 1<<30
+	must(0, h.do(orderOf(o), nil))(t)
+	h.apply(h.slice(nil, 0, begun(1, 2<<20)))
+	largeBegun := func() bool {
+		return slices.ContainsFunc(h.told, func(m told) bool { return m.GetBegin().GetMove() == 2 })
+	}
+	halting := defaults.Registry.HaltingAfter.Get()
+	for range 6 {
+		h.pass(halting / 2)
+		h.apply(h.slice(nil, 1, progress(1, control.Progress_COPYING)))
+	}
+	if largeBegun() {
+		t.Fatal("the large copy began while the hot move was getting on")
+	}
+	if h.pass(2 * halting); !largeBegun() {
+		t.Error("the large copy still waits for the hot move")
 	}
 }
 

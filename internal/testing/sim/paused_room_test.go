@@ -13,7 +13,7 @@ func TestAPausedMoveDoesNotKeepAnotherWaitingForEver(t *testing.T) {
 	shape := calm(3, 3)
 	shape.limits = func(l *limits.Set) { // so that 300 KiB is large
 		l.Registry.SmallMoveBytes.Set(1 << 10)
-		l.Registry.WaveBytes.Set(2 << 10)
+		l.Registry.RoomBytes.Set(2 << 10)
 	}
 	scenario(t, shape, func(s *simulation) {
 		services := s.deployOn(0, 0)

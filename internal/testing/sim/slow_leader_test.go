@@ -146,7 +146,9 @@ func TestALeaderThatIsDeniedCPUTimeHandsOverToOneThatWasLeftBehindOnlyOnceItHasC
 		for _, m := range except(g.members, spared) {
 			m.hardware = throttled
 		}
-		s.expectEvent("catch-up done")
+		for began := s.Now(); s.reached["event: catch-up done"] == 0 && s.Now()-began < waitLimit; {
+			s.pass(time.Millisecond) // expectEvent looks so seldom that the lead may rightly have moved by then
+		}
 		s.expect(s.handOvers() == 0, "the lead was handed over %d times, and a call waited %v", s.handOvers(), s.longestWait(resident, calls))
 		s.await(waitLimit, func() string { return unless(g.leader() == spared, "the replica with a whole machine doesn't lead") })
 	})

@@ -15,6 +15,7 @@ func (c *Coordinator) admit() {
 			jobs = append(jobs, schedule.Job{
 				Index: i, Source: v.Source, Destination: v.Destination, Bytes: v.Bytes, Load: m.Load,
 				State: state, Staged: v.Staged, Precopied: m.Precopied, Throttled: v.RateLimit != 0,
+				Halting: m.Admitted && c.limits.HaltingAfter.Reached(c.since(m.Heard)),
 			})
 		}
 	}

@@ -1,17 +1,17 @@
 // Package schedule says which moves run. It is one pure function of the moves, so it can't drift from them.
 //
-// A group has room for one wave of each class of move that leaves it, and for one that arrives. The classes keep small moves from
+// A group has room for some moves of each class to leave it, and for some to arrive. The classes keep small moves from
 // waiting for large ones, and those that bring relief from waiting for either. The rules:
 //
-//   - A source starts nothing until most of its last wave is decided, and then all that fits. Moves that start together share a
-//     checkpoint and a pull, so refilling slot by slot would cost a checkpoint for each.
-//   - A destination has its room back when it has checked a small move's state, so moves arrive no faster than it takes them in.
+//   - A small move is mirrored for as long as it runs, so only as many run as take a moment to copy. Each that ends lets another start.
+//   - One that is committed or has stopped getting on no longer counts among those. It keeps its part of a larger room, so moves arrive
+//     no faster than their destination checks them, and few begin toward a group that is in trouble.
 //   - A move takes its room at both ends in one step, and keeping it depends on no other move. So swaps and cycles can't deadlock.
 //   - Later moves may pass one that has to wait, but not use the room that it waits for, so none starves. Only one waiter reserves
 //     any one room; if all did, a long queue at one group would close every other.
-//   - A large copy is held while a much better move needs either of its groups.
+//   - A large copy is held while a much better move needs either of its groups, and gets on.
 //
-// See journal/admitting-moves.md.
+// See journal/admitting-moves.md and journal/short-mirrors.md.
 package schedule
 
 import (
@@ -24,8 +24,6 @@ const (
 	hotLoad = 0.005
 	// muchBetter is how many times the relief for each byte a move must bring, for a large copy to be held.
 	muchBetter = 4
-	// nextWaveAt is the part of its room, one in so many, that a source may still use when it starts its next wave.
-	nextWaveAt = 4
 )
 
 // A Job is a move that has room, or waits for nothing else.
@@ -38,6 +36,7 @@ type Job struct {
 	Staged              bool // nobody waits for it
 	Precopied           bool // it was staged, so little is left to copy
 	Throttled           bool // an operator has limited its rate, so it holds up no other
+	Halting             bool // it has room, and has lately not got on
 }
 
 // A State is how far a job has got.
@@ -87,22 +86,26 @@ func Underrated(l *limits.Registry, estimate, bytes int64) bool {
 	if l.SmallMoveBytes.Exceeded(bytes) && !l.SmallMoveBytes.Exceeded(estimate) {
 		return true
 	}
-	return bytes > 2*estimate+l.WaveBytes.Get()/int64(l.WaveMoves.Get())
+	return bytes > 2*estimate+l.RunningBytes.Get()/int64(l.RoomMoves.Get())
 }
 
 // A room is what the moves of one class use of a group, in one direction.
 type room struct {
-	moves    int
-	bytes    int64
-	closed   bool // its last wave is still under way
-	reserved bool
+	moves          int
+	bytes, running int64 // of all, and of the small ones that get on
+	reserved       bool
 }
 
 func (r *room) fits(l *limits.Registry, j *Job) bool {
-	return !r.closed && !l.WaveMoves.Reached(r.moves) && (r.moves == 0 || !l.WaveBytes.Exceeded(r.bytes+j.toCopy()))
+	return !l.RoomMoves.Reached(r.moves) && (r.moves == 0 || !l.RoomBytes.Exceeded(r.bytes+j.toCopy())) &&
+		(r.running == 0 || j.Precopied || !l.RunningBytes.Exceeded(r.running+j.toCopy()))
 }
 
-func (r *room) take(j *Job) { r.moves, r.bytes = r.moves+1, r.bytes+j.toCopy() }
+func (r *room) take(l *limits.Registry, j *Job) {
+	if r.moves, r.bytes = r.moves+1, r.bytes+j.toCopy(); classOf(l, j) != large && j.State != Settling && !j.Halting && !j.Throttled {
+		r.running += j.toCopy()
+	}
+}
 
 type group struct {
 	leaving, arriving [large + 1]room
@@ -133,13 +136,12 @@ func Decide(l *limits.Registry, jobs []Job) (hold, start []int) {
 		switch source, destination := rooms(j); {
 		case j.State == Waiting, j.State == Settling && classOf(l, j) == large:
 		case j.State == Settling:
-			destination.take(j)
+			destination.take(l, j)
 		case j.State == Copying && outranked(j):
 			hold = append(hold, j.Index)
 		default:
-			source.take(j)
-			destination.take(j)
-			source.closed = source.moves*nextWaveAt > l.WaveMoves.Get() || source.bytes*nextWaveAt > l.WaveBytes.Get()
+			source.take(l, j)
+			destination.take(l, j)
 		}
 	}
 	for i := range jobs {
@@ -147,12 +149,12 @@ func Decide(l *limits.Registry, jobs []Job) (hold, start []int) {
 		switch source, destination := rooms(j); {
 		case j.State != Waiting || outranked(j):
 		case source.fits(l, j) && destination.fits(l, j):
-			source.take(j)
-			destination.take(j)
+			source.take(l, j)
+			destination.take(l, j)
 			start = append(start, j.Index)
 		case !source.reserved && !destination.reserved:
-			source.take(j)
-			destination.take(j)
+			source.take(l, j)
+			destination.take(l, j)
 			source.reserved, destination.reserved = true, true
 		}
 	}
@@ -167,7 +169,7 @@ func claims(l *limits.Registry, jobs []Job) (groups []group) {
 			if int(id) >= len(groups) {
 				groups = append(groups, make([]group, int(id)+1-len(groups))...)
 			}
-			if g := &groups[id]; !j.Staged && !j.Throttled && j.State != Settling {
+			if g := &groups[id]; !j.Staged && !j.Throttled && !j.Halting && j.State != Settling {
 				g.largeOrdered = g.largeOrdered || classOf(l, j) == large
 				if j.hot() {
 					g.relief = max(g.relief, j.relief())

@@ -21,20 +21,24 @@ func decide(l *limits.Registry, jobs []Job) (hold, start []int) {
 
 func TestRules(t *testing.T) {
 	l := &limits.Default().Registry
-	l.WaveMoves.Set(4)
+	l.RoomMoves.Set(4)
 	job := func(state State, to uint32, bytes int64, load float64) Job {
 		return Job{State: state, Destination: to, Bytes: bytes, Load: load}
 	}
 	waiting, copying, settling := job(Waiting, 1, mib, 0), job(Copying, 1, mib, 0), job(Settling, 1, mib, 0)
 	giant, hot := job(Copying, 2, 4000*mib, 0.01), job(Waiting, 1, 300*mib, 0.3)
+	halting := Job{State: Copying, Destination: 1, Bytes: 30 * mib, Load: 0.5, Halting: true}
 	staging := Job{State: Copying, Destination: 2, Bytes: 100 * mib, Load: 0.5, Staged: true}
 	for name, c := range map[string]struct {
 		jobs []Job
 		want string // held, and started
 	}{
-		"no refill while a wave runs":         {[]Job{copying, copying, waiting}, "[] []"},
-		"the next wave starts as one":         {[]Job{copying, waiting, waiting, waiting, waiting}, "[] [1 2 3]"},
-		"relief passes a wave":                {[]Job{copying, copying, waiting, job(Waiting, 1, mib, 0.1)}, "[] [3]"},
+		"each slot is refilled":               {[]Job{copying, copying, copying, waiting, waiting}, "[] [3]"},
+		"few bytes are mirrored at a time":    {[]Job{job(Copying, 1, 20*mib, 0), job(Waiting, 2, 10*mib, 0), job(Waiting, 2, 10*mib, 0)}, "[] [1]"},
+		"but not those that are committed":    {[]Job{job(Settling, 1, 30*mib, 0), job(Waiting, 1, 30*mib, 0)}, "[] [1]"},
+		"nor those that have halted":          {[]Job{halting, job(Waiting, 2, 30*mib, 0.1)}, "[] [1]"},
+		"which hold no large copy":            {[]Job{halting, job(Waiting, 2, 4000*mib, 0)}, "[] [1]"},
+		"relief has a room of its own":        {[]Job{copying, copying, copying, copying, waiting, job(Waiting, 1, mib, 0.1)}, "[] [5]"},
 		"a destination sets the pace":         {[]Job{settling, settling, settling, waiting, waiting, job(Waiting, 2, mib, 0)}, "[] [3 5]"},
 		"a hot move holds a cool one":         {[]Job{giant, hot}, "[0] [1]"},
 		"but not at its end":                  {[]Job{job(Finishing, 2, 4000*mib, 0), hot}, "[] []"},
@@ -53,7 +57,7 @@ func TestRules(t *testing.T) {
 func TestEveryMoveGetsItsTurn(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l := &limits.Default().Registry
-		l.WaveMoves.Set(rapid.IntRange(1, 9).Draw(t, "wave"))
+		l.RoomMoves.Set(rapid.IntRange(1, 9).Draw(t, "room"))
 		jobs := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Job {
 			from := rapid.Uint32Range(0, 3).Draw(t, "from")
 			return Job{
@@ -79,8 +83,8 @@ func TestEveryMoveGetsItsTurn(t *testing.T) {
 			var groups [4]group
 			for _, j := range running {
 				for _, r := range []*room{&groups[j.Source].leaving[classOf(l, &j)], &groups[j.Destination].arriving[classOf(l, &j)]} {
-					if r.take(&j); r.moves > l.WaveMoves.Get() || r.moves > 1 && r.bytes > l.WaveBytes.Get() {
-						t.Fatalf("a wave has %+v", *r)
+					if r.take(l, &j); r.moves > l.RoomMoves.Get() || r.moves > 1 && r.bytes > l.RoomBytes.Get() || r.running > l.RunningBytes.Get() {
+						t.Fatalf("a room has %+v", *r)
 					}
 				}
 			}

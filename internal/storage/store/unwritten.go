@@ -1,0 +1,93 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+)
+
+// An Unwritten is what the cache had of one space beyond the disk, after some entry. Laid over a page of any checkpoint from Base
+// up to that entry, it gives the page as of the entry. So a copy needn't wait for a checkpoint of the whole store.
+type Unwritten struct {
+	Base, Index uint64
+
+	encoded []byte // the running checkpoint's changes, and then the later ones
+	sort    sync.Once
+	changes []unwrittenChange // in order, one for each key
+}
+
+type unwrittenChange struct{ key, value []byte } // the value of a deletion is nil
+
+// Unwritten copies a space's changes, on the machine lane. Base is the index of the last checkpoint that was finished, and index that of
+// the last entry. It returns nil if there are more than maxBytes, or if ranges of the space are being dropped.
+func (s *Store) Unwritten(sp SpaceID, base, index uint64, maxBytes int64) *Unwritten {
+	if len(s.hiddenRanges(sp)) > 0 {
+		return nil
+	}
+	c, u := s.partOf(sp).cache, &Unwritten{Base: base, Index: index}
+	for _, g := range [...]*generation{c.frozen, c.dirty} {
+		if g == nil {
+			continue
+		}
+		for i := g.latest[sp].head; i != 0; i = g.changes[i].previous {
+			if a := g.changes[i].address; a != 0 {
+				r := c.at(a)
+				if int64(len(u.encoded)+len(r.value())) > maxBytes {
+					return nil
+				}
+				u.encoded = AppendChange(u.encoded, r.key(), r.value(), !r.absent)
+			}
+		}
+	}
+	return u
+}
+
+func (u *Unwritten) sortChanges() {
+	_ = EachChange(u.encoded, func(key, value []byte, _ bool) error { // they were encoded here
+		u.changes = append(u.changes, unwrittenChange{key, value})
+		return nil
+	})
+	slices.Reverse(u.changes) // so that the later of two is kept
+	slices.SortStableFunc(u.changes, func(a, b unwrittenChange) int { return bytes.Compare(a.key, b.key) })
+	u.changes = slices.CompactFunc(u.changes, func(a, b unwrittenChange) bool { return bytes.Equal(a.key, b.key) })
+}
+
+// between returns the changes from one key up to another, or for nil to the end.
+func (u *Unwritten) between(from, to []byte) []unwrittenChange {
+	u.sort.Do(u.sortChanges)
+	search := func(key []byte) int {
+		i, _ := slices.BinarySearchFunc(u.changes, key, func(c unwrittenChange, key []byte) int { return bytes.Compare(c.key, key) })
+		return i
+	}
+	if to == nil {
+		return u.changes[search(from):]
+	}
+	return u.changes[search(from):search(to)]
+}
+
+// Over takes a page that starts at a key, and returns it as of u.Index. That may end earlier. Only a page of changes has
+// deletions. Any lane may call it.
+func (u *Unwritten) Over(old Page, from []byte, ofChanges bool, maxBytes int) Page {
+	changes := u.between(from, old.Next)
+	if old.Index = u.Index; len(changes) == 0 {
+		return old
+	}
+	defer old.Release()
+	page := Page{Index: u.Index}
+	for rest := old.Pairs; page.Next == nil; {
+		key, value, after, ok := cutPair(rest)
+		if len(changes) > 0 && (!ok || bytes.Compare(changes[0].key, key) <= 0) {
+			if ok && bytes.Equal(changes[0].key, key) {
+				rest = after
+			}
+			key, value, changes = changes[0].key, changes[0].value, changes[1:]
+		} else if rest = after; !ok {
+			page.Next = old.Next
+			break
+		}
+		if value != nil || ofChanges {
+			page.add(key, value, value != nil, maxBytes)
+		}
+	}
+	return page
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The records are set aside while a checkpoint may be running, and read after more writes, before or after that has landed.
+func TestUnwrittenRecordsOverTheDiskGiveTheSpaceAsItWas(t *testing.T) {
+	for seed := range uint64(60) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		s, now := openSmall(t, vfs.NewMem()), map[string]string{}
+		s.Track([]Tracked{{Space: trackedSpace, KeepBytes: math.MaxInt64}})
+		write := func() {
+			for range rng.IntN(300) {
+				key := fmt.Sprint(rng.IntN(200))
+				if rng.IntN(3) == 0 {
+					delete(now, key)
+					s.Unset(trackedSpace, []byte(key))
+				} else {
+					now[key] = strings.Repeat(fmt.Sprint(rng.IntN(10)), rng.IntN(100))
+					s.Set(trackedSpace, []byte(key), []byte(now[key]))
+				}
+			}
+		}
+		write()
+		checkpoint(t, s, 1)
+		first := maps.Clone(now)
+		write()
+		running := s.Cut(2, nil)
+		write()
+		u, want := s.Unwritten(trackedSpace, 1, 3, math.MaxInt64), maps.Clone(now)
+		if write(); seed%2 == 0 {
+			must(t, running.Write())
+			s.Finish(running)
+		}
+		for ofChanges, got := range map[bool]map[string]string{false: {}, true: first} {
+			for from, more := []byte(nil), true; more; more = from != nil {
+				page, err := s.ReadPage(trackedSpace, from, 700)
+				if ofChanges {
+					page, err = s.ReadChanges(trackedSpace, 1, 0, from, nil, 700)
+				}
+				must(t, err)
+				page = u.Over(page, from, ofChanges, 700)
+				must(t, eachInOrder(page.Pairs, func(key, value []byte, present bool) error {
+					if got[string(key)] = string(value); !present && ofChanges {
+						delete(got, string(key))
+					}
+					return nil
+				}))
+				if from = page.Next; page.Index != 3 || len(page.Pairs) > 900 {
+					t.Fatalf("seed %d: a page of index %d has %d bytes", seed, page.Index, len(page.Pairs))
+				}
+			}
+			if !maps.Equal(got, want) {
+				t.Fatalf("seed %d, by changes %v: the copy has %d pairs, the source had %d, or they differ", seed, ofChanges, len(got), len(want))
+			}
+		}
+	}
+}
+
+func TestTooManyUnwrittenRecordsAreLeftToACheckpoint(t *testing.T) {
+	s := openSmall(t, vfs.NewMem())
+	s.Set(1, []byte("a"), make([]byte, 100))
+	s.Set(2, []byte("a"), nil)
+	s.DropRanges(2, []Range{{[]byte("a"), []byte("b")}})
+	if s.Unwritten(1, 0, 1, 50) != nil || s.Unwritten(2, 0, 1, 50) != nil || s.Unwritten(1, 0, 1, 200) == nil {
+		t.Error("the wrong records were set aside")
+	}
+}
