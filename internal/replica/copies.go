@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"meridian/internal/protocol/grid"
@@ -62,17 +63,31 @@ func (a *applier) verifyCopies() {
 	if len(claims) == 0 {
 		return
 	}
-	verified := func(claim host.Claim, matches bool) {
+	verified := func(verdicts []transfer.Verdict) {
 		a.lane.Do(func() {
-			if a.host == h {
-				a.r.cfg.Event("copy read back")
-				h.Verified(claim.Move, matches)
-				a.reread(h, claim, a.r.cfg.Limits.Transfer.RereadInterval.Get())
-				a.copyChanged()
+			if a.host != h {
+				return
 			}
+			for _, v := range verdicts {
+				a.r.cfg.Event("copy read back")
+				h.Verified(v.Move, v.Matches)
+				a.reread(h, v.Claim, a.r.cfg.Limits.Transfer.RereadInterval.Get())
+			}
+			a.copyChanged()
 		})
 	}
-	a.pin(func(snapshot *store.Snapshot) { a.r.verifier.Verify(snapshot, claims, verified) })
+	// The checkpoint that is being written does no harm, so only the next has to wait.
+	verify := sync.OnceFunc(func() {
+		if snapshot, err := a.r.store.Pin(); err != nil {
+			a.r.fail(err)
+		} else {
+			a.r.verifier.Verify(snapshot, claims, verified)
+		}
+	})
+	a.writer.Do(verify)
+	if a.writing {
+		a.r.verifier.Lane.Do(verify)
+	}
 }
 
 // reread has a verified copy read again after a pause, and so on for as long as it waits for its commit. Usually that
@@ -90,63 +105,6 @@ func (a *applier) reread(h *host.Host, claim host.Claim, pause time.Duration) {
 			a.reread(h, claim, max(l.RereadInterval.Use(), time.Duration(l.RereadPause.Use())*(r.world.Elapsed()-began)))
 		})
 	})
-}
-
-// A takeoverScrub has the copies that one entry has taken over, and that have yet to be read.
-type takeoverScrub struct {
-	copies []*store.Scrub
-	done   func()
-}
-
-// readTakenOver reads once more the copies that the last entry has taken over, while their services already run. Damage
-// from before the takeover must cost only the copy, so two things wait for this reading. One is the next checkpoint, after
-// which the copy can't be erased alone. The other is this replica's word that it could
-// reach the entry again (Replica.durable), without which the source keeps its copy, and no log or state is given up.
-//
-// It goes in short steps on the writer's lane, where the verification of other moves begins.
-func (a *applier) readTakenOver() {
-	h, finals := a.host, a.host.TakeFinals()
-	if a.lend(finals); len(finals) == 0 {
-		return
-	}
-	a.unread = append(a.unread, a.machine.Index())
-	scrub := takeoverScrub{done: func() {
-		if a.host == h {
-			a.unread = a.unread[1:]
-			a.report(nil, nil)
-		}
-	}}
-	for _, f := range finals {
-		scrub.copies = append(scrub.copies, &store.Scrub{Store: a.r.store, Space: f.From})
-	}
-	var step func()
-	step = func() {
-		if a.scrubStep() {
-			a.writer.Do(step)
-		}
-	}
-	a.writer.Do(func() {
-		a.scrubs = append(a.scrubs, scrub)
-		step()
-	})
-}
-
-// scrubStep goes on with the copies that have been taken over, on the writer's lane, and reports whether any are left.
-func (a *applier) scrubStep() (more bool) {
-	for ; len(a.scrubs) > 0; a.scrubs = a.scrubs[1:] {
-		s := &a.scrubs[0]
-		for ; len(s.copies) > 0; s.copies = s.copies[1:] {
-			more, err := s.copies[0].Step(a.r.cfg.Limits.Transfer.ScrubStepBytes.Use())
-			if more {
-				return true
-			} else if err != nil && a.r.store.Err() != nil { // otherwise the state has been replaced, and nobody waits any more
-				a.r.fail(err)
-				return false
-			}
-		}
-		a.lane.Do(s.done)
-	}
-	return false
 }
 
 // durable returns the index that this replica could reach again from its own disk.

@@ -9,7 +9,6 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/statemachine/host"
 )
 
 // A majority is enough for every step of a move. But a replica that lacks the copy applies nothing from the takeover on, until
@@ -66,6 +65,13 @@ func (f *observations) agree(before map[task]agreement, c task, grace *limits.Du
 	if !a.logged && done.size() < grid.Majority(len(f.statuses)) {
 		return false, false
 	}
+	if f.agreed == nil {
+		f.agreed = make(map[task]agreement, len(before))
+	}
+	if a.logged {
+		f.agreed[c] = a
+		return false, done.size() == len(f.statuses)
+	}
 	now, late, short := f.r.world.Elapsed(), f.awaited(c)&^done, &f.r.limits.ShortGrace
 	if !known {
 		a.since = now
@@ -74,7 +80,6 @@ func (f *observations) agree(before map[task]agreement, c task, grace *limits.Du
 		}
 	}
 	switch {
-	case a.logged:
 	case late == 0 || grace == nil || grace.Reached(now-a.since):
 		news = true
 	case c.index == 0 && f.hasSlack(done&^f.leftBehind): // to settle without a replica costs the source its disk space for longer
@@ -84,9 +89,6 @@ func (f *observations) agree(before map[task]agreement, c task, grace *limits.Du
 	}
 	if news {
 		a.logged, a.late = true, late
-	}
-	if f.agreed == nil {
-		f.agreed = map[task]agreement{}
 	}
 	f.agreed[c] = a
 	return news, done.size() == len(f.statuses)
@@ -115,16 +117,14 @@ func (f *observations) findLeftBehind(before map[task]agreement) {
 			f.leftBehind |= ^f.liveReplicas(reached(c.Move, control.Ready_VERIFIED))
 		}
 	}
-	sealed := func(move uint64) bool {
-		return !slices.ContainsFunc(tasks.Checks, func(c host.Check) bool { return uint64(c.Move) == move })
-	}
+	sealed := func(move uint64) bool { return f.check(move) == nil }
 	f.leftBehind |= f.liveReplicas(func(s *control.ReplicaStatus) bool { return slices.ContainsFunc(s.Lacking, sealed) })
 }
 
 // liveReplicas returns those that are sound, in touch, and pass a test.
 func (f *observations) liveReplicas(has func(*control.ReplicaStatus) bool) (set replicaSet) {
 	for i, s := range f.statuses {
-		if s.GetSound() && f.r.node.Live(i) && has(s) {
+		if s.GetSound() && f.live.has(i) && has(s) {
 			set |= 1 << i
 		}
 	}
@@ -134,7 +134,7 @@ func (f *observations) liveReplicas(has func(*control.ReplicaStatus) bool) (set 
 // awaited returns the replicas that are given time for a task.
 func (f *observations) awaited(c task) (set replicaSet) {
 	for i, s := range f.statuses {
-		if f.r.node.Live(i) && (s == nil || s.Sound) && !f.slow(i) && !f.hadItsGrace(c, i) {
+		if f.live.has(i) && (s == nil || s.Sound) && !f.slow(i) && !f.hadItsGrace(c, i) {
 			set |= 1 << i
 		}
 	}
@@ -149,7 +149,7 @@ func (f *observations) hadItsGrace(c task, index int) bool {
 		return f.leftBehind.has(index) && len(s.GetCopying()) > 0
 	}
 	return c.stage == control.Ready_COPIED && f.outwaited[c.move].has(index) &&
-		!slices.Contains(s.GetNear(), uint64(c.move)) && copyingBytes(s, c.move) == 0
+		!hasMove(s.GetNear(), uint64(c.move)) && copyingBytes(s, c.move) == 0
 }
 
 func (f *observations) hasSlack(serving replicaSet) bool {

@@ -5,7 +5,6 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/statemachine/host"
 	"meridian/internal/storage/diskspace"
 )
 
@@ -32,25 +31,23 @@ func (f *observations) counted(s *control.ReplicaStatus) uint64 {
 // binds reports whether a move may rest on its holders by now. We log that only on the word of those in touch. But until we have
 // applied all that an earlier leader logged, it may have done so on the word of any.
 func (f *observations) binds(move uint64) bool {
-	checks := f.r.state.tasks.Checks
-	i := slices.IndexFunc(checks, func(c host.Check) bool { return uint64(c.Move) == move })
-	if i < 0 {
+	c := f.check(move)
+	if c == nil || c.Passed {
 		return true
 	}
 	possible, behind := 0, f.r.state.applied < f.r.leader.first
 	for j, s := range f.statuses {
-		if s == nil && behind || slices.Contains(s.GetVerified(), move) && (behind || f.r.node.Live(j)) {
+		if s == nil && behind || hasMove(s.GetVerified(), move) && (behind || f.r.node.Live(j)) {
 			possible++
 		}
 	}
-	logged := f.agreed[task{move: checks[i].Move, stage: control.Ready_VERIFIED}].logged
-	return checks[i].Passed || logged || possible >= grid.Majority(len(f.statuses))
+	return f.agreed[task{move: c.Move, stage: control.Ready_VERIFIED}].logged || possible >= grid.Majority(len(f.statuses))
 }
 
 // holdersKeepUp reports whether a majority has verified a copy, and is behind no index that we or an earlier leader have called stable.
 func (f *observations) holdersKeepUp(move grid.MoveID) bool {
 	index, _ := ofMajority(f, func(_ int, s *control.ReplicaStatus) uint64 {
-		if !slices.Contains(s.Verified, uint64(move)) {
+		if !hasMove(s.Verified, uint64(move)) {
 			return 0
 		}
 		return s.Durable
@@ -74,7 +71,7 @@ func (f *observations) reviewStable() {
 	}
 	hinders := r.cfg.Limits.Transfer.UnavailableAfter.Exceeded((r.world.Elapsed() - f.unhinderedAt) / 4)
 	for _, c := range r.state.tasks.Checks {
-		lacks := func(s *control.ReplicaStatus) bool { return slices.Contains(s.GetLacking(), uint64(c.Move)) }
+		lacks := func(s *control.ReplicaStatus) bool { return hasMove(s.GetLacking(), uint64(c.Move)) }
 		if (costly || hinders && c.Paused) && slices.ContainsFunc(f.statuses, lacks) && f.binds(uint64(c.Move)) {
 			f.refuse(c.Move)
 		}

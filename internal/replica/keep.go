@@ -56,7 +56,7 @@ func (a *applier) keepFinals(index uint64) func() error {
 	inTheWay := a.askedFor > a.saved || unsaid && (a.overfull() || !r.space.Usage().Allows(diskspace.LogBacklog))
 	unwanted := inTheWay && r.cfg.Limits.Transfer.UnavailableAfter.Exceeded((now-max(a.heldSince, r.server.LentAt()))/3)
 	return func() error {
-		for a.scrubStep() { // see readTakenOver
+		for a.scrubStep(index) { // see scrubs.go
 		}
 		for _, d := range finals {
 			wanted := func() bool { return d.At <= index && r.stable.saved.Load() < d.At }

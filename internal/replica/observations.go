@@ -121,18 +121,20 @@ type observations struct {
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration
 	requestedAt           [grid.MaxReplicas]time.Duration // when its present request to erase was first heard
 
-	reviewDue  time.Duration
-	leftBehind replicaSet            // see grace.go
-	news       *control.Observations // for the next entry
-	agreed     map[task]agreement
-	outwaited  map[grid.MoveID]replicaSet // the replicas that were not near the end of a copy when their grace for that ran out
-	frozenAt   map[uint64]time.Duration   // when it first saw each move frozen
-	reported   map[grid.MoveID]int64
-	reportedAt time.Duration
-	reportedOn int  // how many replicas' statuses that was
-	checking   bool // some replica has got on with verifying since the last report
-	stalled    task // a copy that the leader has, and with which no majority is getting on
-	stalledAt  time.Duration
+	reviewDue    time.Duration
+	reviewQueued bool
+	live         replicaSet            // at the last review
+	leftBehind   replicaSet            // see grace.go
+	news         *control.Observations // for the next entry
+	agreed       map[task]agreement
+	outwaited    map[grid.MoveID]replicaSet // the replicas that were not near the end of a copy when their grace for that ran out
+	frozenAt     map[uint64]time.Duration   // when it first saw each move frozen
+	reported     map[grid.MoveID]int64
+	reportedAt   time.Duration
+	reportedOn   int  // how many replicas' statuses that was
+	checking     bool // some replica has got on with verifying since the last report
+	stalled      task // a copy that the leader has, and with which no majority is getting on
+	stalledAt    time.Duration
 	credits
 	canvass         canvass
 	unhinderedAt    time.Duration // when no takeover was last kept from being stable for the sake of holders
@@ -160,11 +162,39 @@ func (f *observations) take(from int, s *control.ReplicaStatus) {
 	if before := f.statuses[from]; before != nil { // what a new leader hears first is no progress
 		f.checking = f.checking || f.checkedBytes(s) != f.checkedBytes(before)
 	}
+	sortMoves(s)
 	f.statuses[from] = s
 	f.takeClocks(from, s)
-	f.review()
+	f.reviewSoon()
 	f.adviseOnSpace(from, s)
 	f.audit(from, s)
+}
+
+// sortMoves puts a status's lists in order, as most are already, so that a review takes no time by the square of their length.
+func sortMoves(s *control.ReplicaStatus) {
+	for _, moves := range [...][]uint64{s.Near, s.Copied, s.Verified, s.Staged, s.Invalid, s.Lacking} {
+		if !slices.IsSorted(moves) { // the leader's own may be shared with its tasks
+			slices.Sort(moves)
+		}
+	}
+}
+
+func byMove[T interface{ GetMove() uint64 }](a, b T) int {
+	return cmp.Compare(a.GetMove(), b.GetMove())
+}
+
+func hasMove(moves []uint64, move uint64) bool {
+	_, found := slices.BinarySearch(moves, move)
+	return found
+}
+
+// check returns the leader's own of a move, or nil.
+func (f *observations) check(move uint64) *host.Check {
+	checks := f.r.state.tasks.Checks
+	if i, found := slices.BinarySearchFunc(checks, move, func(c host.Check, move uint64) int { return cmp.Compare(uint64(c.Move), move) }); found {
+		return &checks[i]
+	}
+	return nil
 }
 
 // ofMajority returns the highest value that a majority of the replicas reach.
@@ -192,8 +222,30 @@ func (f *observations) note() *control.Observations {
 
 func (f *observations) proposed() { f.news = nil }
 
+// reviewSoon lets the frames that have come together share a review, since that takes time for each move.
+func (f *observations) reviewSoon() {
+	r, l := f.r, f.r.leader
+	if tasks := &r.state.tasks; !tasks.Moving && len(tasks.Reached) == 0 {
+		f.review()
+	} else if !f.reviewQueued {
+		f.reviewQueued = true
+		r.control.Do(func() {
+			if f.reviewQueued = false; r.leader == l {
+				f.review()
+				r.settle()
+			}
+		})
+	}
+}
+
 // review looks for news.
 func (f *observations) review() {
+	f.live = 0
+	for i := range f.statuses {
+		if f.r.node.Live(i) {
+			f.live |= 1 << i
+		}
+	}
 	if applied, ok := ofMajority(f, func(_ int, s *control.ReplicaStatus) uint64 { return s.Applied }); ok {
 		f.majorityApplied = applied
 	}
@@ -204,7 +256,8 @@ func (f *observations) review() {
 	f.findLeftBehind(before)
 	f.reviewModules(before)
 	maps.DeleteFunc(f.outwaited, func(move grid.MoveID, _ replicaSet) bool {
-		return !slices.ContainsFunc(tasks.Copies, func(c host.Copy) bool { return c.Move == move })
+		_, wanted := slices.BinarySearchFunc(tasks.Copies, move, func(c host.Copy, move grid.MoveID) int { return cmp.Compare(c.Move, move) })
+		return !wanted
 	})
 	for _, c := range tasks.Copies {
 		if c.Staged && f.unverifiable(c.Move) {
@@ -247,7 +300,8 @@ func (f *observations) review() {
 			continue
 		}
 		shares := func(s *control.ReplicaStatus) bool {
-			return slices.ContainsFunc(s.Frozen, func(other *control.Frozen) bool { return other.Move == own.Move && other.Digest == own.Digest })
+			i, found := slices.BinarySearchFunc(s.Frozen, own, byMove)
+			return found && s.Frozen[i].Digest == own.Digest
 		}
 		if ok, _ := f.agree(before, task{move: grid.MoveID(own.Move), frozen: true}, nil, shares); ok {
 			f.note().Frozen = append(f.note().Frozen, &control.Frozen{Move: own.Move, Digest: own.Digest})
@@ -298,7 +352,7 @@ func nextStage(c host.Copy) control.Ready_Stage {
 // reached returns a test of whether a replica has got to a stage with a move's copy.
 func reached(move grid.MoveID, stage control.Ready_Stage) func(*control.ReplicaStatus) bool {
 	return func(s *control.ReplicaStatus) bool {
-		return slices.Contains([...][]uint64{s.Near, s.Copied, s.Verified, s.Staged}[stage], uint64(move))
+		return hasMove([...][]uint64{s.Near, s.Copied, s.Verified, s.Staged}[stage], uint64(move))
 	}
 }
 
@@ -306,7 +360,7 @@ func reached(move grid.MoveID, stage control.Ready_Stage) func(*control.ReplicaS
 func (f *observations) unverifiable(move grid.MoveID) bool {
 	possible := 0
 	for _, s := range f.statuses {
-		if !slices.Contains(s.GetInvalid(), uint64(move)) {
+		if !hasMove(s.GetInvalid(), uint64(move)) {
 			possible++
 		}
 	}
@@ -340,7 +394,7 @@ func (f *observations) reportCopies() {
 	movingFrom := map[grid.GroupID]bool{}
 	for _, c := range copies {
 		f.reported[c.Move], _ = ofMajority(f, func(_ int, s *control.ReplicaStatus) int64 {
-			if slices.Contains(s.Copied, uint64(c.Move)) {
+			if hasMove(s.Copied, uint64(c.Move)) {
 				return c.Bytes
 			}
 			return copyingBytes(s, c.Move)
@@ -393,10 +447,8 @@ func (f *observations) otherCopier() (follower int, ok bool) {
 
 // copyingBytes returns how much a replica has of a copy that it is still fetching.
 func copyingBytes(s *control.ReplicaStatus, move grid.MoveID) int64 {
-	for _, p := range s.GetCopying() {
-		if p.Move == uint64(move) {
-			return p.Bytes
-		}
+	if i, found := slices.BinarySearchFunc(s.GetCopying(), &control.Progress{Move: uint64(move)}, byMove); found {
+		return s.Copying[i].Bytes
 	}
 	return 0
 }

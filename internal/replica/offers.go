@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"maps"
-	"slices"
-
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/storage/store"
@@ -16,10 +13,13 @@ import (
 // prepareOffers gets ready for the fetches that new or changed offers will bring.
 func (a *applier) prepareOffers(offers map[grid.MoveID]host.Offer) {
 	unwritten := map[grid.MoveID]*store.Unwritten{} // the server shares the old map
-	for _, move := range slices.Sorted(maps.Keys(offers)) {
-		offer, u := offers[move], a.unwritten[move]
+	for move, offer := range offers {
+		if !offer.InRounds && offer.Mirrored == 0 {
+			continue
+		}
+		u := a.unwritten[move]
 		// Most moves in a replay are long over. The destination of one that isn't asks for a checkpoint itself.
-		if offer != a.tasks.Offers[move] && (offer.InRounds || offer.Mirrored != 0) && !a.replaying() {
+		if offer != a.tasks.Offers[move] && !a.replaying() {
 			if u = a.setAside(offer); u == nil && a.leader == nil {
 				a.needed = max(a.needed, offer.Since, offer.Mirrored)
 			}

@@ -416,7 +416,7 @@ func (c *streamSender) onHint(from grid.NodeID, content []byte) {
 		c.endDoubt(k)
 	}
 	if from.Group == grid.Registry && len(c.r.state.tasks.Frozen) > 0 {
-		c.l.observations.review() // a seal may be waiting for this
+		c.l.observations.reviewSoon() // a seal may be waiting for this
 	}
 }
 

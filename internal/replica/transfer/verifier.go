@@ -93,17 +93,30 @@ func (v *Verifier) Scrub(space store.SpaceID, done func()) {
 // BytesRead returns how much it has ever read. It may be called from any lane.
 func (v *Verifier) BytesRead() int64 { return v.read.Load() }
 
+// A Verdict says whether a claim is true.
+type Verdict struct {
+	host.Claim
+	Matches bool
+}
+
 // Verify checks claims against a snapshot of the disk, smallest first, and then closes
-// the snapshot. It may be called from any lane, and calls done on its own. If the store fails or is replaced
+// the snapshot. It may be called from any lane, and calls done on its own, for several small claims at a time. If the store fails or is replaced
 // meanwhile, done is not called.
-func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done func(claim host.Claim, matches bool)) {
+func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done func([]Verdict)) {
 	slices.SortStableFunc(claims, func(a, b host.Claim) int { return cmp.Compare(a.Sum.Bytes, b.Sum.Bytes) })
 	var total store.Sum
 	var from []byte
 	var changed map[string]store.Sum
+	var verdicts []Verdict
+	var untoldBytes int64
 	conclude := func(matches bool) {
 		claim := claims[0]
-		if done(claim, matches); matches && v.Limits.RememberVerifiedBytes.Exceeded(claim.Sum.Bytes) {
+		verdicts, untoldBytes = append(verdicts, Verdict{claim, matches}), untoldBytes+claim.Sum.Bytes
+		if len(claims) == 1 || v.Limits.LongVerifyStepBytes.Exceeded(int(untoldBytes+claims[1].Sum.Bytes)) {
+			done(verdicts)
+			verdicts, untoldBytes = nil, 0
+		}
+		if matches && v.Limits.RememberVerifiedBytes.Exceeded(claim.Sum.Bytes) {
 			_ = snapshot.MarkVerified(claim.Space) // without the mark, a restart only costs another reading
 		}
 		claims = claims[1:]

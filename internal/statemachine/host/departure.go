@@ -158,6 +158,9 @@ func (e *sourceEnd) paceDeparture(m *control.Pace) {
 	}
 }
 
+// scanWeight is for how many records a pair counts that may have to be read from the disk.
+const scanWeight = 4
+
 // startMirror returns about how many records it has written or read.
 func (e *sourceEnd) startMirror(d *departure) (records int) {
 	e.env.Note("source mirroring")
@@ -176,7 +179,7 @@ func (e *sourceEnd) startMirror(d *departure) (records int) {
 		d.commit(0, s.sum)
 		message.Start, message.NoCopy = e.describe(store.Sum{}), true
 		d.offer.Since, d.offer.Mirrored = e.env.Index, 0 // only a replica whose copy is damaged will ask for it
-		records += int(s.sum.Keys)
+		records += scanWeight * int(s.sum.Keys)
 		e.follow(d)
 	} else {
 		d.mirror.noted = map[string]struct{}{}

@@ -9,14 +9,22 @@ import (
 // admit has the scheduler say which moves run, and tells their ends.
 func (c *Coordinator) admit() {
 	moves, jobs := c.Active(), c.jobs[:0]
+	queued := map[schedule.Queue]int{}
 	for i, m := range moves {
-		if state, ok := c.jobState(m); ok {
-			v := m.View
-			jobs = append(jobs, schedule.Job{
-				Index: i, Source: v.Source, Destination: v.Destination, Bytes: v.Bytes, Load: m.Load,
-				State: state, Staged: v.Staged, Precopied: m.Precopied, Throttled: v.RateLimit != 0,
-				Halting: m.Admitted && c.limits.HaltingAfter.Reached(c.since(m.Heard)),
-			})
+		v := m.View
+		job := schedule.Job{
+			Index: i, Source: v.Source, Destination: v.Destination, Bytes: v.Bytes, Load: m.Load,
+			Staged: v.Staged, Precopied: m.Precopied, Throttled: v.RateLimit != 0,
+			Halting: m.Admitted && c.limits.HaltingAfter.Reached(c.since(m.Heard)),
+		}
+		queue, ok := schedule.QueueOf(c.limits, &job), false
+		if !m.Admitted && Undecided(m) && queued[queue] > c.limits.RoomMoves.Get() {
+			continue // those ahead of it would fill the room
+		}
+		if job.State, ok = c.jobState(m); ok {
+			if jobs = append(jobs, job); job.State == schedule.Waiting {
+				queued[queue]++
+			}
 		}
 	}
 	hold, start := schedule.Decide(c.limits, jobs)

@@ -10,7 +10,11 @@ import (
 
 // expire ends the moves whose time is up.
 func (c *Coordinator) expire() {
+	soonest := min(c.limits.MaxIdle.Get(), c.limits.MaxCompile.Get())
 	for _, m := range c.Active() {
+		if !m.Admitted && !m.Settled && m.View.Phase < apiv1.Phase_PHASE_FROZEN && c.since(m.Heard) < soonest {
+			continue // thousands may be queued, and asking what each waits for takes long
+		}
 		switch waited, waitLimit := c.waitLimit(m); {
 		case waitLimit == nil || !waitLimit.Reached(waited):
 		case m.Settled:

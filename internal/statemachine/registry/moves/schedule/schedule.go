@@ -70,6 +70,14 @@ func classOf(l *limits.Registry, j *Job) class {
 	return small
 }
 
+// A Queue is the same for the jobs that need the same two rooms.
+type Queue uint64
+
+// QueueOf returns a job's.
+func QueueOf(l *limits.Registry, j *Job) Queue {
+	return Queue(j.Source)<<34 | Queue(j.Destination)<<2 | Queue(classOf(l, j))
+}
+
 func (j *Job) hot() bool { return j.Load >= hotLoad && !j.Staged }
 
 func (j *Job) toCopy() int64 {
