@@ -44,6 +44,10 @@ type Host struct {
 	HeldOutcomeBytes Bytes `default:"1KiB" draw:"1B.."`
 	// HeldOutcomesBytes is the memory that one shard has for those. Further ones go to the store at once.
 	HeldOutcomesBytes Bytes `default:"2MiB" draw:"1B.."`
+	// QueuedWrites is how many writes of handlers are stored together.
+	QueuedWrites Count `default:"32" draw:"1.."`
+	// QueuedWriteBytes is the largest pair that may wait for that. A service that has stored a larger value queues none.
+	QueuedWriteBytes Bytes `default:"4KiB" draw:"1B.."`
 	// MaxUnsavedRecords is how many of its records may wait for a checkpoint. With more they are written back at once.
 	MaxUnsavedRecords Count `default:"8192" draw:"1.."`
 	// ForgetAfter is how long an ordering record lies idle before its caller is asked about it.

@@ -64,7 +64,7 @@ func (s importer) Run(h sandbox.Host, m *sandbox.Message, _ int64) (used int64, 
 }
 
 func (s importer) open(digest []byte) error {
-	switch {
+	switch s.shard.executor.Flush(); {
 	case len(digest) != 8:
 		return errBadImport
 	case s.importing && s.revived():

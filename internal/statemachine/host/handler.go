@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -74,7 +75,7 @@ func (w *shard) run(t *handler) *executor.Effects {
 	if mirror != nil {
 		mirrored = len(mirror.open)
 	}
-	e := w.executor.Execute(m, executor.State{Program: w.programFor(t), Space: s.space, Rules: t, Fuel: s.allowedFuel(), FirstRead: &s.firstRead})
+	e := w.executor.Execute(m, executor.State{Program: w.programFor(t), Space: s.space, Owner: s, Rules: t, Fuel: s.allowedFuel(), FirstRead: &s.firstRead})
 	if mirror != nil && e.Err != nil {
 		mirror.open = mirror.open[:mirrored]
 	} else if mirror != nil && e.Writes > 0 {
@@ -90,10 +91,9 @@ func (w *shard) run(t *handler) *executor.Effects {
 	if t.isCall() {
 		s.meter.calls++
 	}
-	if e.Err == nil {
-		s.countUsage(t.isCall(), e.Fuel, e.Grown.Bytes)
+	if s.countUsage(t.isCall(), e.Fuel); e.Err == nil {
 		w.commit(t, e)
-	} else if s.countUsage(t.isCall(), e.Fuel, 0); t.isCall() {
+	} else if t.isCall() {
 		w.rejects++
 		w.conclude(s, &t.asker, grid.Rejected, []byte(e.Err.Error()))
 	}
@@ -103,9 +103,8 @@ func (w *shard) run(t *handler) *executor.Effects {
 func (w *shard) commit(t *handler, e *executor.Effects) {
 	s := t.service
 	if e.Writes > 0 {
-		s.data, s.sum, s.largest = s.data.Plus(e.Grown), s.sum.Plus(e.Grown), max(s.largest, e.Largest)
-		w.trace = machine.Mix(w.trace, e.Grown.Digest)
-		w.ledger.Written += max(0, e.Grown.Bytes)
+		s.largest = max(s.largest, e.Largest)
+		s.Stored(e.Grown, false)
 		s.ChargeWrite(e.Stored)
 	}
 	if len(e.Calls)+len(e.Timers) > 0 {
@@ -128,6 +127,32 @@ func (w *shard) commit(t *handler, e *executor.Effects) {
 	for _, staged := range e.Replies {
 		w.redeem(s, staged.Ticket, grid.Replied, staged.Body)
 	}
+}
+
+// Stored implements executor.Owner. It accounts for all of handlers' writes.
+func (s *service) Stored(grown store.Sum, missed bool) {
+	w := s.shard
+	s.data, s.sum, s.unsaved = s.data.Plus(grown), s.sum.Plus(grown), true
+	w.trace = machine.Mix(w.trace, grown.Digest)
+	w.ledger.Written += max(0, grown.Bytes)
+	if s.tenant.name != "" {
+		s.share.grown += grown.Bytes
+	}
+	if missed {
+		w.missed = append(w.missed, s)
+	}
+}
+
+// flushWrites stores the writes that are queued. The time that this takes counts for those that had to read the disk.
+func (w *shard) flushWrites() {
+	w.missed = w.missed[:0]
+	if w.executor.Flush(); len(w.missed) > 0 && w.watch != nil {
+		each := w.watch.Lap(lapSlack) / time.Duration(len(w.missed))
+		for _, s := range w.missed {
+			s.meter.timing.took += each
+		}
+	}
+	clear(w.missed)
 }
 
 func (w *shard) commitCalls(s *service, e *executor.Effects, serves tickets.ID) {

@@ -66,6 +66,7 @@ type shard struct {
 	ownWatch      Stopwatch // or nil
 	watch         Stopwatch // that times the round which it is in
 	overtime      []*control.Overtime
+	missed        []*service // scratch: see flushWrites
 	loans         []loan
 	scratch       record.Scratch
 	firstReads    [prefetchedTurns]store.Key // scratch

@@ -51,7 +51,7 @@ func (h *Host) StoredBytes() (bytes int64) {
 
 // wroteEnough ends a shard's round, so that the shards together can't spend the same credit many times.
 func (w *shard) wroteEnough() bool {
-	batch := w.host.disk.usage().Batch()
+	batch := w.host.round.batch
 	return batch > 0 && w.ledger.Written > batch/store.Parts
 }
 

@@ -10,6 +10,7 @@ import (
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/host/fifo"
+	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 )
 
@@ -51,6 +52,7 @@ func (s *service) delist() {
 type round struct {
 	budgets.Pools
 	waiting, unanswered, streams admission.Pool
+	growth, batch                int64      // of Pools.Disk: what services may add, and see wroteEnough
 	budget                       int64      // of the whole entry
 	slowShard                    *shard     // the one that may run slow services, or nil
 	wary                         bool       // handlers run on trial
@@ -72,6 +74,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 			waiting: waiting, unanswered: h.unansweredPool(), streams: h.streamPool(),
 			budget: whole, full: h.fullMailboxes(waiting), slowShard: h.chooseSlowShard(), wary: h.wary(),
 		}
+		h.round.growth, h.round.batch = h.round.Disk.Spare(diskspace.Growth), h.round.Disk.Batch()
 		var all [store.Parts]*shard
 		busy := all[:0]
 		for _, w := range h.shards {
@@ -144,6 +147,7 @@ func (w *shard) work() {
 			sh.spent = w.spent - before
 		}
 	}
+	w.flushWrites()
 	w.returnPrograms()
 }
 
@@ -215,7 +219,9 @@ func (w *shard) turn(s *service, more int64) (idle bool) {
 		used = w.bill(s, used+w.ledger.Charged)
 		s.debt, w.spent, idle = s.debt+used, w.spent+used, used == 0
 		s.meter.fuel += used
-		w.observeStep(s, used)
+		if w.observeStep(s, used); w.executor.Crowded() {
+			w.flushWrites()
+		}
 	}
 	w.observeHold(s, held)
 	s.account.Settle()

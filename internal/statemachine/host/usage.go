@@ -17,8 +17,8 @@ type usage struct {
 
 var usageKey = []byte{record.TagUsage}
 
-// countUsage counts a handler that has ended for good, and has added so many bytes.
-func (s *service) countUsage(call bool, fuel, bytes int64) {
+// countUsage counts a handler that has ended for good.
+func (s *service) countUsage(call bool, fuel int64) {
 	if s.tenant.name == "" {
 		return
 	}
@@ -27,7 +27,6 @@ func (s *service) countUsage(call bool, fuel, bytes int64) {
 	}
 	s.usage.fuel += fuel
 	s.share.used += fuel
-	s.share.grown += bytes
 }
 
 func (s *service) saveUsage() {

@@ -34,8 +34,7 @@ type cache struct {
 	spared       int64       // see Store.SparedReads
 	recount      uint32      // how often Store.Recount has been called
 	sweeps       Ticket
-	fetched      uint32 // keeps the compiler from dropping the reads of fetch
-	retired      []int  // swept chunks that the checkpoint may still be reading
+	retired      []int // swept chunks that the checkpoint may still be reading
 
 	last      place // that was found; a handler tends to read a key and then write it
 	vacancies vacancies
@@ -101,7 +100,10 @@ func (c *cache) find(sp SpaceID, key []byte) place {
 	if r := c.last.record; r != nil && r.space == sp && bytes.Equal(r.key(), key) {
 		return c.last
 	}
-	hash := c.index.hash(sp, key)
+	return c.findHashed(c.index.hash(sp, key), sp, key)
+}
+
+func (c *cache) findHashed(hash uint32, sp SpaceID, key []byte) place {
 	shard := c.index.of(hash)
 	for i := shard.home(hash); ; i = shard.after(i) {
 		cell := shard.cells[i]
@@ -117,54 +119,22 @@ func (c *cache) find(sp SpaceID, key []byte) place {
 	}
 }
 
-// fetch reads each key's first cell, and then its record, in loops so short that the processor runs ahead.
-func (c *cache) fetch(keys []Key) {
-	var hashes [FetchKeys]uint32
-	var cells [FetchKeys]cell
-	for i, key := range keys {
-		hashes[i] = c.index.hash(key.Space, key.Name)
-	}
-	for i, hash := range hashes[:len(keys)] {
-		shard := c.index.of(hash)
-		cells[i] = shard.cells[shard.home(hash)]
-	}
-	var found [FetchKeys]*record
-	records := found[:0]
-	for i, hash := range hashes[:len(keys)] {
-		shard, cell := c.index.of(hash), cells[i]
-		for j := shard.home(hash); cell.address != 0 && cell.hash != hash; cell = shard.cells[j] {
-			j = shard.after(j)
-		}
-		if cell.address != 0 {
-			records = append(records, c.at(cell.address))
-		}
-	}
-	var sum uint32
-	for _, r := range records {
-		sum += r.size
-	}
-	for _, r := range records {
-		b := r.bytes()
-		sum += uint32(b[min(len(b)-1, 64)]) + uint32(b[min(len(b)-1, 128)])
-	}
-	c.fetched = sum
-}
-
 // findEach looks up the keys of a page, several at a time. The value of a deletion is nil.
 func (c *cache) findEach(sp SpaceID, page []byte, visit func(p place, key, value []byte)) {
-	var keys [FetchKeys]Key
+	var keys [FetchKeys][]byte
 	var values [FetchKeys][]byte
+	var probes [FetchKeys]probe
 	for ok := true; ok; {
 		n := 0
 		for ; n < FetchKeys; n++ {
-			if keys[n].Name, values[n], page, ok = cutPair(page); !ok {
+			if keys[n], values[n], page, ok = cutPair(page); !ok {
 				break
 			}
-			keys[n].Space = sp
+			probes[n] = c.startProbe(sp, keys[n], len(values[n]))
 		}
-		c.fetch(keys[:n])
+		fetchRecords(probes[:n])
 		for i, key := range keys[:n] {
-			visit(c.find(sp, key.Name), key.Name, values[i])
+			visit(c.findHashed(probes[i].hash, sp, key), key, values[i])
 		}
 	}
 }

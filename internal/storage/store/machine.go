@@ -54,8 +54,10 @@ func (s *Store) newMachine(cacheBytes int) (m machine) {
 }
 
 func (s *Store) partOf(sp SpaceID) *part {
-	if in := s.adopted[sp]; in != nil {
-		return in
+	if len(s.parts) > Parts {
+		if in := s.adopted[sp]; in != nil {
+			return in
+		}
 	}
 	return s.parts[sp.Part()]
 }
@@ -207,28 +209,6 @@ func (s *Store) Trim() {
 			return
 		}
 		oldest.sweep(oldest.takeOldest(queue), swept < lenientChunks)
-	}
-}
-
-// A Key names a pair.
-type Key struct {
-	Space SpaceID
-	Name  []byte
-}
-
-// FetchKeys is how many keys are worth giving Fetch at a time.
-const FetchKeys = 32
-
-// Fetch brings the cached records of keys in one part near the processor, and changes nothing. Finding a
-// record is two waits for memory, which is most of what a write costs; those of many keys can overlap.
-func (s *Store) Fetch(keys []Key) {
-	for len(keys) > 0 {
-		in, n := s.partOf(keys[0].Space), 1
-		for n < min(len(keys), FetchKeys) && (len(s.adopted) == 0 || s.partOf(keys[n].Space) == in) {
-			n++
-		}
-		in.cache.fetch(keys[:n])
-		keys = keys[n:]
 	}
 }
 

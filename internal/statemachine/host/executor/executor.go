@@ -1,6 +1,6 @@
 // Package executor runs one handler as a transaction.
 //
-// Its one door is [Executor.Execute]. A handler's writes go straight to the store, so that its reads and scans see them for free, and
+// Its one door is [Executor.Execute]. A handler's writes wait in a queue (queue.go) or go straight to the store, and
 // are undone if it fails. All else that it does is only staged in its [Effects], for the host to carry out. The executor knows
 // nothing of routes or of a service's records: it asks the service's [Rules] whether each effect may be staged.
 package executor
@@ -23,6 +23,8 @@ import (
 type Rules interface {
 	// Write is told by how many bytes the service's data will have grown since the handler began.
 	Write(key, value []byte, present bool, grown int64) error
+	// SurelyFits reports whether so many more bytes may be written with no call of Write.
+	SurelyFits(bytes int64) bool
 	// Call fills in the callee, and turns the deadline into wall time.
 	Call(address []byte, c *Call) error
 	Reply(body []byte) error
@@ -39,6 +41,7 @@ type Rules interface {
 type State struct {
 	Program   sandbox.Program
 	Space     store.SpaceID
+	Owner     Owner
 	Rules     Rules
 	Fuel      int64 // below sandbox.MaxFuel, the run is a trial
 	FirstRead *FirstRead
@@ -79,7 +82,7 @@ type Effects struct {
 	Fuel    int64
 
 	Writes  int
-	Grown   store.Sum // what they have added to the service's data
+	Grown   store.Sum // what those that are not queued have added to the service's data
 	Stored  int       // their bytes
 	Largest int       // of their values
 
@@ -125,9 +128,10 @@ func (x *Executor) Staged() *Effects { return &x.t.effects }
 func (x *Executor) Execute(m *sandbox.Message, s State) *Effects {
 	t, e := &x.t, &x.t.effects
 	if e.Bytes > keptBytes {
-		x.Init(t.store, t.limits)
+		*t = transaction{store: t.store, limits: t.limits, queue: t.queue}
 	}
 	t.space, t.rules, t.now, t.refusedRoom = s.Space, s.Rules, grid.Time(m.Now), false
+	t.owner, t.largest, t.direct, e.Writes = s.Owner, m.Largest, false, 0
 	if t.firstRead = nil; m.Kind == sandbox.KindCall {
 		t.firstRead = s.FirstRead
 	}
@@ -142,7 +146,10 @@ func (x *Executor) Execute(m *sandbox.Message, s State) *Effects {
 	if e.Err == nil {
 		e.Err = s.Rules.End()
 	}
-	if e.Writes, e.Verdict = len(t.undo), Decided; e.Err != nil {
+	if e.Verdict = Decided; e.Err == nil {
+		t.queue.keep()
+	} else {
+		t.queue.takeBack()
 		e.Verdict = t.judge(e.Err, m.Kind, s.Fuel)
 		for _, u := range slices.Backward(t.undo) {
 			t.store.Revert(t.space, u.key, u.old)

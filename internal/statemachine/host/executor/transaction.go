@@ -19,9 +19,13 @@ type transaction struct {
 	limits  *limits.Host
 	space   store.SpaceID
 	rules   Rules
+	owner   Owner
+	largest int // of the values that the service has stored
 	now     grid.Time
 	effects Effects
 
+	queue       queue
+	direct      bool       // the handler's writes go to the store at once
 	firstRead   *FirstRead // until a call has read a key
 	undo        []undo
 	replaced    int  // bytes of the old values that it has replaced
@@ -77,6 +81,9 @@ func (t *transaction) Get(key []byte) ([]byte, bool) {
 		t.firstRead.note(key)
 		t.firstRead = nil
 	}
+	if i := t.queue.find(t.space, key); i >= 0 {
+		return t.queue.writes[i].value, true
+	}
 	return t.store.Get(t.space, key)
 }
 
@@ -84,6 +91,10 @@ func (t *transaction) Put(key, value []byte) error { return t.change(t.dataKey(k
 func (t *transaction) Delete(key []byte) error     { return t.change(t.dataKey(key), nil, false) }
 
 func (t *transaction) change(key, value []byte, present bool) error {
+	if present && t.enqueue(key, value) {
+		return nil
+	}
+	t.goDirect()
 	e, old := &t.effects, t.store.Old(t.space, key)
 	if old.Sum.Keys == 0 && !present {
 		return nil
@@ -101,10 +112,8 @@ func (t *transaction) change(key, value []byte, present bool) error {
 		return err
 	}
 	e.Grown, e.Stored, e.Largest = grown, e.Stored+len(key)+len(value), max(e.Largest, len(value))
-	if old.Value = t.keep(old.Value); old.OnDisk {
-		e.Bytes += oldSize // it must make no difference what this replica's cache holds
-	}
-	if t.undo = append(t.undo, undo{t.keep(key), old}); present {
+	e.Writes, e.Bytes = e.Writes+1, e.Bytes+len(key)+oldSize
+	if t.remember(key, old); present {
 		t.store.SetSummed(t.space, key, value, sum)
 	} else {
 		t.store.Remove(t.space, key, oldSize)
@@ -112,7 +121,15 @@ func (t *transaction) change(key, value []byte, present bool) error {
 	return nil
 }
 
+// remember keeps what a write replaces. It counts no bytes, for it must make no difference what this replica's cache holds.
+func (t *transaction) remember(key []byte, old store.Old) {
+	counted := t.effects.Bytes
+	old.Value = t.keep(old.Value)
+	t.undo, t.effects.Bytes = append(t.undo, undo{t.keep(key), old}), counted
+}
+
 func (t *transaction) Next(from, to []byte) (key, value []byte, ok bool) {
+	t.goDirect()
 	if t.end = append(t.end[:0], record.TagData+1); len(to) > 0 {
 		t.end = append(append(t.end[:0], record.TagData), to...)
 	}
