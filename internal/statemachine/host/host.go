@@ -108,6 +108,7 @@ type Host struct {
 	logs         logs
 	blocked      blockedServices
 	savedParts   mailbox.Parts // during Save
+	foreseen     []*row        // scratch
 	key, value   []byte        // scratch for rows
 	message      []byte        // scratch for forwarding
 }

@@ -35,18 +35,66 @@ func (w *shard) prefetch(q *fifo.Queue[*service]) int {
 			keys = append(keys, store.Key{Space: s.space, Name: key})
 		}
 	}
+	w.store.Fetch(keys)
 	for _, s := range next {
 		for i := range min(s.mail.Services.Len(), prefetchedMessages) {
-			if message := s.mail.Services.At(i); grid.Kind(message[0]) == grid.KindCall {
-				_, _, _, rest := grid.Header(message)
-				fields := wire.Read(rest)
-				if from := fields.Uint(); from < uint64(len(w.host.rows)) {
-					prefetch.Value(&w.host.rows[from])
-					s.incoming.Prefetch(grid.ServiceID(from))
-				}
-			}
+			prefetch.Start(&s.mail.Services.At(i)[0], messageStart)
 		}
 	}
-	w.store.Fetch(keys)
+	for _, s := range next {
+		for i := range min(s.mail.Services.Len(), prefetchedMessages) {
+			w.prefetchRecords(s, s.mail.Services.At(i))
+		}
+	}
 	return len(next)
+}
+
+// messageStart is as much of a message as is asked for.
+const messageStart = 128
+
+// prefetchAhead keeps a long turn as far ahead as prefetch has begun it. It follows each message that is taken.
+func (w *shard) prefetchAhead(s *service) {
+	if q := &s.mail.Services; q.Len() >= prefetchedMessages {
+		if w.prefetchRecords(s, q.At(prefetchedMessages-1)); q.Len() >= 2*prefetchedMessages {
+			prefetch.Start(&q.At(2*prefetchedMessages - 1)[0], messageStart)
+		}
+	}
+}
+
+func (w *shard) prefetchRecords(s *service, message []byte) {
+	kind, _, _, rest := grid.Header(message)
+	fields := wire.Read(rest)
+	from := fields.Uint()
+	if from >= uint64(len(w.host.rows)) {
+		return
+	}
+	switch prefetch.Value(&w.host.rows[from]); kind {
+	case grid.KindCall:
+		s.incoming.Prefetch(grid.ServiceID(from))
+	case grid.KindOutcome:
+		grid.ReadBacklog(&fields)
+		s.outgoing.Prefetch(fields.Uint(), grid.ServiceID(from))
+	}
+}
+
+// Foresee implements machine.Foreseer. Posting a message takes its receiver's row, then that service, and then the end of its queue.
+func (h *Host) Foresee(messages [][]byte) {
+	rows := h.foreseen[:0]
+	for _, message := range messages {
+		if _, to, _, _ := grid.Header(message); int(to) < len(h.rows) {
+			rows = append(rows, &h.rows[to])
+			prefetch.Value(&h.rows[to])
+		}
+	}
+	for _, r := range rows {
+		if r.service != nil {
+			prefetch.Start(r.service, unsafe.Offsetof(r.service.mail)+unsafe.Offsetof(r.service.mail.Clients))
+		}
+	}
+	for _, r := range rows {
+		if r.service != nil {
+			r.service.mail.Services.PrefetchEnd()
+		}
+	}
+	h.foreseen = rows
 }

@@ -296,6 +296,9 @@ func (w *shard) takeMessage(s *service, client bool) (used int64) {
 	}
 	pace := box.Pace
 	message := s.mail.Take(box, w.env.Now)
+	if !client {
+		w.prefetchAhead(s)
+	}
 	if client {
 		used = budgets.StepWork + w.onClientCall(s, message)
 	} else if l := s.lineFor(message); l != nil {

@@ -8,6 +8,7 @@ package machine
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -45,6 +46,9 @@ type Logic interface {
 	// The parts must not change afterwards, and its Loader is given them joined.
 	Save() (parts [][]byte)
 }
+
+// A Foreseer is a Logic that wants to see the next few messages first, to ask the processor for the memory that they need.
+type Foreseer interface{ Foresee(messages [][]byte) }
 
 // A Request is a gateway's command. The same one may be in the log more than once.
 type Request struct {
@@ -156,8 +160,10 @@ func (e *Env) Fail(err error) {
 
 // A Machine is a group's state on one replica.
 type Machine struct {
-	env   Env
-	logic Logic
+	env      Env
+	logic    Logic
+	foreseer Foreseer                 // the same, or nil
+	foreseen [foreseenMessages][]byte // scratch
 
 	halted     *upgrade.Order // see build.go
 	conversion uint64         // a Converter's digest, until the next entry
@@ -202,6 +208,7 @@ func (m *Machine) load(index uint64, state []byte, load Loader) (err error) {
 	}
 	m.env.loadCuts()
 	m.logic, err = load(&m.env, state)
+	m.foreseer, _ = m.logic.(Foreseer)
 	return err
 }
 
@@ -340,8 +347,8 @@ func (m *Machine) input(in input) {
 	case inputAck:
 		m.env.Streams.Ack(in.from, in.number)
 	case inputCalls:
-		for calls := wire.Read(in.data); calls.More(); {
-			if call := calls.Bytes(); len(call) > 0 && grid.Kind(call[0]) == grid.KindClientCall {
+		for call := range m.messages(in.data) {
+			if grid.Kind(call[0]) == grid.KindClientCall {
 				m.logic.Deliver(call)
 			}
 		}
@@ -351,15 +358,40 @@ func (m *Machine) input(in input) {
 }
 
 func (m *Machine) slice(from grid.GroupID, data []byte) {
-	for r := wire.Read(data); r.More(); {
-		switch message := r.Bytes(); {
-		case len(message) == 0:
+	for message := range m.messages(data) {
+		switch {
 		case grid.Kind(message[0]) == grid.KindClientCall: // only a gateway speaks for a client, and no group passes its calls on
 		case grid.Kind(message[0]) != grid.KindControl:
 			m.logic.Deliver(message)
 		default:
 			if c, err := control.Decode(message); err == nil {
 				m.logic.Control(from, c)
+			}
+		}
+	}
+}
+
+// foreseenMessages is how many are shown to the logic at a time.
+const foreseenMessages = 32
+
+// messages yields those of an input that are not empty.
+func (m *Machine) messages(data []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		defer clear(m.foreseen[:])
+		for r := wire.Read(data); r.More(); {
+			next := m.foreseen[:0]
+			for r.More() && len(next) < cap(next) {
+				if message := r.Bytes(); len(message) > 0 {
+					next = append(next, message)
+				}
+			}
+			if m.foreseer != nil {
+				m.foreseer.Foresee(next)
+			}
+			for _, message := range next {
+				if !yield(message) {
+					return
+				}
 			}
 		}
 	}

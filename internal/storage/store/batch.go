@@ -96,8 +96,8 @@ func (in *part) put(w *Put, hash uint32) {
 	if p.record != nil {
 		w.Grown = w.Grown.Minus(p.sum())
 	} else {
-		old, found := in.readDisk(w.Space, w.Name)
-		if w.Missed, isNew = true, !found; found {
+		old, found, read := in.readUncached(w.Space, w.Name)
+		if w.Missed, isNew = read, !found; found {
 			w.Grown = w.Grown.Minus(SumOf(w.Name, old))
 		}
 	}

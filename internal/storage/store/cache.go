@@ -27,6 +27,7 @@ type cache struct {
 	ring
 	index        index
 	gaps         gaps
+	uncached     map[SpaceID]*uncached
 	tracked      []Tracked
 	dirty        *generation
 	frozen       *generation // nil unless a checkpoint is running
@@ -63,7 +64,7 @@ type change struct {
 const changeBytes = int(unsafe.Sizeof(change{}))
 
 func newCache(shared *room) *cache {
-	return &cache{ring: newRing(shared), index: newIndex(shared), dirty: newGeneration(1, 0)}
+	return &cache{ring: newRing(shared), index: newIndex(shared), dirty: newGeneration(1, 0), uncached: map[SpaceID]*uncached{}}
 }
 
 func (c *cache) close() {
@@ -238,6 +239,11 @@ func (c *cache) replaceIn(q *chunkQueue, old place, sp SpaceID, key, value []byt
 
 // evict forgets a clean record.
 func (c *cache) evict(p place) {
+	if !p.absent {
+		if u := c.uncached[p.space]; u != nil {
+			u.add(p.key())
+		}
+	}
 	c.kill(p.record)
 	c.index.of(p.hash).remove(p.hash, p.address)
 }

@@ -77,7 +77,13 @@ func (s *Store) Get(sp SpaceID, key []byte) ([]byte, bool) {
 
 // fetch reads a key from the disk into the cache.
 func (in *part) fetch(p place, sp SpaceID, key []byte) ([]byte, bool) {
-	value, found := in.readDisk(sp, key)
+	var value []byte
+	var found bool
+	if p.record == nil {
+		value, found, _ = in.readUncached(sp, key)
+	} else {
+		value, found = in.readDisk(sp, key)
+	}
 	in.cache.fill(p, sp, key, value, !found)
 	if !found {
 		return nil, false
@@ -152,6 +158,7 @@ func (s *Store) Drop(sp SpaceID) {
 	delete(s.started, sp)
 	s.warm.drop(sp)
 	s.partOf(sp).cache.gaps.forget(sp)
+	delete(s.partOf(sp).cache.uncached, sp)
 }
 
 // Dirty returns the memory taken by the writes since the last cut, in bytes, and what Remove has added.

@@ -130,6 +130,7 @@ func (w *warmCaches) close() {
 func (s *Store) Adopt(sp SpaceID) {
 	// Arrived sees an ingest a moment before it is counted, so an iterator that is kept may still lack the last pages.
 	s.partOf(sp).closeIterators()
+	delete(s.partOf(sp).cache.uncached, sp)
 	c := s.warm.take(sp)
 	if c == nil {
 		return

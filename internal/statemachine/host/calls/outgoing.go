@@ -94,6 +94,12 @@ func (o *Outgoing) Init(space *record.Space, account *budgets.Account) {
 	o.account = account
 }
 
+// Prefetch asks the processor for the records that a call's outcome needs.
+func (o *Outgoing) Prefetch(number uint64, callee grid.ServiceID) {
+	o.pending.Prefetch(pendingKey(number))
+	o.callees.Prefetch(calleeKey(callee))
+}
+
 // Begin takes the service's next call, and returns what its message says of the earlier ones: see grid.Message.
 func (o *Outgoing) Begin(number uint64, p *Pending) (after, received uint64) {
 	c := o.callees.Edit(calleeKey(p.Callee))

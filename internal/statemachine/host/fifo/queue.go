@@ -13,6 +13,14 @@ func (q *Queue[T]) Len() int { return q.size }
 // At returns the place of an item, counted from the front.
 func (q *Queue[T]) At(i int) *T { return &q.ring[(q.first+i)&(len(q.ring)-1)] }
 
+// End returns the place that Push will fill, or nil if it has to grow first.
+func (q *Queue[T]) End() *T {
+	if q.size == len(q.ring) {
+		return nil
+	}
+	return q.At(q.size)
+}
+
 // Push adds an item at the back.
 func (q *Queue[T]) Push(v T) {
 	q.grow()

@@ -107,6 +107,13 @@ func (q *Queue) Prefetch() {
 	}
 }
 
+// PrefetchEnd asks it for the place of the next message that is posted.
+func (q *Queue) PrefetchEnd() {
+	if end := q.messages.End(); end != nil {
+		prefetch.Value(end)
+	}
+}
+
 // Wait estimates how long a further message would wait.
 func (q *Queue) Wait(now grid.Time) time.Duration {
 	if q.Len() == 0 {

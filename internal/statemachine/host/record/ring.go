@@ -1,6 +1,9 @@
 package record
 
-import "meridian/internal/storage/store"
+import (
+	"meridian/internal/platform/prefetch"
+	"meridian/internal/storage/store"
+)
 
 // A Number is a key that is given out in sequence.
 type Number interface {
@@ -24,6 +27,13 @@ func (r *Ring[K, V]) Init(space *Space) { r.older.Init(space) }
 func (r *Ring[K, V]) Len() int { return r.used + r.older.Len() }
 
 func (r *Ring[K, V]) place(key K) *slot[K, V] { return &r.recent[uint64(key)&uint64(len(r.recent)-1)] }
+
+// Prefetch asks the processor for the place of a recent record.
+func (r *Ring[K, V]) Prefetch(key K) {
+	if r.used > 0 {
+		prefetch.Value(r.place(key))
+	}
+}
 
 func (r *Ring[K, V]) findRecent(key K) *slot[K, V] {
 	if r.used > 0 {
