@@ -29,6 +29,7 @@ type cache struct {
 	gaps         gaps
 	uncached     map[SpaceID]*uncached
 	tracked      []Tracked
+	dropped      *recentDrops // or nil
 	dirty        *generation
 	frozen       *generation // nil unless a checkpoint is running
 	summaryBytes int         // of the summaries that have not been replaced
@@ -302,17 +303,16 @@ func (c *cache) mustKeep() int {
 func (c *cache) sweep(number int, keepHot bool) {
 	c.sweeps++
 	c.vacancies = vacancies{}
-	inCheckpoint := false
-	for offset, used := 0, c.chunks[number].used; offset < used; {
-		a := c.address(number, offset)
-		r := c.at(a)
-		offset += int(r.size)
-		inCheckpoint = inCheckpoint || c.isFrozen(r) && c.frozen.changes[r.change].address == a
+	inCheckpoint, space, dropped := false, SpaceID(0), false
+	for p := range c.placesOf(number) {
+		r := p.record
+		inCheckpoint = inCheckpoint || c.isFrozen(r) && c.frozen.changes[r.change].address == p.address
 		if r.dead {
 			continue
+		} else if r.space != space {
+			space, dropped = r.space, c.dropped != nil && c.dropped.has(r.space)
 		}
-		p := place{r, a, c.index.hash(r.space, r.key())}
-		switch stays := c.isDirty(r) || c.isFrozen(r) || r.hot() && keepHot; {
+		switch stays := c.isDirty(r) || c.isFrozen(r) || r.hot() && keepHot && !dropped; {
 		case stays && r.needed() == len(c.chunks[number].memory): // it has the chunk to itself
 			r.usedIn = 0
 			c.enqueue(&c.values, number)
@@ -324,7 +324,7 @@ func (c *cache) sweep(number int, keepHot bool) {
 			if c.isDirty(r) {
 				c.dirty.changes[r.change].address = moved.address
 			}
-		case r.kind != readOnly && worthSummary(r.key(), r.value()):
+		case r.kind != readOnly && !dropped && worthSummary(r.key(), r.value()):
 			c.summarize(p, r.space, r.key(), r.value())
 		default:
 			c.evict(p)
@@ -352,13 +352,33 @@ func (c *cache) thaw() {
 	c.frozen, c.retired, c.thawed = nil, c.retired[:0], true
 }
 
+// placesOf yields the records of a chunk, the dead too. Whoever moves one needs its cell, so it asks for several of those at a time.
+func (c *cache) placesOf(number int) iter.Seq[place] {
+	return func(yield func(place) bool) {
+		var places [FetchKeys]place
+		for offset, used := 0, c.chunks[number].used; offset < used; {
+			next := places[:0]
+			for offset < used && len(next) < cap(next) {
+				p := place{address: c.address(number, offset)}
+				if p.record = c.at(p.address); !p.dead {
+					p.hash = c.startProbe(p.space, p.key(), 0).hash
+				}
+				next, offset = append(next, p), offset+int(p.size)
+			}
+			for _, p := range next {
+				if !yield(p) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // recordsOf yields the records of a chunk that have not been replaced.
 func (c *cache) recordsOf(number int) iter.Seq[place] {
 	return func(yield func(place) bool) {
-		for offset, used := 0, c.chunks[number].used; offset < used; {
-			a := c.address(number, offset)
-			r := c.at(a)
-			if offset += int(r.size); !r.dead && !yield(place{r, a, c.index.hash(r.space, r.key())}) {
+		for p := range c.placesOf(number) {
+			if !p.dead && !yield(p) {
 				return
 			}
 		}

@@ -48,7 +48,8 @@ type part struct {
 func (s *Store) newMachine(cacheBytes int) (m machine) {
 	m.room, m.adopted = &room{budget: cacheBytes}, map[SpaceID]*part{}
 	for range Parts {
-		m.parts = append(m.parts, &part{store: s, cache: newCache(m.room)})
+		c := newCache(m.room)
+		c.dropped, m.parts = &s.dropped, append(m.parts, &part{store: s, cache: c})
 	}
 	return m
 }
