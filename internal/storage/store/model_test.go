@@ -106,7 +106,27 @@ func (m *model) operate(t *rapid.T, r *rand.Rand, sp SpaceID, keys int) {
 	if had {
 		before = SumOf(key, []byte(old))
 	}
-	switch r.IntN(12) {
+	switch r.IntN(14) {
+	case 12, 13:
+		puts, want := []Put{{Key: Key{sp, key}, Value: value}}, []Sum{}
+		for range r.IntN(4) {
+			if key := randomKey(r, keys); !anyHas(m.holes[sp], key) {
+				puts = append(puts, Put{Key: Key{sp, key}, Value: randomValue(r)})
+			}
+		}
+		for _, w := range puts {
+			grown := SumOf(w.Name, w.Value)
+			if old, had := pairs[string(w.Name)]; had {
+				grown = grown.Minus(SumOf(w.Name, []byte(old)))
+			}
+			want, pairs[string(w.Name)] = append(want, grown), string(w.Value)
+		}
+		s.PutAll(puts)
+		for i, w := range puts {
+			if w.Grown != want[i] {
+				t.Fatalf("PutAll gave the wrong delta for %q", w.Name)
+			}
+		}
 	case 0, 1:
 		if got, ok := s.Get(sp, key); ok != had || string(got) != old {
 			t.Fatalf("Get(%q) = %q, %v; want %q, %v", key, got, ok, old, had)
