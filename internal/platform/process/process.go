@@ -51,6 +51,7 @@ type World struct {
 	// These belong to the lane that spreads its work.
 	spreads chan *spread
 	hands   int
+	crowd   crowd
 }
 
 var _ world.World = (*World)(nil)

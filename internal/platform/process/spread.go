@@ -48,9 +48,15 @@ func (w *World) Spread(n int, job func(i int)) {
 		}
 		return
 	}
+	began := w.Elapsed()
+	defer func() { w.crowd.worked += w.Elapsed() - began }()
+	hands := min(n, w.hands)
+	if w.crowd.look(began, readCPUTimes); w.crowd.alone {
+		hands = 1
+	}
 	s := &spread{job: job, n: int32(n)}
 	s.left.Add(n)
-	for range min(n, w.hands) - 1 {
+	for range hands - 1 {
 		select {
 		case w.spreads <- s:
 		default:
