@@ -32,4 +32,5 @@ commit. On the machine lane, an entry that changes the tasks, or is followed by 
 - The model did not at first show that hashes need terms. To be outvoted by stale hashes takes four terms. But one stale hash is enough for two sound replicas to seem to differ.
 - Three scenarios had rested on the old timing for their premises, and now set them up directly.
 
-**Left out.** The registry runs only committed entries, so that it can always say what it last knew. That costs a freeze one round trip.
+**The registry** at first ran only committed entries, so that it could always say what it last knew. That cost each freeze a round trip. It now runs ahead too, and rolls back when an entry has gone
+uncommitted for 2 s. So a registry that loses its majority answers nothing for that long and one replay. In the simulation, with 20 ms added to each frame, a command takes three ways and not five.

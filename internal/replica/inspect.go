@@ -143,7 +143,7 @@ func (r *Replica) answer(q *control.Question, done func(*control.Report)) {
 				done(catchingUp())
 				return
 			}
-			if !asItIs || q.GetLoad() != nil && a.tentative() {
+			if !asItIs || q.GetExport() == nil && a.tentative() {
 				done = a.onceVerified(done)
 			}
 			if q.GetExport() != nil {

@@ -111,15 +111,16 @@ func (r *Replica) noteCommit(commit uint64) {
 		if s.committed == s.applied {
 			s.appliedAt = r.world.Elapsed()
 		}
-		s.committed = min(commit, s.fed)
+		if s.committed = min(commit, s.fed); s.waitsFor == 0 {
+			s.waitedTicks = 0
+		}
 	}
 }
 
-// mayRunAhead is true if the log ends with the present leader's entries, and that leader may be waiting for our hashes. The
-// registry never runs ahead: when it has lost its majority, it must still be able to say what it last knew.
+// mayRunAhead is true if the log ends with the present leader's entries, and that leader may be waiting for our hashes.
 func (r *Replica) mayRunAhead(commit uint64) bool {
 	term, _ := r.log.Term(r.log.Last())
-	return r.cfg.Self.Group != grid.Registry && r.known.Known && term == r.known.Term && r.node.Trusted() && r.fit() &&
+	return r.known.Known && term == r.known.Term && r.node.Trusted() && r.fit() &&
 		r.state.halted == nil && commit == r.node.Commit() && commit >= r.state.cautiousUpTo && commit >= r.state.committed
 }
 
@@ -175,10 +176,10 @@ func (r *Replica) committedTerm(index uint64) uint64 {
 }
 
 // limitWaitForCommit is called at each tick. A state that stays tentative can't be saved, nor given to a peer, and that peer
-// may be the very one that the commit needs.
+// may be the very one that the commit needs. And a registry that has lost its majority must be able to say what it last knew.
 func (r *Replica) limitWaitForCommit() {
-	s := &r.state
-	if s.waitedTicks++; s.waitsFor == 0 || s.executed <= s.committed {
+	s, registry := &r.state, r.cfg.Self.Group == grid.Registry
+	if s.waitedTicks++; s.waitsFor == 0 && !registry || s.executed <= s.committed {
 		s.waitedTicks = 0
 	}
 	waited := time.Duration(s.waitedTicks) * r.tickInterval()
@@ -188,9 +189,9 @@ func (r *Replica) limitWaitForCommit() {
 	if s.checkpoint < s.verification.needed {
 		r.inquire()
 	}
-	if s.checkpoint < min(s.verification.needed, r.urgentlyNeeded()) || r.cfg.Limits.Consensus.SlowCommit.Reached(waited) {
+	if registry || s.checkpoint < min(s.verification.needed, r.urgentlyNeeded()) || r.cfg.Limits.Consensus.SlowCommit.Reached(waited) {
 		r.recovery.rerun("its state is needed, and the last entry that it has run is not being committed")
-		r.state.cautiousUpTo = r.log.Last()
+		r.state.cautiousUpTo = r.log.Last() + r.limits.CautiousEntries.Use()
 	}
 }
 
@@ -214,5 +215,5 @@ func (a *applier) awaitCommit(index uint64) {
 // needsCommit reports whether the replica would have to do more for an entry than run it.
 func (a *applier) needsCommit(entry machine.Opened) bool {
 	return entry.Halt != nil || entry.Observations.GetPinImage() || entry.Observations.GetCut() > a.machine.LastCut() ||
-		a.host.Awaits(entry).Move != 0
+		a.host != nil && a.host.Awaits(entry).Move != 0
 }

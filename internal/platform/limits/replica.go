@@ -183,6 +183,9 @@ type Replica struct {
 	// KeptHashes is how many of its own hashes a replica keeps in memory. They must span the entries by which
 	// the replicas of a busy group differ.
 	KeptHashes Entries `default:"4096" draw:"16.."`
+	// CautiousEntries is how many further entries are run only once they are committed, after a state was dropped for want of a
+	// commit. With slow disks each would else cause another replay.
+	CautiousEntries Entries `default:"256" draw:"1.."`
 	// HashTimeout is the silence after which a peer is taken to be out of touch. It must be long beside any delay
 	// of a healthy network.
 	HashTimeout Duration `default:"2s" draw:"1s..4s"`

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -131,5 +133,45 @@ func TestHashesDoNotStandInForACommit(t *testing.T) {
 			s.expect(m.executed > m.applied, "%v has not run ahead", m.id)
 		}
 		s.expect(len(s.clients.outcomes) == answered, "a call that is not committed has been answered")
+	})
+}
+
+func TestACommandTakesOneRoundTripInTheRegistry(t *testing.T) {
+	scenario(t, calm(1, 7), func(s *simulation) {
+		const oneWay = 20 * time.Millisecond
+		for _, m := range s.registry.members {
+			m.hardware.Latency = oneWay
+			defer func() { m.hardware.Latency = 0 }()
+		}
+		s.pass(time.Second)
+		began, took := s.Now(), time.Duration(0)
+		add := &request.Command{Kind: &request.Command_AddGroup{AddGroup: new(apiv1.AddGroupRequest)}}
+		s.command(add, nil, func(error) { took = s.Now() - began })
+		s.pass(time.Second)
+		s.expect(0 < took && took < 4*oneWay, "the command has taken %v", took) // the response takes a third way
+	})
+}
+
+func TestARegistryThatHasLostItsMajoritySaysOnlyWhatWasCommitted(t *testing.T) {
+	scenario(t, calm(1, 7), func(s *simulation) {
+		s.deployOn(0)
+		s.pass(time.Second)
+		leader := s.registry.leader()
+		mend := s.sever(func(from, to grid.NodeID) bool { return from.Group == grid.Registry && to.Group == grid.Registry })
+		defer mend()
+		s.create(testservice.Module(1), 0)
+		s.pass(100 * time.Millisecond)
+		s.expect(leader.executed > leader.applied, "the leader has not run ahead")
+		q := &request.Query{Kind: &request.Query_Survey{Survey: &request.SurveyQuery{Now: int64(s.TrueTime())}}}
+		survey := new(request.Survey)
+		s.await(5*time.Second, func() string {
+			report := leader.ask(q.Question())
+			if report == nil || report.Error != "" {
+				return "it doesn't answer"
+			}
+			_, err := request.Decode(report.Registry, survey)
+			return unless(err == nil, "its answer is damaged")
+		})
+		s.expect(survey.Groups[0].Services == 1, "it knows of %d services", survey.Groups[0].Services)
 	})
 }
