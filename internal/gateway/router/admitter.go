@@ -24,17 +24,15 @@ type admitter struct {
 	watched   []*groupQueue // all that are not calm
 	sampledAt time.Duration
 
-	excusedFrom, excusedUntil time.Duration
-
 	overloaded atomic.Pointer[map[grid.GroupID]float64] // for other goroutines
 }
 
 // A tenant is the calls to one tenant's services. Those that have none count as one tenant.
 type tenant struct {
-	name   string
-	open   int
-	queues []*groupQueue
-	avoid  grid.GroupSet // the groups that are overloaded
+	name    string
+	traffic admission.Traffic
+	queues  []*groupQueue
+	avoid   grid.GroupSet // the groups that are overloaded
 }
 
 // A groupQueue is those of a tenant's calls that wait for one group.
@@ -42,6 +40,7 @@ type groupQueue struct {
 	tenant     *tenant
 	group      grid.GroupID
 	controller admission.Controller
+	overloads  int // how many have begun
 	cap        admission.Cap
 	refusal    Outcome          // of a call that leads to it
 	sample     admission.Sample // Waiting is always up to date; the rest is of the interval so far
@@ -99,14 +98,18 @@ func (t *ticket) waitIn(q *groupQueue) {
 	}
 	if q.sample.Waiting++; t.tenant == nil {
 		t.tenant = q.tenant
-		t.tenant.open++
+		t.tenant.traffic.Admitted++
 	}
 }
 
-func (t *ticket) end() {
+func (t *ticket) end(ran bool) {
 	t.capBy(nil)
-	if t.waitIn(nil); t.tenant != nil {
-		t.tenant.open--
+	switch t.waitIn(nil); {
+	case t.tenant == nil:
+	case ran:
+		t.tenant.traffic.Ended++
+	default:
+		t.tenant.traffic.Admitted--
 	}
 }
 
@@ -120,6 +123,7 @@ func (a *admitter) noteDelay(q *groupQueue, delay time.Duration) {
 
 func (a *admitter) noteRefusal(q *groupQueue) {
 	q.sample.Refused = true
+	q.tenant.traffic.Refused++
 	a.watch(q)
 }
 
@@ -129,24 +133,11 @@ func (a *admitter) watch(q *groupQueue) {
 	}
 }
 
-// excuseFactor is how many times as long as an outage its backlog may take to spread through the grid.
-const excuseFactor = 3
-
-// noteOutage is called when a group answers again. Its backlog may lengthen any group's queue. Outages that follow each
-// other closely count as one, so that a group which keeps failing can't turn admission off.
-func (a *admitter) noteOutage(now, length time.Duration) {
-	longest := a.limits.LongestExcuse.Get()
-	if usedUp := a.excusedUntil-a.excusedFrom >= longest; now >= a.excusedUntil+longest || now >= a.excusedUntil+a.limits.OverloadLinger.Get() && !usedUp {
-		a.excusedFrom = now
-	}
-	a.excusedUntil = max(a.excusedUntil, a.excusedFrom+a.limits.LongestExcuse.Clamp(now-a.excusedFrom+excuseFactor*length))
-}
-
 func (a *admitter) policy() *admission.Policy {
 	l := a.limits
 	return &admission.Policy{
 		Target: l.DelayTarget.Get(), Tolerance: l.DelayTolerance.Use(), Rises: l.OverloadRises.Use(), LeastRise: l.LeastRise.Use(),
-		Standing: l.StandingWait.Use(), Linger: l.OverloadLinger.Use(), Memory: l.OverloadMemory.Use(),
+		Standing: l.StandingWait.Use(), Patience: l.SlowSpell.Use(), Linger: l.OverloadLinger.Use(), Memory: l.OverloadMemory.Use(),
 	}
 }
 
@@ -160,24 +151,31 @@ func (a *admitter) warn(now time.Duration, name string) {
 }
 
 // sample ends an interval, if that is due. It returns the tenants that have begun to overload a group.
-func (a *admitter) sample(now time.Duration, silent func(grid.GroupID) bool) (began []string) {
-	if len(a.watched) == 0 || !a.limits.SampleEvery.Reached(now-a.sampledAt) {
+func (a *admitter) sample(now time.Duration) (began []string) {
+	if !a.limits.SampleEvery.Reached(now - a.sampledAt) {
 		return nil
 	}
 	a.sampledAt = now
+	for _, t := range a.tenants {
+		t.traffic.Measure(now)
+	}
+	if len(a.watched) == 0 {
+		return nil
+	}
 	for _, q := range a.watched {
 		q.tenant.avoid = 0
 	}
 	overloaded := map[grid.GroupID]float64{}
 	a.watched = slices.DeleteFunc(a.watched, func(q *groupQueue) bool {
 		s, was := q.sample, q.overloaded()
-		s.Open, s.Excused = q.tenant.open, now < a.excusedUntil || silent(q.group)
+		s.Load = q.tenant.traffic.Load()
 		if q.sample = (admission.Sample{Waiting: s.Waiting}); s.Refused {
 			q.refusedAt = now
 		}
 		if q.controller.Observe(now, s, a.policy()); q.overloaded() {
 			q.cap.Adjust()
 			if q.tenant.avoid.Add(q.group); !was {
+				q.overloads++
 				q.cap.Begin(s.Waiting)
 				began = append(began, q.tenant.name)
 				a.warn(now, q.tenant.name)

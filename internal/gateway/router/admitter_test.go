@@ -18,11 +18,15 @@ func (s *script) answerLatest(number uint64, status grid.Status, onward grid.Onw
 
 // pileUp has "a" put off its replies to 200 calls a second, from the number 2 on. It returns the next number.
 func (s *script) pileUp(d time.Duration, onward grid.OnwardWait) (next uint64) {
-	next = 2
+	return s.offer(2, d, grid.Taken, onward)
+}
+
+// offer makes 200 calls a second, and answers each at once. It returns the next number.
+func (s *script) offer(next uint64, d time.Duration, status grid.Status, onward grid.OnwardWait) uint64 {
 	for end := s.now + d; s.now < end; s.passLed(50 * time.Millisecond) {
 		for range 10 {
 			s.call("a", next)
-			s.answerLatest(next, grid.Taken, onward)
+			s.answerLatest(next, status, onward)
 			next++
 		}
 	}
@@ -73,23 +77,15 @@ func TestDeferredRepliesAreNoOverload(t *testing.T) {
 	}
 }
 
-func TestQueuesMayGrowForAWhileAfterAnyGroupsOutage(t *testing.T) {
+func TestAQueueMayGrowForAWhileIfNoMoreCallsComeThanUsual(t *testing.T) {
 	s := newScript(t)
-	s.pass(3 * time.Second) // no group answers its probes
-	if s.passLed(time.Second); s.avoided("a", s.pileUp(time.Second, inGroupOne)) != 0 {
-		t.Error("a group is avoided")
+	n := s.offer(2, 3*time.Second, grid.Replied, grid.OnwardWait{})
+	patience := defaults.Router.SlowSpell.Get()
+	if n = s.offer(n, patience*3/4, grid.Taken, inGroupOne); len(s.Overloaded()) > 0 {
+		t.Error("a slow spell is taken for an overload")
 	}
-}
-
-func TestOutagesThatKeepComingAreNotExcusedForEver(t *testing.T) {
-	a, excused := admitter{limits: &defaults.Router}, 0
-	for now := time.Hour; now < time.Hour+100*time.Second; now += time.Second {
-		if a.noteOutage(now, time.Second); now < a.excusedUntil {
-			excused++
-		}
-	}
-	if excused != 50 {
-		t.Errorf("%d of 100 seconds were excused", excused)
+	if s.offer(n, patience/2, grid.Taken, inGroupOne); len(s.Overloaded()) == 0 {
+		t.Error("the queue may grow for ever")
 	}
 }
 
@@ -104,11 +100,11 @@ func TestACallThatComesEarlyStillWaitsForTheLowerNumberDuringAnOverload(t *testi
 	}
 }
 
-func TestCallsAreCappedAtTheGatewayOnlyIfNearlyAllOfAMethodsLeadToTheBacklog(t *testing.T) {
+func TestCallsAreCappedAtTheGatewayOnlyIfAllOfAMethodsLeadToTheBacklog(t *testing.T) {
 	for name, c := range map[string]struct {
 		missEvery uint64
 		capped    bool
-	}{"all": {1 << 30, true}, "three in four": {4, false}} {
+	}{"all": {1 << 30, true}, "three in four": {4, false}, "nineteen in twenty": {20, false}} {
 		s := newScript(t)
 		n := s.pileUp(time.Second, inGroupOne)
 		for end := n + 1000; n < end && len(s.outcomes) == 0; n++ {

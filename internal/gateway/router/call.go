@@ -332,6 +332,7 @@ func (t *tracker) finish(c *call, o Outcome) {
 	t.history.record(&c.service.waits, t.now, t.now-c.arrived)
 	t.cfg.Timeline.Call(0, c.service.id, t.now-c.arrived)
 	c.service.remove(c)
+	c.ticket.end(o.Code.Ran())
 	c.service.flows.remove(c)
 	t.timers.stop(c)
 	for _, w := range c.waiters {

@@ -16,9 +16,8 @@ type links struct {
 	groups  map[grid.GroupID]*group
 	ordered []*group // the same, in the order of first use
 
-	met      func(*group)               // is told of each new group
-	regained func(*group)               // is told of a new leader or path: what was sent before may be lost
-	outage   func(length time.Duration) // is told when a group answers again after a long silence
+	met      func(*group) // is told of each new group
+	regained func(*group) // is told of a new leader or path: what was sent before may be lost
 }
 
 // A group is what the router knows of one: who leads it, and whether that still seems true.

@@ -11,15 +11,19 @@ import (
 // A call may overload a group that is not its service's, by the calls that its handler makes. Only the service's group can tell, and it
 // refuses such a call (host/admit.go). If the calls to one method keep leading there, the router expects that of the next, and caps them.
 
-// A lead is where a service's calls have lately led.
+// A lead is where the calls to one of a service's methods have led, in one overload.
 type lead struct {
-	queue  *groupQueue // an overloaded one, or nil
-	method []byte
+	queue    *groupQueue // or nil
+	overload int         // of that queue's
+	method   []byte
+	mixed    bool // one has since led to no overloaded group, so only the handler can tell which to refuse
 }
+
+func (l *lead) current() bool { return l.queue.overloaded() && l.overload == l.queue.overloads }
 
 // expected returns the overloaded queue to which a call will probably lead, or nil.
 func (l *lead) expected(method []byte) *groupQueue {
-	if l.queue.overloaded() && bytes.Equal(l.method, method) {
+	if l.current() && !l.mixed && bytes.Equal(l.method, method) {
 		return l.queue
 	}
 	return nil
@@ -36,14 +40,14 @@ func (t *tracker) noteOnward(c *call, a *grid.Answer) {
 		if a.Onward.Crowded.Has(q.group) {
 			return
 		}
-		s.lead.queue = nil
+		s.lead.mixed = a.Onward.Crowded&tenant.avoid == 0
 	}
-	if a.Onward.Crowded&tenant.avoid == 0 {
+	if a.Onward.Crowded&tenant.avoid == 0 || s.lead.mixed && s.lead.current() {
 		return
 	}
 	for _, q := range tenant.queues {
 		if q.overloaded() && a.Onward.Crowded.Has(q.group) {
-			s.lead = lead{q, append(s.lead.method[:0], method...)}
+			s.lead = lead{queue: q, overload: q.overloads, method: append(s.lead.method[:0], method...)}
 			return
 		}
 	}

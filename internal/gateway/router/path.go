@@ -18,7 +18,6 @@ import (
 // A path is how the router reaches a group's leader.
 type path struct {
 	grid.Path
-	hasWorked    bool          // some leader has ever answered
 	awaited      bool          // no leader has answered a probe on this path
 	awaitedSince time.Duration // since this time
 	gateway      int           // the last one tried as a relay
@@ -108,10 +107,7 @@ func (l *links) confirmPath(g *group, by grid.Path) (replaced bool) {
 	g.roundTrip = l.limits.LongestRoundTrip.Clamp(l.world.RoundTrip(by.Next(g.leaderNode())))
 	replaced = by != g.path.Path && l.broken(g)
 	if replaced || by == g.path.Path || !by.Relayed {
-		if silence := l.unconfirmedFor(g); g.path.hasWorked && l.limits.ShortestOutage.Reached(silence) {
-			l.outage(silence)
-		}
-		g.path.Path, g.path.awaited, g.path.hasWorked = by, false, true
+		g.path.Path, g.path.awaited = by, false
 	}
 	return replaced
 }

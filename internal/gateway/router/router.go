@@ -77,8 +77,7 @@ func New(cfg Config, w world.World) *Router {
 	e.after = r.after
 	r.links = &links{
 		env: e, groups: map[grid.GroupID]*group{}, regained: r.resend,
-		met:    func(g *group) { g.barred = r.lease.bars(g) },
-		outage: func(length time.Duration) { r.admitter.noteOutage(r.now, length) },
+		met: func(g *group) { g.barred = r.lease.bars(g) },
 	}
 	r.asker = &asker{env: e, links: r.links, exchanges: map[uint64]*exchange{}}
 	r.lease = &lease{env: e, links: r.links, asker: r.asker, unbarred: r.resend, denouncedAt: map[grid.GroupID]time.Duration{}}
@@ -236,11 +235,7 @@ func (r *Router) survey() {
 
 // sampleQueues has the admitter judge the groups, and warns the other gateways of each overload that it finds.
 func (r *Router) sampleQueues() {
-	silent := func(id grid.GroupID) bool {
-		g := r.links.groups[id]
-		return g != nil && (!g.usable() || r.limits.ShortestOutage.Reached(r.links.unconfirmedFor(g)))
-	}
-	for _, tenant := range r.admitter.sample(r.now, silent) {
+	for _, tenant := range r.admitter.sample(r.now) {
 		for i := range uint16(r.cfg.Gateways) {
 			if i != r.cfg.Gateway {
 				r.world.Send(grid.NodeID{Group: grid.Gateways, Index: i}, grid.Urgent, append([]byte{byte(grid.FrameOverload)}, tenant...))

@@ -66,7 +66,6 @@ func (t *tracker) enqueue(s *service, c, next *call) {
 
 func (s *service) remove(c *call) {
 	s.setState(c, outside)
-	c.ticket.end()
 	s.bytes -= len(c.payload)
 	if s.calls.remove(byArrival, c); s.calls.first == nil {
 		s.load = load{}

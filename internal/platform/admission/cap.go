@@ -8,8 +8,10 @@ package admission
 type Cap struct {
 	Open int
 	size int
+	calm int // intervals in a row in which it was reached, and no call was refused later
 
 	// Of the interval so far.
+	mostOpen     int
 	reached      bool
 	led, refused int
 
@@ -23,6 +25,7 @@ const (
 	// A cap needs at least this many hits for each miss, and this many in all.
 	hitsPerMiss, leastHits = 8, 32
 	// In one interval a cap shrinks by at most one in shrinkPart. It grows by one in growPart, or in quickGrowPart if no call was refused later.
+	// That doubles with each such interval, so a cap is soon out of the way when its queue has been relieved.
 	shrinkPart, growPart, quickGrowPart = 4, 32, 16
 )
 
@@ -31,7 +34,7 @@ func (c *Cap) Begin(waiting int) { *c = Cap{Open: c.Open, size: max(waiting, lea
 
 // Admits reports whether another call may be opened.
 func (c *Cap) Admits() bool {
-	if c.Open < c.size || !c.trusted() {
+	if c.mostOpen = max(c.mostOpen, c.Open+1); c.Open < c.size || !c.trusted() {
 		return true
 	}
 	c.reached, c.keptOut = true, c.keptOut+1
@@ -58,13 +61,19 @@ func (c *Cap) Judge(led, refused bool) {
 func (c *Cap) Adjust() {
 	switch {
 	case c.reached && c.refused == 0:
-		c.size += c.size / quickGrowPart
+		c.size += c.size / max(1, quickGrowPart>>c.calm)
+		c.calm++
 	case c.reached:
-		c.size += max(1, c.size/growPart)
+		c.size, c.calm = c.size+max(1, c.size/growPart), 0
+	default:
+		c.calm = 0
 	}
 	if c.refused > 0 && c.trusted() {
+		if !c.reached { // else it would take a second to come down to where it acts
+			c.size = min(c.size, 2*c.mostOpen)
+		}
 		c.size = max(leastCap, c.size-c.size*c.refused/c.led/shrinkPart)
 	}
-	c.reached, c.led, c.refused = false, 0, 0
+	c.mostOpen, c.reached, c.led, c.refused = 0, false, 0, 0
 	c.hits, c.misses, c.keptOut = c.hits*3/4, c.misses*3/4, c.keptOut*3/4
 }

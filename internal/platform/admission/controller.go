@@ -9,8 +9,12 @@ import "time"
 // of calls in flight it stays as long as it is. CoDel (RFC 8289) would drop in both cases, which costs a packet a resend but
 // a call its caller's work. So a long queue counts as overloaded only if
 //
-//   - it keeps growing: it has risen to a new peak in several intervals, and its delay is beyond the tolerance; or
+//   - it keeps growing: it has risen to a new peak in several intervals and has doubled, and its delay is beyond the tolerance; or
 //   - its delay is very long, and it has hardly shrunk in as long a time.
+//
+// A queue grows when more is offered, and also when it is served more slowly: in an election, beside a copy or a catch-up, with cold
+// caches. That passes, and the queue then drains. So for a while its growth counts only if most of that would be there had it been
+// served all along at a rate that it has shown to be possible. No cause of slowness needs a rule of its own.
 //
 // The overload lasts until nothing has had to be refused for a while. The zero value is a calm queue.
 type Controller struct {
@@ -20,9 +24,13 @@ type Controller struct {
 	refusedAt time.Duration
 	waryUntil time.Duration
 
+	first   Load // when it became long
+	firstAt time.Duration
+
 	peak   Sample // at the last rise, or when the count of those began
 	peakAt time.Duration
 	rises  int
+	floor  int // Waiting, when that count began
 }
 
 // A State is what a Controller makes of its queue.
@@ -38,11 +46,10 @@ const (
 type Sample struct {
 	Delay   time.Duration // the longest that was expected for any item in the interval
 	Waiting int           // items that are known to be in the queue
-	// Open counts all unfinished items of the same senders, wherever they are. If Waiting rises and Open doesn't,
-	// then a backlog is only passing from one queue to another.
-	Open    int
-	Refused bool // some work was, in the interval
-	Excused bool // the queue is suffering from an outage, so its growth says nothing of the load
+	Refused bool          // some work was, in the interval
+	// Load is that of the same senders, in all queues. If Waiting rises and Open doesn't, then a backlog is only passing from
+	// one queue to another.
+	Load
 }
 
 // A Policy holds a Controller's settings.
@@ -52,6 +59,7 @@ type Policy struct {
 	Rises     int           // how many new peaks show that it keeps growing
 	LeastRise int           // in items, which come and go in batches
 	Standing  time.Duration // the delay above which it must shrink
+	Patience  time.Duration // for how long it may grow for being served slowly
 	Linger    time.Duration // how long an overload outlasts its last refusal
 	Memory    time.Duration // for how long after an overload or a warning half of Rises and of Tolerance are enough
 }
@@ -86,11 +94,16 @@ func (c *Controller) Observe(now time.Duration, s Sample, p *Policy) {
 		}
 	case !long && (c.state == Calm || now-c.longAt >= p.Tolerance):
 		c.state = Calm
-	case c.state == Calm || s.Excused:
-		c.state, c.peak, c.peakAt, c.rises = Long, s, now, 0
+	case c.state == Calm:
+		c.state, c.first, c.firstAt = Long, s.Load, now
+		c.countFrom(now, s)
 	case c.keepsGrowing(now, s, p) || c.stands(now, s, p):
 		c.state, c.refusedAt = Overloaded, now
 	}
+}
+
+func (c *Controller) countFrom(now time.Duration, s Sample) {
+	c.peak, c.peakAt, c.rises, c.floor = s, now, 0, s.Waiting
 }
 
 func (c *Controller) keepsGrowing(now time.Duration, s Sample, p *Policy) bool {
@@ -98,10 +111,13 @@ func (c *Controller) keepsGrowing(now time.Duration, s Sample, p *Policy) bool {
 		return false
 	}
 	c.peak, c.peakAt, c.rises = s, now, c.rises+1
+	if elapsed := now - c.firstAt; elapsed < p.Patience && !s.floodsSince(c.first, elapsed) {
+		return false
+	}
 	if now < c.waryUntil {
 		return 2*c.rises >= p.Rises && 2*s.Delay > p.Tolerance
 	}
-	return c.rises >= p.Rises && s.Delay > p.Tolerance
+	return c.rises >= p.Rises && s.Waiting >= 2*c.floor && s.Delay > p.Tolerance
 }
 
 // stands reports whether a very long queue has failed to shrink since its peak.
@@ -109,7 +125,8 @@ func (c *Controller) stands(now time.Duration, s Sample, p *Policy) bool {
 	if now-c.peakAt < p.Standing {
 		return false
 	}
-	before := c.peak.Waiting
-	c.peak, c.peakAt, c.rises = s, now, 0 // or chance rises would add up to an overload, in a queue that is long for hours
-	return s.Delay > p.Standing && s.Waiting >= before-before/shrinkShare
+	before := c.peak
+	c.countFrom(now, s) // or chance rises would add up to an overload, in a queue that is long for hours
+	shrink := before.Waiting / shrinkShare
+	return s.Delay > p.Standing && s.Waiting >= before.Waiting-shrink && s.Open >= before.Open-shrink
 }

@@ -2,19 +2,29 @@ package admission
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
 
 const interval = 100 * time.Millisecond
 
-var policy = &Policy{Target: 50 * time.Millisecond, Tolerance: 400 * time.Millisecond, Rises: 5, LeastRise: 4, Standing: 5 * time.Second, Linger: time.Second, Memory: 10 * time.Second}
-
-// backlog is the sample of a queue that holds so many seconds of work, at 10,000 items a second.
-func backlog(seconds float64) Sample {
-	seconds = max(0, seconds)
-	return Sample{Delay: time.Duration(seconds * float64(time.Second)), Waiting: int(seconds * 10_000), Open: int(seconds * 10_000)}
+var policy = &Policy{
+	Target: 50 * time.Millisecond, Tolerance: 400 * time.Millisecond, Rises: 3, LeastRise: 4,
+	Standing: 5 * time.Second, Patience: 5 * time.Second, Linger: time.Second, Memory: 10 * time.Second,
 }
+
+// backlog is the sample of a queue that is served at 10,000 items a second, has been for t seconds, and holds so many seconds of work.
+func backlog(t, seconds float64) Sample {
+	const rate = 10_000
+	waiting, ended := int(max(0, seconds)*rate), int(t*rate)
+	return Sample{
+		Delay: time.Duration(waiting) * time.Second / rate, Waiting: waiting,
+		Load: Load{Offered: ended + waiting, Ended: ended, Open: waiting, Usual: rate / 2, Lately: rate},
+	}
+}
+
+func twice(t float64) Sample { return backlog(t, t) }
 
 // overloadedAfter returns when a controller first finds an overload, or 0 if it doesn't within an hour.
 func overloadedAfter(c *Controller, at func(seconds float64) Sample) time.Duration {
@@ -33,25 +43,20 @@ func TestOnlyAQueueThatWillNotDrainIsOverloaded(t *testing.T) {
 		at   func(t float64) Sample
 		want time.Duration
 	}{
-		"twice the capacity":      {backlog, 600 * ms},
-		"ten times":               {func(t float64) Sample { return backlog(9 * t) }, 600 * ms},
-		"a tenth too much":        {func(t float64) Sample { return backlog(t / 10) }, 4300 * ms},
-		"a burst of 20 s":         {func(t float64) Sample { return backlog(min(70*t, 20-t)) }, never},
-		"8 s behind, at 80%":      {func(t float64) Sample { return backlog(8 - t/5) }, never},
-		"8 s behind, at 99%":      {func(t float64) Sample { return backlog(8 - t/100) }, 5100 * ms},
-		"a fixed number of calls": {func(float64) Sample { return backlog(1.5 + noise.Float64()) }, never},
-		"an outage of 2 s, at 80%": {func(t float64) Sample {
-			s := backlog(min(0.8*t, 2-t/5))
-			s.Excused = t > 0.25 && t < 2
-			return s
-		}, never},
+		"twice the capacity":      {twice, 500 * ms},
+		"ten times":               {func(t float64) Sample { return backlog(t, 9*t) }, 400 * ms},
+		"a tenth too much":        {func(t float64) Sample { return backlog(t, t/10) }, 4300 * ms},
+		"a burst of 20 s":         {func(t float64) Sample { return backlog(t, min(70*t, 20-t)) }, never},
+		"8 s behind, at 80%":      {func(t float64) Sample { return backlog(t, 8-t/5) }, never},
+		"8 s behind, at 99%":      {func(t float64) Sample { return backlog(t, 8-t/100) }, 5100 * ms},
+		"a fixed number of calls": {func(t float64) Sample { return backlog(t, 1.5+noise.Float64()) }, never},
 		"a backlog that comes from another queue": {func(t float64) Sample {
-			s := backlog(min(t, 3))
+			s := backlog(t, min(t, 3))
 			s.Open = 30_000
 			return s
 		}, never},
 		"deferred replies pile up beside a steady queue": {func(t float64) Sample {
-			s := backlog(1)
+			s := backlog(t, 1)
 			s.Open += int(t * 50_000)
 			return s
 		}, never},
@@ -62,17 +67,62 @@ func TestOnlyAQueueThatWillNotDrainIsOverloaded(t *testing.T) {
 	}
 }
 
+// A spell is a time in which the load and the capacity differ from their usual 8,000 and 10,000 items a second.
+type spell struct {
+	offered, capacity int
+	length            time.Duration
+}
+
+// after returns the samples of a queue that has had its usual load for some seconds, and then has the spell.
+func (sp spell) after(calm time.Duration) func(float64) Sample {
+	var traffic Traffic
+	return func(t float64) Sample {
+		now, offered, capacity := time.Duration(t*10+0.5)*interval, 8000, 10_000
+		if now > calm && now <= calm+sp.length {
+			offered, capacity = sp.offered, sp.capacity
+		}
+		traffic.Admitted += offered / 10
+		traffic.Ended = min(traffic.Admitted, traffic.Ended+capacity/10)
+		traffic.Measure(now)
+		s := Sample{Load: traffic.Load()}
+		if s.Waiting = s.Open; capacity > 0 { // a group that is down reports no wait
+			s.Delay = time.Duration(s.Open) * time.Second / time.Duration(capacity)
+		}
+		return s
+	}
+}
+
+func TestAQueueMayGrowForAWhileIfItIsOnlyServedSlowly(t *testing.T) {
+	const calm, ms, never = 3 * time.Second, time.Millisecond, -3 * time.Second
+	for name, c := range map[string]struct {
+		spell
+		want time.Duration
+	}{
+		"a pause of 2 s":                  {spell{8000, 0, 2 * time.Second}, never},
+		"a pause of 10 s":                 {spell{8000, 0, 10 * time.Second}, never},
+		"half as fast for 4 s":            {spell{8000, 5000, 4 * time.Second}, never},
+		"a tenth as fast for 2 s":         {spell{8000, 1000, 2 * time.Second}, never},
+		"half as fast for good":           {spell{8000, 5000, time.Hour}, 5600 * ms},
+		"a flood":                         {spell{20_000, 10_000, time.Hour}, 500 * ms},
+		"a flood that also makes it slow": {spell{20_000, 5000, time.Hour}, 400 * ms},
+	} {
+		if got := overloadedAfter(new(Controller), c.after(calm)) - calm; got != c.want {
+			t.Errorf("%s: overloaded after %v, want %v", name, got, c.want)
+		}
+	}
+}
+
 func TestAWarnedControllerDecidesSooner(t *testing.T) {
 	var c Controller
 	c.Warn(0, policy)
-	if got := overloadedAfter(&c, backlog); got != 4*interval {
+	if got := overloadedAfter(&c, twice); got != 3*interval {
 		t.Errorf("overloaded after %v", got)
 	}
 }
 
 func TestAnOverloadLastsUntilNothingHasBeenRefusedForAWhile(t *testing.T) {
 	var c Controller
-	now := overloadedAfter(&c, backlog)
+	now := overloadedAfter(&c, twice)
 	for ; now < time.Minute; now += interval {
 		c.Observe(now, Sample{Refused: now%(policy.Linger/2) == 0}, policy)
 		if c.State() != Overloaded {
@@ -97,7 +147,11 @@ func TestACapShrinksWithLateRefusalsAndGrowsWithoutThem(t *testing.T) {
 		c.Adjust()
 		return c.Open
 	}
-	if got := [...]int{interval(true), interval(true), interval(false), interval(false)}; got != [...]int{1000, 774, 599, 636} {
+	got := []int{interval(true), interval(true)}
+	for range 7 {
+		got = append(got, interval(false))
+	}
+	if !slices.Equal(got, []int{1000, 774, 599, 636, 715, 893, 1339, 2678, 5356}) {
 		t.Errorf("the caps were %v", got)
 	}
 }

@@ -67,7 +67,7 @@ type Router struct {
 	// DelayTolerance is the wait up to which a queue may grow.
 	DelayTolerance Duration `default:"400ms" draw:"10us.."`
 	// OverloadRises is in how many intervals a long queue must rise to a new peak before it is an overload.
-	OverloadRises Count `default:"5" draw:"1.."`
+	OverloadRises Count `default:"3" draw:"1.."`
 	// LeastRise is by how many calls a new peak must be above the last, beside an eighth of that.
 	LeastRise Count `default:"4" draw:"1.."`
 	// StandingWait is the wait above which a queue must shrink, and is reported.
@@ -76,10 +76,8 @@ type Router struct {
 	OverloadLinger Duration `default:"1s" draw:"10ms..10s"`
 	// OverloadMemory is for how long after an overload the next is recognized sooner.
 	OverloadMemory Duration `default:"10s" draw:"10ms.."`
-	// ShortestOutage is how long a leader must leave a probe unanswered for the queues that follow to be excused.
-	ShortestOutage Duration `default:"250ms" draw:"10ms..1m"`
-	// LongestExcuse is for how long they are at most.
-	LongestExcuse Duration `default:"10s" draw:"1ms.."`
+	// SlowSpell is for how long a queue may grow because calls end more slowly than they have been shown to.
+	SlowSpell Duration `default:"5s" draw:"1ms.."`
 
 	// Questions.
 

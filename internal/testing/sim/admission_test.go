@@ -13,9 +13,7 @@ import (
 
 // Clients call a service in group 0, which calls one in group 1 far more often than that can bear.
 func TestCallsThatLeadToAnOverloadedGroupAreRefusedAndOthersAreNot(t *testing.T) {
-	shape := calm(2, 3)
-	shape.limits = func(l *limits.Set) { l.Replica.MaxWork.Set(l.Host.DefaultWork.Get()) }
-	scenario(t, shape, func(s *simulation) {
+	scenario(t, fewEntries(2), func(s *simulation) {
 		services := s.deployOn(0, 1, 1)
 		door, hot, neighbour := services[0], services[1], services[2]
 		s.Weather.Delay = 5 * time.Millisecond // fuel takes no time here, but it takes entries
@@ -36,5 +34,53 @@ func TestCallsThatLeadToAnOverloadedGroupAreRefusedAndOthersAreNot(t *testing.T)
 			s.expect(s.outcomeOf(c).status == grid.Replied && c.attempts == 1, "a call that leads elsewhere took %d attempts", c.attempts)
 		}
 		s.await(waitLimit, func() string { return unless(len(overloaded()) == 0, "the overload has not ended") })
+	})
+}
+
+// fewEntries returns a grid whose groups can do one short handler or two in an entry, and so less if their network is slow.
+func fewEntries(groups int) setup {
+	shape := calm(groups, 3)
+	shape.limits = func(l *limits.Set) { l.Replica.MaxWork.Set(l.Host.DefaultWork.Get()) }
+	return shape
+}
+
+func TestABacklogFromASlowSpellDrainsAndNoCallIsRefused(t *testing.T) {
+	scenario(t, fewEntries(2), func(s *simulation) {
+		services := s.deployOn(0, 1)
+		door, busy := services[0], services[1]
+		var calls []*call
+		load := func(d, delay time.Duration) {
+			s.Weather.Delay = delay
+			for end := s.Now() + d; s.Now() < end; s.pass(5 * time.Millisecond) {
+				task := testservice.Task{Path: []string{busy.address}, Fan: 4, CalleeWork: 4 * time.Millisecond, Ending: testservice.AfterCalls}
+				calls = append(calls, s.perform(s.newSession(door), task))
+			}
+		}
+		load(3*time.Second, time.Millisecond)
+		load(3*time.Second, 60*time.Millisecond)
+		load(time.Second, time.Millisecond)
+		for _, c := range calls {
+			s.expect(s.outcomeOf(c).status == grid.Replied, "a call got no reply")
+		}
+		s.expect(s.reached["event: call toward an overloaded group"] == 0, "calls were refused")
+	})
+}
+
+func TestAFewCallsOfAFloodedMethodLeadElsewhereAndAreNotRefused(t *testing.T) {
+	scenario(t, fewEntries(2), func(s *simulation) {
+		services := s.deployOn(0, 1, 0)
+		door, hot, other := services[0], services[1], services[2]
+		s.Weather.Delay = 5 * time.Millisecond
+		var others []*call
+		for i := range 1500 {
+			s.perform(s.newSession(door), testservice.Task{Path: []string{hot.address}, Fan: 4, CalleeWork: 4 * time.Millisecond, Ending: testservice.AfterCalls})
+			if s.pass(2 * time.Millisecond); i%32 == 0 {
+				others = append(others, s.perform(s.newSession(door), testservice.Task{Path: []string{other.address}, Fan: 1, Ending: testservice.AfterCalls}))
+			}
+		}
+		s.expect(s.reached["event: call toward an overloaded group"] > 0, "no call has been refused")
+		for _, c := range others {
+			s.expect(s.outcomeOf(c).status == grid.Replied && c.attempts == 1, "a call that leads elsewhere took %d attempts", c.attempts)
+		}
 	})
 }
