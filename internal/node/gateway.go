@@ -53,7 +53,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 			w.Stop()
 		}
 	}()
-	w.Timeline, config.Timeline = n.timeline, n.timeline
+	w.Timeline, w.Watchdog, config.Timeline = n.timeline, n.watchdog, n.timeline
 	config.Router = router.New(router.Config{
 		Gateway: n.self.Node.Index, Gateways: len(n.config.Grid.Group(grid.Gateways)),
 		Groups: len(config.Groups), Replicas: config.Replicas, Lease: lease, Timeline: n.timeline,

@@ -45,6 +45,7 @@ type node struct {
 	follower   *follower
 	retirees   *retirees
 	timeline   *timeline.Recorder
+	watchdog   *process.Watchdog
 	clock      process.Clock
 	flushDelay atomic.Int64         // a time.Duration, from the fault switch
 	life       atomic.Pointer[life] // nil between lives
@@ -158,7 +159,8 @@ func (n *node) run(ctx context.Context, cancel context.CancelCauseFunc) (err err
 	background.Go(func() { n.introduce(ctx) })
 	background.Go(func() { n.followCuts(ctx, cuts) })
 	n.timeline = process.NewTimeline(&n.clock)
-	background.Go(func() { process.Watch(ctx, n.timeline) })
+	n.watchdog = process.NewWatchdog(n.timeline)
+	background.Go(func() { n.watchdog.Run(ctx) })
 	tuneRuntime(ctx, config)
 	engine, err := sandbox.NewEngine(n.folder.Path(n.config.Cache))
 	if err != nil && !diskspace.Full(err) {

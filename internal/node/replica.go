@@ -182,7 +182,7 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	var r *replica.Replica
 	err = k.whenSpace(ctx, func() (err error) {
 		w = process.New(k.transport, &k.clock)
-		w.Timeline, w.SyncDelay = k.timeline, &k.flushDelay
+		w.Timeline, w.Watchdog, w.SyncDelay = k.timeline, k.watchdog, &k.flushDelay
 		if r, err = replica.Open(config, w); err != nil {
 			w.Stop()
 			select {

@@ -28,7 +28,9 @@ func (l *leader) recordProposal(index uint64, batchBytes int) {
 		span.Start, t.opened = t.opened[0], append(t.opened[:0], t.opened[1:]...)
 	}
 	l.r.cfg.Timeline.Add(span)
-	l.r.cfg.Timeline.Serve()
+	if batchBytes > 0 {
+		l.r.cfg.Timeline.Serve()
+	}
 }
 
 // recordProgress notes a new commit index, and what keeps the leader from proposing.

@@ -35,6 +35,8 @@ type Network interface {
 type World struct {
 	// Timeline, if it is set before the first lane is made, records the lanes' long functions.
 	Timeline *timeline.Recorder
+	// Watchdog, if it is set before that, times their timers.
+	Watchdog *Watchdog
 	// SyncDelay, if it is set, holds a time.Duration by which a fault switch delays each function of a Sync or Probe lane.
 	SyncDelay *atomic.Int64
 
@@ -146,7 +148,7 @@ type lane struct {
 
 func (l *lane) After(d time.Duration, f func()) {
 	if !l.world.stopped.Load() {
-		afterFunc(d, func() { l.Do(f) })
+		afterFunc(d, l.world.Watchdog.timed(d, func() { l.Do(f) }))
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,6 +19,7 @@ const (
 	// It misses up to one period of each time that the process doesn't run.
 	servingPeriod = 5 * time.Millisecond
 	idlePeriod    = 100 * time.Millisecond
+	restingPeriod = 2 * time.Second
 	// noticeable is the least delay that is recorded. Go's timers are up to a millisecond late in an idle process.
 	noticeable = 2 * time.Millisecond
 )
@@ -27,31 +30,82 @@ func NewTimeline(clock *Clock) *timeline.Recorder {
 	return timeline.New(func() grid.Time { return wall.Add(time.Since(born)) })
 }
 
-// Watch records the times when the process doesn't run, and its garbage collections, until ctx ends.
-func Watch(ctx context.Context, r *timeline.Recorder) {
-	(&collections{ctx: ctx, recorder: r}).await()
+// A Watchdog records the times when the process doesn't run, and its garbage collections. A timer that comes late shows such a time.
+// To be woken is most of what an idle node costs, so while no calls pass it rests, if the lanes have regular timers for it to time.
+type Watchdog struct {
+	recorder *timeline.Recorder
+	relieved atomic.Bool // by a lane's timer, since its own was last set
+	resting  atomic.Bool
+	wake     chan struct{}
+
+	mu     sync.Mutex
+	looked grid.Time
+	used   time.Duration // of CPU time, until then
+}
+
+// NewWatchdog returns one that has yet to be Run.
+func NewWatchdog(r *timeline.Recorder) *Watchdog {
+	return &Watchdog{recorder: r, wake: make(chan struct{}, 1), looked: r.Now(), used: cpuTime()}
+}
+
+// Run returns when ctx ends.
+func (d *Watchdog) Run(ctx context.Context) {
+	(&collections{ctx: ctx, recorder: d.recorder}).await()
 	timer := time.NewTimer(idlePeriod)
 	defer timer.Stop()
-	for now, used := r.Now(), cpuTime(); ; {
-		period := idlePeriod
-		if r.Serving(now) {
+	for {
+		now, period := d.recorder.Now(), idlePeriod
+		if d.recorder.Serving(now) {
 			period = servingPeriod
+		} else if d.relieved.Swap(false) {
+			period = restingPeriod
 		}
+		d.resting.Store(period == restingPeriod)
 		timer.Reset(period)
 		select {
 		case <-timer.C:
+			d.look(now.Add(period))
+		case <-d.wake:
 		case <-ctx.Done():
 			return
 		}
-		due, usedBefore := now.Add(period), used
-		now, used = r.Now(), cpuTime()
-		if late := now.Sub(due); late >= noticeable {
-			kind := timeline.Starved
-			if used-usedBefore < late/2 {
-				kind = timeline.Stopped
-			}
-			r.Add(timeline.Span{Kind: kind, Start: due, End: now})
+	}
+}
+
+// timed returns what a lane's timer is to call in place of f. The Watchdog may be nil.
+func (d *Watchdog) timed(delay time.Duration, f func()) func() {
+	if d == nil || delay < idlePeriod/5 || delay > idlePeriod {
+		return f
+	}
+	due := d.recorder.Now().Add(delay)
+	return func() {
+		serving := d.recorder.Serving(due)
+		if !serving || d.resting.Load() {
+			d.relieved.Store(true)
+			d.look(due)
 		}
+		if serving && d.resting.Swap(false) {
+			select {
+			case d.wake <- struct{}{}:
+			default:
+			}
+		}
+		f()
+	}
+}
+
+// look is called by a timer.
+func (d *Watchdog) look(due grid.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	from, usedBefore := max(due, d.looked), d.used
+	d.looked, d.used = d.recorder.Now(), cpuTime()
+	if late := d.looked.Sub(from); late >= noticeable {
+		kind := timeline.Starved
+		if d.used-usedBefore < late/2 {
+			kind = timeline.Stopped
+		}
+		d.recorder.Add(timeline.Span{Kind: kind, Start: from, End: d.looked})
 	}
 }
 

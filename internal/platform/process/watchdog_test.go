@@ -1,7 +1,9 @@
 package process
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/tracing/timeline"
@@ -24,4 +26,18 @@ func TestCollectionsThatHoldUpTheProgramAreRecorded(t *testing.T) {
 		}
 	}
 	t.Error("no collection was recorded")
+}
+
+func TestALanesLateTimerIsRecordedOnce(t *testing.T) {
+	now := grid.Time(time.Hour)
+	r := timeline.New(func() grid.Time { return now })
+	d := NewWatchdog(r)
+	first, second := d.timed(idlePeriod/2, func() {}), d.timed(idlePeriod, func() {})
+	now = now.Add(time.Minute)
+	first()
+	second()
+	spans := slices.Collect(timeline.Decode(r.Read(timeline.Query{To: grid.Never})))
+	if len(spans) != 1 || spans[0].Kind != timeline.Stopped || spans[0].End.Sub(spans[0].Start) != time.Minute-idlePeriod/2 {
+		t.Errorf("the timeline has %+v", spans)
+	}
 }
