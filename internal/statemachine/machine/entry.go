@@ -42,7 +42,7 @@ func EachAhead(slice []byte) iter.Seq2[[]byte, *control.Message] {
 	return func(yield func([]byte, *control.Message) bool) {
 		for r := wire.Read(slice); r.More(); {
 			message := r.Bytes()
-			if len(message) == 0 || grid.Kind(message[0]) != grid.KindControl {
+			if !control.IsReady(message) {
 				continue
 			}
 			if m, err := control.Decode(message); err == nil && m.GetReady() != nil && !yield(message, m) {

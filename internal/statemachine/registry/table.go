@@ -49,6 +49,11 @@ func (r *Registry) sendRows() {
 	if len(r.unsent) == 0 {
 		return
 	}
+	forOthers := make([][]byte, len(r.unsent))
+	for i, c := range r.unsent {
+		forOthers[i] = encodeForOthers(c.row)
+	}
+	rows := make([][]byte, 0, len(r.unsent))
 	for _, g := range r.state.Groups {
 		if g.Retired {
 			continue
@@ -56,15 +61,18 @@ func (r *Registry) sendRows() {
 		if g.MissedFrom == 0 && r.backedUp(g.Id) {
 			g.MissedFrom = r.unsent[0].version
 		}
-		rows := make([]*control.Row, 0, len(r.unsent))
 		awaited := false
-		for _, c := range r.unsent {
-			if acts := g.Id == c.row.Owner || g.Id == c.former; acts || g.MissedFrom == 0 {
+		for i, c := range r.unsent {
+			switch {
+			case g.Id == c.row.Owner:
+				rows, awaited = append(rows, control.EncodeRow(c.row)), true
+			case g.Id == c.former || g.MissedFrom == 0:
 				// Nobody waits for a third group to hear of a move: the source forwards its calls meanwhile.
-				rows, awaited = append(rows, c.row), awaited || acts || c.row.Move == 0
+				rows, awaited = append(rows, forOthers[i]), awaited || g.Id == c.former || c.row.Move == 0
 			}
 		}
 		r.tellRows(g.Id, rows, awaited)
+		rows = rows[:0]
 	}
 	r.unsent = nil
 }
@@ -79,10 +87,10 @@ func (r *Registry) sendMissedRows(g *record.Group) {
 
 // sendTable tells a group the rows of others' services that have changed since a version, the quotas, and of any recent restore.
 func (r *Registry) sendTable(group uint32, from uint64) {
-	var rows []*control.Row
+	var rows [][]byte
 	for _, s := range r.services {
 		if s.Version >= from && s.Owner != group {
-			rows = append(rows, rowOf(s))
+			rows = append(rows, encodeForOthers(rowOf(s)))
 		}
 	}
 	r.tellRows(group, rows, true)
@@ -90,18 +98,17 @@ func (r *Registry) sendTable(group uint32, from uint64) {
 	r.tellOfRestore(group)
 }
 
-func (r *Registry) tellRows(group uint32, rows []*control.Row, urgent bool) {
+// encodeForOthers leaves out what only the owner needs. The module's hash would be most of the row.
+func encodeForOthers(row *control.Row) []byte {
+	return control.EncodeRow(&control.Row{
+		Service: row.Service, Address: row.Address, Owner: row.Owner, Epoch: row.Epoch, Deleted: row.Deleted, Move: row.Move, Access: row.Access, Revivals: row.Revivals,
+	})
+}
+
+func (r *Registry) tellRows(group uint32, rows [][]byte, urgent bool) {
 	for chunk := range slices.Chunk(rows, max(1, r.limits.RowsPerMessage.Clamp(len(rows)))) {
-		for i, row := range chunk {
-			if row.Owner != group { // the hash would be most of the row
-				chunk[i] = &control.Row{Service: row.Service, Address: row.Address, Owner: row.Owner, Epoch: row.Epoch, Deleted: row.Deleted, Move: row.Move, Access: row.Access, Revivals: row.Revivals}
-			}
-		}
-		m := &control.Message{Kind: &control.Message_Rows{Rows: &control.Rows{Version: r.state.Version, Rows: chunk}}}
-		if urgent {
-			r.tell(group, m)
-		} else {
-			r.env.Streams.Send(grid.GroupID(group), m.Encode())
+		if r.env.Streams.Send(grid.GroupID(group), control.EncodeRows(r.state.Version, chunk)); urgent {
+			r.env.Streams.Hurry(grid.GroupID(group))
 		}
 	}
 }
