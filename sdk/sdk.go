@@ -77,7 +77,7 @@ type Ticket uint64
 // Full disks are not among them: those stop the handler, as they do at a write.
 var (
 	ErrUnknownAddress = errors.New("unknown address")
-	ErrNoRoom         = errors.New("no room for another unanswered call")
+	ErrNoRoom         = errors.New("no room for another unanswered call, or no word from the registry on a new address")
 	ErrTooLarge       = errors.New("too large")
 	ErrNoTicket       = errors.New("the call is already answered, or has expired")
 )

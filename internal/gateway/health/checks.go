@@ -21,6 +21,7 @@ var checks = []func(*view, *group){
 	checkServices,
 	checkStreams,
 	checkMoves,
+	checkMigrations,
 	checkSlowServices,
 	checkSlowStreams,
 	checkModules,
@@ -125,6 +126,14 @@ func checkMoves(v *view, g *group) {
 			g.report(apiv1.Problem_PROBLEM_PEER_DOWN, "%s", text)
 		case g == source || !source.HasQuorum():
 			g.report(remark, "%s", text)
+		}
+	}
+}
+
+func checkMigrations(v *view, g *group) {
+	for _, m := range v.survey.GetMigrations() {
+		if m.Group == g.Group.Group {
+			g.report(remark, "%s has waited %v to run its migration, and can't be moved or upgraded until it has", m.Address, seconds(m.Nanos))
 		}
 	}
 }

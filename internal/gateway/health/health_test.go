@@ -83,6 +83,10 @@ func TestJudge(t *testing.T) {
 			"down: down no_quorum, healthy", "1 of 3"},
 		{"a short freeze", func(p *pair) { p.freeze(int64(time.Second)) }, "healthy: healthy, healthy", ""},
 		{"a paused move", func(p *pair) { p.move(false) }, "healthy: healthy, healthy", "group 0: move 7 waits"},
+		{"a migration that waits", func(p *pair) {
+			p.survey.Migrations = []*request.WaitingMigration{{Group: 1, Address: "cart", Nanos: minute}}
+		},
+			"healthy: healthy, healthy", "group 1: cart has waited 1m0s to run its migration"},
 		{"a leader that doesn't answer this gateway", func(p *pair) { p.groups[0].Replicas[0] = nil },
 			"degraded: degraded replicas_missing, healthy", "2 of 3"},
 		{"a group that this gateway reaches only through another", func(p *pair) {

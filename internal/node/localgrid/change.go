@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -123,12 +124,27 @@ func (g *Grid) Replace(ctx context.Context, id grid.NodeID) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if id.Group == grid.Gateways {
+		if err := keepPublicAddress(g.plan.Folder(id), old); err != nil {
+			return nil, err
+		}
+	}
 	if err := g.join(ctx, []topology.Member{m}); err != nil {
 		return nil, err
 	}
 	return g.Node(id), g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) error {
 		return g.plan.AnnounceReplacement(ctx, api, m, 0, true)
 	})
+}
+
+// keepPublicAddress gives a new gateway the address that its clients know. The plan doesn't have it: see claims.
+func keepPublicAddress(folder topology.Folder, old *Node) error {
+	config, err := folder.Config()
+	if err != nil {
+		return err
+	}
+	config.Public = strings.TrimPrefix(old.Admin(), "http://")
+	return topology.WriteJSON(folder.Path(topology.ConfigFile), config)
 }
 
 // withdraw ends a node for its replacement. A bounded disk is in memory, and can't be set aside.

@@ -185,6 +185,19 @@ func TestAGridGrowsAndReplacesMachinesUnderLoad(t *testing.T) {
 	}
 }
 
+func TestAReplacedGatewayKeepsItsURL(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1, Gateways: 2})
+	before := g.Gateways()
+	for _, n := range g.Group(grid.Gateways) {
+		_, err := g.Replace(patient(t), n.ID)
+		check(t, err)
+	}
+	if after := g.Gateways(); !slices.Equal(after, before) {
+		t.Errorf("the gateways were at %v, and are at %v", before, after)
+	}
+}
+
 // A replica that knows of no leader isn't ready, but an election is no reason to refuse a replacement.
 func TestAReplacementWaitsOutAnElection(t *testing.T) {
 	t.Parallel()

@@ -199,7 +199,7 @@ func (h *Host) stuck() (reasons []string) {
 	if trouble := h.diskTrouble(); trouble != "" {
 		reasons = append(reasons, trouble)
 	}
-	return slices.Concat(reasons, h.describeUnburied(), h.describeDoubts(), h.describeFailures(), h.restingServices())
+	return slices.Concat(reasons, h.describeUnburied(), h.describeDoubts(), h.describeLookups(), h.describeFailures(), h.restingServices())
 }
 
 // SpaceOf returns the space of a service that runs here, for an export.

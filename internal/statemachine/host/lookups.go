@@ -95,6 +95,13 @@ func (h *Host) lookupIsOverdue() bool {
 	return h.lookups.asked > h.lookups.answered && h.limits.LookupWait.Reached(h.env.Now.Sub(h.lookups.askedAt))
 }
 
+func (h *Host) describeLookups() []string {
+	if !h.lookupIsOverdue() {
+		return nil
+	}
+	return []string{`the registry has not said whether an address exists, so handlers that call one which the group doesn't know are told "no room"`}
+}
+
 func (h *Host) onLookedUp(question uint64) { h.lookups.answered, h.lookups.unsaved = question, true }
 
 // advanceLookups ends an entry.

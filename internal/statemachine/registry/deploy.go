@@ -37,7 +37,7 @@ func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.De
 		return nil, nil, err
 	}
 	owners := slices.Compact(slices.Sorted(slices.Values(places)))
-	if err := r.requireModule(module, owners); err != nil {
+	if err := cmp.Or(r.requireModule(module, owners), r.vetPrefixes(c, d.Services)); err != nil {
 		return nil, nil, err
 	}
 	if len(d.Services) == 0 {
@@ -86,16 +86,21 @@ func (r *Registry) vetNewServices(c *request.Command, d *apiv1.DeployRequest) er
 	}
 	seen, byTenant := make(map[string]bool, len(d.Services)), map[string]int{}
 	for _, s := range d.Services {
-		if err := r.checkPrefix(c, s.Address); err != nil {
+		foreign, err := r.checkPrefix(c, s.Address)
+		if err != nil {
 			return err
 		}
+		tenant := r.tenantAt(s.Address)
 		old, taken := r.addresses.Get(s.Address)
+		if foreign {
+			tenant, taken = "", false
+		}
 		switch {
 		case !validAddress(s.Address):
 			return invalid("%.*q is not an address: use up to %d letters, digits and . _ - :", grid.MaxAddressBytes, s.Address, grid.MaxAddressBytes)
-		case s.Address == r.tenantAt(s.Address)+":" && s.Address != ":":
+		case s.Address == tenant+":" && s.Address != ":":
 			return invalid("%q is only a tenant's prefix: add a name", s.Address)
-		case s.Tenant != "" && s.Tenant != r.tenantAt(s.Address):
+		case s.Tenant != "" && s.Tenant != tenant:
 			return conflict("%q would not belong to the tenant %.64q: create that first, or choose another address", s.Address, s.Tenant)
 		case len(s.Export) > maxNameBytes:
 			return invalid("an export's name has at most %d bytes", maxNameBytes)
@@ -107,7 +112,7 @@ func (r *Registry) vetNewServices(c *request.Command, d *apiv1.DeployRequest) er
 			return request.Refuse(request.Response_EXISTS, "%q exists, on group %d: upgrade it, or choose another address", s.Address, old.Owner)
 		}
 		seen[s.Address] = true
-		byTenant[r.tenantAt(s.Address)]++
+		byTenant[tenant]++
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(byTenant)) {
 		if err := r.checkQuotasFor(tenant, byTenant[tenant], d.Module.Hash, nil); err != nil {

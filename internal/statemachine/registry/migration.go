@@ -36,6 +36,16 @@ func (r *Registry) migrationsOf(tenant string) (of []*record.Pending) {
 	return of
 }
 
+// waitingMigrations returns those that the status shows.
+func (r *Registry) waitingMigrations() (waiting []*request.WaitingMigration) {
+	for _, p := range r.pending {
+		if s, ok := r.addresses.Get(p.Migration.GetUpgrade().GetAddress()); ok && r.since(p.Since) >= r.limits.StuckAfter.Get() {
+			waiting = append(waiting, &request.WaitingMigration{Group: s.Owner, Address: s.Address, Nanos: int64(r.since(p.Since))})
+		}
+	}
+	return waiting
+}
+
 func (r *Registry) vetMigration(s *record.Service, u *apiv1.UpgradeRequest) error {
 	if len(u.Migration) > grid.MaxMethodBytes {
 		return invalid("a migration's name has at most %d bytes", grid.MaxMethodBytes)

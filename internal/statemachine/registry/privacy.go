@@ -32,20 +32,32 @@ func owns(c *request.Command, s *record.Service) bool {
 	return s.Tenant == c.Tenant && (c.Tenant != "" || s.Creator == c.Subject)
 }
 
-// checkPrefix keeps a tenant to its own addresses, and everyone else but operators out of them.
-func (r *Registry) checkPrefix(c *request.Command, address string) error {
-	switch {
-	case scopeOf(c).has(r.tenantAt(address)):
-		return nil
-	case c.Tenant != "":
-		return forbidden("%.*q is not an address of the tenant %q: those begin with %q", grid.MaxAddressBytes, address, c.Tenant, c.Tenant+":")
+// checkPrefix keeps a tenant to its own addresses. Another's address is foreign to a token with no tenant, which must be treated
+// as if it were unused, or the refusal would show that the tenant exists.
+func (r *Registry) checkPrefix(c *request.Command, address string) (foreign bool, err error) {
+	foreign = !scopeOf(c).has(r.tenantAt(address))
+	if foreign && c.Tenant != "" {
+		err = forbidden("%.*q is not an address of the tenant %q: those begin with %q", grid.MaxAddressBytes, address, c.Tenant, c.Tenant+":")
 	}
-	return forbidden("addresses that begin with %q belong to a tenant, and this token has none", grid.Prefix(address)+":")
+	return foreign, err
+}
+
+// vetPrefixes is a deploy's last check. So whoever asks whether a name is a tenant's gets a service, and a line in the audit trail, if it isn't.
+func (r *Registry) vetPrefixes(c *request.Command, services []*apiv1.NewService) error {
+	for _, s := range services {
+		if foreign, _ := r.checkPrefix(c, s.Address); foreign {
+			return forbidden("addresses that begin with %q belong to a tenant, and this token has none", grid.Prefix(s.Address)+":")
+		}
+	}
+	return nil
 }
 
 // mayChange keeps a service, if there is one, for its owner and for operators.
 func (r *Registry) mayChange(c *request.Command, address string) error {
-	if err := r.checkPrefix(c, address); err != nil {
+	if foreign, err := r.checkPrefix(c, address); err != nil {
+		return err
+	} else if foreign {
+		_, err = ifLive(nil, address)
 		return err
 	}
 	if s, ok := r.addresses.Get(address); ok && !owns(c, s) && !c.Operator {

@@ -127,6 +127,7 @@ func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
 		}
 	}
 	r.moves.Survey(s, q.Services)
+	s.Migrations = r.waitingMigrations()
 	if !q.Services {
 		return s
 	}

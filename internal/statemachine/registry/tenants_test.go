@@ -144,3 +144,31 @@ func TestEachGroupIsToldWhatTheOthersUse(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestATokenWithNoTenantCannotAskWhichExistWithoutATrace(t *testing.T) {
+	h := newTenancy(t)
+	h.want("acme", `deploy{module{code:"code"} services{address:"acme:a"}}`, "")
+	try := func(command, name string) string {
+		c := parse(t, strings.ReplaceAll(command, "NAME", name), new(request.Command))
+		c.Subject = "eve"
+		return strings.ReplaceAll(fmt.Sprint(h.do(c, nil)), name, "NAME")
+	}
+	for _, command := range []string{
+		`delete{address:"NAME:a"}`,
+		`upgrade{address:"NAME:a" module{code:"code"}}`,
+		`set_audience{address:"NAME:a" audience{all:true}}`,
+		`where{address:"NAME:a"} to_change:true`,
+		`deploy{module{code:"code"} services{address:"NAME:a" tenant:"NAME"}}`,
+		`deploy{module{code:"code"} services{address:"NAME:a" group:99}}`,
+		`deploy{module{code:"code"} services{address:"NAME:"} services{address:"/"}}`,
+	} {
+		if tenant, none := try(command, "acme"), try(command, "nobody"); tenant != none || none == "<nil>" {
+			t.Errorf("%s: for a tenant %s, and for none %s", command, tenant, none)
+		}
+	}
+	for _, address := range []string{"NAME:a", "NAME:b", "NAME:"} {
+		if got := try(`deploy{module{code:"code"} services{address:"`+address+`"}}`, "acme"); !strings.Contains(got, "belong to a tenant") {
+			t.Errorf("a deploy to %s: %s", address, got)
+		}
+	}
+}

@@ -44,7 +44,7 @@ impl std::fmt::Display for Error {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         f.write_str(match self {
             Error::UnknownAddress => "unknown address",
-            Error::NoRoom => "no room for another unanswered call",
+            Error::NoRoom => "no room for another unanswered call, or no word from the registry on a new address",
             Error::TooLarge => "too large",
             Error::NoTicket => "the call is already answered, or has expired",
         })

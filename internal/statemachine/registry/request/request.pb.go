@@ -85,7 +85,7 @@ func (x Response_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Response_Code.Descriptor instead.
 func (Response_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // A Command goes through the registry's log. The gateway has checked who gives it, and the code in it;
@@ -1498,6 +1498,7 @@ type Survey struct {
 	Stuck             []*StuckMoves          `protobuf:"bytes,40,rep,name=stuck,proto3" json:"stuck,omitempty"`
 	MovesStaged       uint32                 `protobuf:"varint,320,opt,name=moves_staged,json=movesStaged,proto3" json:"moves_staged,omitempty"`
 	StagedBytes       int64                  `protobuf:"varint,321,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	Migrations        []*WaitingMigration    `protobuf:"bytes,520,rep,name=migrations,proto3" json:"migrations,omitempty"` // that have waited for some seconds
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1637,6 +1638,73 @@ func (x *Survey) GetStagedBytes() int64 {
 	return 0
 }
 
+func (x *Survey) GetMigrations() []*WaitingMigration {
+	if x != nil {
+		return x.Migrations
+	}
+	return nil
+}
+
+type WaitingMigration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Nanos         int64                  `protobuf:"varint,3,opt,name=nanos,proto3" json:"nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingMigration) Reset() {
+	*x = WaitingMigration{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingMigration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingMigration) ProtoMessage() {}
+
+func (x *WaitingMigration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingMigration.ProtoReflect.Descriptor instead.
+func (*WaitingMigration) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WaitingMigration) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *WaitingMigration) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *WaitingMigration) GetNanos() int64 {
+	if x != nil {
+		return x.Nanos
+	}
+	return 0
+}
+
 // StuckMoves are the moves from one group to another that have made no progress for some seconds.
 type StuckMoves struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1651,7 +1719,7 @@ type StuckMoves struct {
 
 func (x *StuckMoves) Reset() {
 	*x = StuckMoves{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1731,7 @@ func (x *StuckMoves) String() string {
 func (*StuckMoves) ProtoMessage() {}
 
 func (x *StuckMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1744,7 @@ func (x *StuckMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckMoves.ProtoReflect.Descriptor instead.
 func (*StuckMoves) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StuckMoves) GetSource() uint32 {
@@ -1727,7 +1795,7 @@ type Moving struct {
 
 func (x *Moving) Reset() {
 	*x = Moving{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1807,7 @@ func (x *Moving) String() string {
 func (*Moving) ProtoMessage() {}
 
 func (x *Moving) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1820,7 @@ func (x *Moving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moving.ProtoReflect.Descriptor instead.
 func (*Moving) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Moving) GetService() uint32 {
@@ -1801,7 +1869,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1881,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1894,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Staged) GetMove() uint64 {
@@ -1864,7 +1932,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1944,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1957,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Response) GetCode() Response_Code {
@@ -1942,7 +2010,7 @@ type OwnersQuery struct {
 
 func (x *OwnersQuery) Reset() {
 	*x = OwnersQuery{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2022,7 @@ func (x *OwnersQuery) String() string {
 func (*OwnersQuery) ProtoMessage() {}
 
 func (x *OwnersQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2035,7 @@ func (x *OwnersQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnersQuery.ProtoReflect.Descriptor instead.
 func (*OwnersQuery) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OwnersQuery) GetAddress() string {
@@ -2017,7 +2085,7 @@ type Owners struct {
 
 func (x *Owners) Reset() {
 	*x = Owners{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2097,7 @@ func (x *Owners) String() string {
 func (*Owners) ProtoMessage() {}
 
 func (x *Owners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2110,7 @@ func (x *Owners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owners.ProtoReflect.Descriptor instead.
 func (*Owners) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Owners) GetService() uint32 {
@@ -2179,7 +2247,7 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x0ftenants_version\x18\x02 \x01(\x04R\x0etenantsVersion\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\xca\x04\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\x8f\x05\n" +
 	"\x06Survey\x124\n" +
 	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
@@ -2196,7 +2264,14 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\adrained\x18\f \x03(\rR\adrained\x122\n" +
 	"\x05stuck\x18( \x03(\v2\x1c.meridian.request.StuckMovesR\x05stuck\x12\"\n" +
 	"\fmoves_staged\x18\xc0\x02 \x01(\rR\vmovesStaged\x12\"\n" +
-	"\fstaged_bytes\x18\xc1\x02 \x01(\x03R\vstagedBytesJ\x04\b\x05\x10\x06\"\x90\x01\n" +
+	"\fstaged_bytes\x18\xc1\x02 \x01(\x03R\vstagedBytes\x12C\n" +
+	"\n" +
+	"migrations\x18\x88\x04 \x03(\v2\".meridian.request.WaitingMigrationR\n" +
+	"migrationsJ\x04\b\x05\x10\x06\"X\n" +
+	"\x10WaitingMigration\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"\x90\x01\n" +
 	"\n" +
 	"StuckMoves\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
@@ -2257,7 +2332,7 @@ func file_internal_statemachine_registry_request_request_proto_rawDescGZIP() []b
 }
 
 var file_internal_statemachine_registry_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(Response_Code)(0),                // 0: meridian.request.Response.Code
 	(*Command)(nil),                   // 1: meridian.request.Command
@@ -2272,98 +2347,100 @@ var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(*Revocations)(nil),               // 10: meridian.request.Revocations
 	(*SurveyQuery)(nil),               // 11: meridian.request.SurveyQuery
 	(*Survey)(nil),                    // 12: meridian.request.Survey
-	(*StuckMoves)(nil),                // 13: meridian.request.StuckMoves
-	(*Moving)(nil),                    // 14: meridian.request.Moving
-	(*Staged)(nil),                    // 15: meridian.request.Staged
-	(*Response)(nil),                  // 16: meridian.request.Response
-	(*OwnersQuery)(nil),               // 17: meridian.request.OwnersQuery
-	(*Owners)(nil),                    // 18: meridian.request.Owners
-	(*v1.BackupRequest)(nil),          // 19: meridian.v1.BackupRequest
-	(*v1.WhereRequest)(nil),           // 20: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),          // 21: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),         // 22: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),          // 23: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),          // 24: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),           // 25: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),             // 26: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil),    // 27: meridian.v1.SetAutopilotRequest
-	(*v1.SetModuleBudgetRequest)(nil), // 28: meridian.v1.SetModuleBudgetRequest
-	(*v1.AddGroupRequest)(nil),        // 29: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),           // 30: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),     // 31: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),      // 32: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),                  // 33: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),     // 34: meridian.v1.RevokeTokenRequest
-	(*v1.CreateTenantRequest)(nil),    // 35: meridian.v1.CreateTenantRequest
-	(*v1.SetTenantRequest)(nil),       // 36: meridian.v1.SetTenantRequest
-	(*v1.DeleteTenantRequest)(nil),    // 37: meridian.v1.DeleteTenantRequest
-	(*v1.SetAudienceRequest)(nil),     // 38: meridian.v1.SetAudienceRequest
-	(*v1.OrderRequest)(nil),           // 39: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),            // 40: meridian.v1.Explanation
-	(*upgrade.Order)(nil),             // 41: meridian.upgrade.Order
-	(*v1.ListServicesRequest)(nil),    // 42: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),       // 43: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),       // 44: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),      // 45: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),           // 46: meridian.v1.AuditRequest
-	(*v1.ListTenantsRequest)(nil),     // 47: meridian.v1.ListTenantsRequest
-	(*v1.BackupStatus)(nil),           // 48: meridian.v1.BackupStatus
-	(*v1.Group)(nil),                  // 49: meridian.v1.Group
-	(*v1.Autopilot)(nil),              // 50: meridian.v1.Autopilot
+	(*WaitingMigration)(nil),          // 13: meridian.request.WaitingMigration
+	(*StuckMoves)(nil),                // 14: meridian.request.StuckMoves
+	(*Moving)(nil),                    // 15: meridian.request.Moving
+	(*Staged)(nil),                    // 16: meridian.request.Staged
+	(*Response)(nil),                  // 17: meridian.request.Response
+	(*OwnersQuery)(nil),               // 18: meridian.request.OwnersQuery
+	(*Owners)(nil),                    // 19: meridian.request.Owners
+	(*v1.BackupRequest)(nil),          // 20: meridian.v1.BackupRequest
+	(*v1.WhereRequest)(nil),           // 21: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),          // 22: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),         // 23: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),          // 24: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),          // 25: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),           // 26: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),             // 27: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil),    // 28: meridian.v1.SetAutopilotRequest
+	(*v1.SetModuleBudgetRequest)(nil), // 29: meridian.v1.SetModuleBudgetRequest
+	(*v1.AddGroupRequest)(nil),        // 30: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),           // 31: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),     // 32: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),      // 33: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),                  // 34: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),     // 35: meridian.v1.RevokeTokenRequest
+	(*v1.CreateTenantRequest)(nil),    // 36: meridian.v1.CreateTenantRequest
+	(*v1.SetTenantRequest)(nil),       // 37: meridian.v1.SetTenantRequest
+	(*v1.DeleteTenantRequest)(nil),    // 38: meridian.v1.DeleteTenantRequest
+	(*v1.SetAudienceRequest)(nil),     // 39: meridian.v1.SetAudienceRequest
+	(*v1.OrderRequest)(nil),           // 40: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),            // 41: meridian.v1.Explanation
+	(*upgrade.Order)(nil),             // 42: meridian.upgrade.Order
+	(*v1.ListServicesRequest)(nil),    // 43: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),       // 44: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),       // 45: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),      // 46: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),           // 47: meridian.v1.AuditRequest
+	(*v1.ListTenantsRequest)(nil),     // 48: meridian.v1.ListTenantsRequest
+	(*v1.BackupStatus)(nil),           // 49: meridian.v1.BackupStatus
+	(*v1.Group)(nil),                  // 50: meridian.v1.Group
+	(*v1.Autopilot)(nil),              // 51: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_request_request_proto_depIdxs = []int32{
 	6,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
-	19, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
-	20, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
-	21, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
-	22, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
-	23, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
+	20, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
+	21, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
+	22, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
+	23, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
+	24, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
 	2,  // 6: meridian.request.Command.order:type_name -> meridian.request.Order
-	24, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
-	25, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
-	26, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
-	27, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	28, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
-	29, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	30, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	31, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	32, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	33, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	34, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	25, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
+	26, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
+	27, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
+	28, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
+	29, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
+	30, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	31, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	32, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	33, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	34, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	35, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
 	8,  // 18: meridian.request.Command.note:type_name -> meridian.request.Note
 	4,  // 19: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
-	35, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
-	36, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
-	37, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
-	38, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
-	39, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	36, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
+	37, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
+	38, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
+	39, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
+	40, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
 	3,  // 25: meridian.request.Order.sizes:type_name -> meridian.request.Size
 	5,  // 26: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	40, // 27: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	41, // 28: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
-	41, // 29: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
-	41, // 30: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
-	42, // 31: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	43, // 32: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	41, // 27: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	42, // 28: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
+	42, // 29: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
+	42, // 30: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
+	43, // 31: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	44, // 32: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
 	2,  // 33: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	44, // 34: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	45, // 35: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	46, // 36: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	45, // 34: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	46, // 35: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	47, // 36: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
 	11, // 37: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	47, // 38: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
-	17, // 39: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
-	48, // 40: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
-	49, // 41: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	50, // 42: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	14, // 43: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	13, // 44: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	15, // 45: meridian.request.Moving.staged:type_name -> meridian.request.Staged
-	0,  // 46: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	48, // 38: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
+	18, // 39: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
+	49, // 40: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
+	50, // 41: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	51, // 42: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	15, // 43: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	14, // 44: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	13, // 45: meridian.request.Survey.migrations:type_name -> meridian.request.WaitingMigration
+	16, // 46: meridian.request.Moving.staged:type_name -> meridian.request.Staged
+	0,  // 47: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_request_request_proto_init() }
@@ -2424,7 +2501,7 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_statemachine_registry_request_request_proto_rawDesc), len(file_internal_statemachine_registry_request_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
