@@ -20,7 +20,8 @@ import (
 // Slices are sent again only when they are known to be lost: when the peer has a new leader, or says that
 // some are missing. It can tell from any later frame, since each carries the number of the next slice. If the
 // last frames or their acknowledgement are lost, no later frame would come, so a sender whose acknowledgement
-// is overdue polls at every tick. A poll carries no slices, so it needs neither room in the window nor a back-off.
+// is overdue polls at every tick. A poll carries no slices, so it needs neither room in the window nor a back-off. But if many
+// peers are late at once they take turns, or the polls and probes of a large grid would keep it too busy to acknowledge.
 type streamSender struct {
 	l     *leader
 	r     *Replica
@@ -36,6 +37,7 @@ type streamSender struct {
 	unlogged  []*link       // with an acknowledgement that isn't in the log yet
 	acksDue   time.Duration // when the log must have those
 	missing   bool          // some link may have missed slices
+	chased    int           // in all, where the next tick begins
 }
 
 // A link is the two streams shared with one group.
@@ -447,12 +449,23 @@ func (c *streamSender) probe(k *link) {
 
 func (c *streamSender) tick() {
 	now := c.r.world.Elapsed()
-	for _, k := range c.all {
+	first, chases := c.chased, 0
+	for i := range c.all {
+		at := (first + i) % len(c.all)
+		k := c.all[at]
 		waiting, waitLimit := k.sent > k.acked, &c.r.limits.ProbeAfter
 		ackTime := pacing.AckTime(c.ackDelay(), c.r.world.RoundTrip(k.peer()))
 		silent := waitLimit.Exceeded(now - k.heardAt - ackTime)
 		overdue := waiting && waitLimit.Exceeded(now-k.waitedAt-ackTime)
-		if !k.leader.Known || silent && overdue || now < k.doubt.until {
+		lost := !k.leader.Known || silent && overdue || now < k.doubt.until
+		if lost || overdue {
+			if chases++; c.r.limits.PeersPerTick.Exceeded(chases) {
+				lost, overdue = false, false
+			} else {
+				c.chased = at + 1
+			}
+		}
+		if lost {
 			c.probe(k)
 			c.doubtSelf(k)
 		}
@@ -470,15 +483,17 @@ func (c *streamSender) reachable(groups []grid.GroupID) (heard []uint32) {
 		return nil
 	}
 	now, lately := c.r.world.Elapsed(), &c.r.limits.HeardLately
+	gap := max(lately.Get()/4, c.r.tickInterval()*time.Duration(len(groups)/c.r.limits.PeersPerTick.Get()))
 	for _, group := range groups {
 		k := c.link(group)
 		if !lately.Reached(now - k.heardAt) {
 			heard = append(heard, uint32(group))
 		}
-		if now-max(k.heardAt, k.pingedAt) > lately.Get()/4 {
+		if now-k.heardAt > lately.Get()/4 && now-k.pingedAt > gap {
+			unanswered := k.pingedAt > k.heardAt
 			k.pingedAt = now
 			c.r.probe(group, k.leader.Index)
-			if lately.Exceeded(now - k.heardAt) {
+			if unanswered && lately.Exceeded(now-k.heardAt) {
 				c.probe(k)
 			}
 		}

@@ -150,6 +150,8 @@ type Replica struct {
 	// ProbeAfter is the time without an acknowledgement, beyond the round trip, after which a group's leader is polled, and if that is silent,
 	// its other replicas are asked who leads.
 	ProbeAfter Duration `default:"120ms" draw:"1ms..500ms"`
+	// PeersPerTick is how many groups are polled or probed in one tick, if more are late.
+	PeersPerTick Count `default:"8" draw:"2.."`
 	// HeardLately is how long after its leader's last word a group counts as reachable for a freeze. It must span a
 	// round trip and the time to the next entry.
 	HeardLately Duration `default:"300ms" draw:"150ms..1s"`
