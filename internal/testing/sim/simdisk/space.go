@@ -20,6 +20,7 @@ type space struct {
 	mu      sync.Mutex
 	free    int64
 	ballast int64
+	tables  int64            // ingested since the free space was set
 	charged map[string]int64 // by file
 }
 
@@ -27,7 +28,14 @@ type space struct {
 func (d *Disk) SetFree(bytes uint64) {
 	d.space.mu.Lock()
 	defer d.space.mu.Unlock()
-	d.space.free = int64(bytes)
+	d.space.free, d.space.tables = int64(bytes), 0
+}
+
+// Uncompacted returns the size of the tables that have been ingested since then, most of which a real disk would have got back.
+func (d *Disk) Uncompacted() int64 {
+	d.space.mu.Lock()
+	defer d.space.mu.Unlock()
+	return d.space.tables
 }
 
 // Available returns the free space and the ballast's.
@@ -61,6 +69,8 @@ func (s *space) forget(name string, refund bool) {
 	defer s.mu.Unlock()
 	if refund {
 		s.free += s.charged[name]
+	} else {
+		s.tables += s.charged[name]
 	}
 	delete(s.charged, name)
 }
