@@ -158,10 +158,11 @@ func (m switching) each(w *switchState, yield func(switchStep, *switchState), st
 			continue
 		}
 		steps(w, r, func(possible bool, does string, change func(*switcher, *switchState)) {
-			if *next = *w; possible {
-				change(&next.replicas[i], next)
+			if !possible {
+				return
 			}
-			if *next != *w {
+			*next = *w
+			if change(&next.replicas[i], next); *next != *w {
 				yield(switchStep{i, does}, next)
 			}
 		})

@@ -1,22 +1,24 @@
 package sim
 
 import (
+	"strconv"
 	"time"
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/sim/testservice"
 )
 
-// maySurge may have clients, at some moment of the next d, make one service send another slow calls, for half a second.
+// maySurge may have clients, at some moment of the next d, make one service send another slow calls, for up to two seconds.
 func (s *simulation) maySurge(d time.Duration) {
 	if !s.Chance(0.3) {
 		return
 	}
 	s.After(s.Between(time.Millisecond, d), func() {
-		door, hot, end := pick(s.Rand, s.services...), pick(s.Rand, s.services...), s.Now()+time.Second/2
-		if grid.Prefix(hot.address) != "" {
-			return // a tenant's quota of CPU may take minutes to pay for it
+		door, hot, end := pick(s.Rand, s.services...), pick(s.Rand, s.services...), s.Now()+s.Between(time.Second/2, 2*time.Second)
+		if grid.Prefix(hot.address) == meteredTenant {
+			end = s.Now() + time.Second/2 // its quota takes 18 s to pay for that much
 		}
+		s.count("surge at a service of tenant " + strconv.Quote(grid.Prefix(hot.address)))
 		work := 2 * s.shared.Host.DefaultWork.Get() // a seed may draw entries so short that any fixed time would take hours
 		from := s.newSession(door)
 		s.often(10*time.Millisecond, func() bool {

@@ -7,6 +7,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -76,4 +77,56 @@ func (s *simulation) fallBehind(laggards []*member, d time.Duration) {
 func (s *simulation) slowApplying(m *member) func() {
 	m.hardware.Drag[world.Compute] = 2 * time.Second
 	return func() { m.hardware.Drag[world.Compute] = 0 }
+}
+
+func (s *simulation) keepLogsShort() {
+	s.keepRoomForRecords()
+	draw := s.setup.tuning
+	s.setup.tuning = func() replica.Tuning {
+		t := draw()
+		t.CheckpointBytes, t.KeepLogBytes = 16<<10, 1<<10
+		return t
+	}
+}
+
+// holdersBehindTheLog has a move commit while all who hold its copy, but the leader, are cut off for longer than a log is usually kept.
+// The rest can't reach the source. Then the source and the leader go down, and the others must serve without them.
+func (s *simulation) holdersBehindTheLog() {
+	s.finishMoves()
+	source, g := s.groups[0], s.groups[len(s.groups)-1]
+	living := func(on *group) []*service {
+		return slices.DeleteFunc(s.servicesOn(on), func(c *service) bool { return c.doomed })
+	}
+	movers, residents, leader := living(source), living(g), g.leader()
+	if g == source || len(movers) == 0 || len(residents) == 0 || leader == nil {
+		return
+	}
+	mover, resident, followers := pick(s.Rand, movers...), pick(s.Rand, residents...), s.someOf(except(g.members, leader), len(g.members)-1)
+	lacking, laggards := followers[:len(followers)/2], followers[len(followers)/2:]
+	s.fill(mover, 100<<10)
+	s.pass(s.Between(200*time.Millisecond, time.Second))
+	s.untilOver(s.sever(func(from, to grid.NodeID) bool { return among(lacking, from) && to.Group == source.id }))
+
+	// The source freezes only once it has heard the registry.
+	allowFreeze, back := new(repair), new(repair)
+	s.untilOver(func() { allowFreeze.make(); back.make() })
+	s.when(phaseExpect, func(*sighting) {
+		allowFreeze.undo = s.sever(func(from, to grid.NodeID) bool { return from.Group == grid.Registry && to.Group == source.id })
+	})
+	s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(mover, g.id)}}, func(*apiv1.OrderResponse) {})
+	s.atPhase(phaseChecked, g, 25*time.Second, func(*sighting) {
+		s.say("FAULT %v and %d more fall behind", laggards[0].id, len(laggards)-1)
+		back.undo = s.sever(func(from, to grid.NodeID) bool { return among(laggards, from) || among(laggards, to) })
+	})
+	until := s.Now() + s.Between(time.Second, 3*time.Second)
+	s.stream(resident, 10*time.Millisecond, func() bool { return s.Now() < until }, func() testservice.Task {
+		return testservice.Task{Keys: 100, Writes: 5, ValueBytes: 100}
+	})
+	s.pass(until - s.Now())
+	allowFreeze.make()
+	s.atPhase(pick(s.Rand, phasePrepared, phaseCommitted), g, 5*time.Second, func(*sighting) { s.untilOver(s.cutPower(source.members)) })
+	s.pass(s.Between(10*time.Millisecond, time.Second))
+	s.untilOver(pick(s.Rand, s.killOne, s.cutOff)(leader))
+	back.make()
+	s.expectReads(g, nil)
 }

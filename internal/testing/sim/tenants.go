@@ -10,12 +10,15 @@ import (
 	"meridian/internal/testing/sim/testservice"
 )
 
+// meteredTenant has quotas.
+const meteredTenant = "acme"
+
 // foundTenants has the services of a run dealt out to two tenants, and to none. Their quotas are such that the groups report
 // on them, and that a burst of calls may be refused for CPU.
 func (s *simulation) foundTenants() {
-	s.createTenant("acme", &apiv1.Quotas{Bytes: new(int64(1 << 30)), Cpu: new(0.2)})
+	s.createTenant(meteredTenant, &apiv1.Quotas{Bytes: new(int64(1 << 30)), Cpu: new(0.2)})
 	s.createTenant("zeta", nil)
-	s.operator.prefixes = []string{"", "acme:", "zeta:"}
+	s.operator.prefixes = []string{"", meteredTenant + ":", "zeta:"}
 }
 
 func (s *simulation) createTenant(name string, quotas *apiv1.Quotas) {

@@ -37,6 +37,7 @@ func allTrials() []trial {
 		{"divergences", (*simulation).useLargeGroups, (*simulation).divergences},
 		{"lone holder", (*simulation).keepRoomForRecords, (*simulation).loneHolder},
 		{"clocks were ahead", (*simulation).forgetSoon, (*simulation).clocksWereAhead},
+		{"holders behind the log", (*simulation).keepLogsShort, (*simulation).holdersBehindTheLog},
 		{"revival", (*simulation).prepareForRevival, (*simulation).revival},
 	}
 }

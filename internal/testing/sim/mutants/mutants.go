@@ -233,15 +233,19 @@ var mutants = []mutant{
 		"	if a.copy.state, e.host.tasksChanged = copyVerified, true; !matches {",
 		"	if a.copy.state, e.host.tasksChanged = copyVerified, true; false {",
 	}}},
-	{"truncate-beyond-the-stable-index", []edit{{
-		"internal/replica/space.go",
-		"min(r.state.checkpoint, r.node.Stable())",
-		"r.state.checkpoint",
-	}}},
 	{"rebase-at-the-commit", []edit{{
 		"internal/replica/consensus/storage.go",
 		"min(s.Stable(), s.commit)",
 		"s.commit",
+	}}},
+}
+
+// wideMutants each break a rule, or take out the fix of a bug, that ordinary seeds miss. Wide seeds hunt them.
+var wideMutants = []mutant{
+	{"truncate-beyond-the-stable-index", []edit{{
+		"internal/replica/space.go",
+		"min(r.state.checkpoint, r.node.Stable())",
+		"r.state.checkpoint",
 	}}},
 	{"release-before-the-takeover-is-stable", []edit{{
 		"internal/statemachine/host/arrival.go",
@@ -252,10 +256,6 @@ var mutants = []mutant{
 		"e.settling[move] <= observations.Applied",
 		"e.settling[move] < e.env.Index",
 	}}},
-}
-
-// wideMutants each break a rule, or take out the fix of a bug, that ordinary seeds miss. Wide seeds hunt them.
-var wideMutants = []mutant{
 	{"give-up-a-state-at-the-takeover", []edit{{
 		"internal/replica/copies.go",
 		"return r.outdated()",

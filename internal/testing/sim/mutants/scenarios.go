@@ -26,12 +26,9 @@ var scenarios = map[string]scenario{
 	"leader-ignores-its-followers-commit":   {"./internal/replica/consensus", "TestALeaderTakesACommitThatOnlyAFollowerKnows"},
 	"leader-needs-no-witnesses":             {simPackage, "TestADivergedLeaderWithABareMajorityGivesNoWrongAnswer"},
 	"rebase-at-the-commit":                  {simPackage, "TestTheLastHolderKeepsItsStateWhoeverIsElected"},
-	"release-before-the-takeover-is-stable": {simPackage, "TestADestinationOutlivesItsSourceThoughItsLastHolderIsBehindTheLog"},
 	"rely-on-old-disks-without-a-power-cut": {simPackage, "TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica"},
 	"rows-undo-a-migration":                 {simPackage, "TestARowOrAMoveCannotUndoAMigrationThatTheRegistryHasNotHeardOf"},
-	"tag-copies-by-epoch":                   {simPackage, "TestCopiesOfAnAbortedMoveDoNotRunAfterTheNextAttempt"},
 	"take-over-with-a-wrong-copy":           {simPackage, "TestACopyThatIsWrongCostsOnlyThatCopy"},
-	"truncate-beyond-the-stable-index":      {simPackage, "TestADestinationOutlivesItsSourceThoughItsLastHolderIsBehindTheLog"},
 	"wall-time-never-goes-back":             {simPackage, "TestALongStepOfMostClocksCostsOnlyTime"},
 }
 
