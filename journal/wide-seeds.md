@@ -23,6 +23,8 @@ its handlers don't fail, and its network may deliver a frame twice, so that no g
 | replicas diverge, mostly scribes, while some followers get their entries late | each is rebuilt, and misleads nobody |
 | a minority can't fetch a move's copy, another is lost at the commit, and the one holder is long out of touch | once that is back, the group answers without the lost or the source |
 | all clocks are ahead while services run calls and forget them, and then the true time comes to those stamps | those calls, sent again among fresh ones with [eras](eras.md), don't run |
+| a move commits while its holders are behind a short log, and then its source and the leader go down | the others answer reads |
+| a group is destroyed after a backup, and its services are revived amid moves, upgrades and migrations | each has what it had confirmed before the backup, with code that fits, finishes what it waited for, and runs no call again |
 
 Their gateways have the [lease](L31-a-retired-group-answers.md). The gateway's side of `retire --dead` can't run in the simulation, so [`presumed_dead.go`](../internal/testing/sim/presumed_dead.go) takes the same steps.
 

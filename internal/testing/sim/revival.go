@@ -19,6 +19,8 @@ import (
 func (s *simulation) prepareForRevival() {
 	s.keepRoomForRecords()
 	s.addGroup()
+	delete(s.setup.drawn.values, "Host.MaxEffectBytes") // the command's pages are made for the defaults
+	delete(s.setup.drawn.values, "Host.MaxEffects")
 	s.setup.services, s.setup.deadlines = max(s.setup.services, s.setup.groups), 0
 }
 
