@@ -24,7 +24,7 @@ func (w *shard) prefetch(q *fifo.Queue[*service]) int {
 		next[i] = *q.At(i)
 		prefetch.Start(next[i], unsafe.Offsetof(next[i].retainedBytes))
 	}
-	keys := w.firstReads[:0]
+	keys := w.fetched[:0]
 	for _, s := range next {
 		prefetch.Value(&w.host.rows[s.id])
 		s.mail.Services.Prefetch()

@@ -196,6 +196,14 @@ type pairsOf struct{ *service }
 func (s pairsOf) Tracked() bool                 { return s.tracked() }
 func (s pairsOf) Get(key []byte) ([]byte, bool) { return s.shard.store.Get(s.space, key) }
 
+func (s pairsOf) Fetch(names [][]byte) {
+	keys := s.shard.fetched[:0]
+	for _, name := range names {
+		keys = append(keys, store.Key{Space: s.space, Name: name})
+	}
+	s.shard.store.Fetch(keys)
+}
+
 func (s pairsOf) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	s.shard.store.Scan(s.space, from, to, visit)
 }

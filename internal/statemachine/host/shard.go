@@ -69,7 +69,7 @@ type shard struct {
 	missed        []*service // scratch: see flushWrites
 	loans         []loan
 	scratch       record.Scratch
-	firstReads    [prefetchedTurns]store.Key // scratch
+	fetched       [store.FetchKeys]store.Key // scratch
 	pulses        pulses                     // that were last asked for
 	posted, steps int64                      // messages that are waiting, about; and that the last round took
 	stepFuel      int64                      // lately

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"meridian/internal/platform/prefetch"
 	"meridian/internal/storage/diskspace"
 )
 
@@ -303,8 +304,9 @@ func (c *Checkpoint) writeChanges(t *table, sp SpaceID, tableFor func(key []byte
 	in := &c.parts[i]
 	c.items = in.sortSpace(sp, c.items[:0])
 	dropped := c.rangeDrops[sp]
-	for _, item := range c.items {
+	for i, item := range c.items {
 		r := in.memory.at(item.address)
+		in.prefetchAhead(c.items, i, r.needed())
 		if anyHas(dropped, r.key()) { // the deletion of a range spares the keys of its own table
 			continue
 		}
@@ -318,19 +320,23 @@ func (c *Checkpoint) writeChanges(t *table, sp SpaceID, tableFor func(key []byte
 
 // sortSpace abbreviates each key to the eight bytes after the prefix that they all share.
 func (c *frozenPart) sortSpace(sp SpaceID, items []sortItem) []sortItem {
-	var shared []byte
 	g := c.changes
 	for i := g.latest[sp].head; i != 0; i = g.changes[i].previous {
 		if a := g.changes[i].address; a != 0 {
-			key := c.memory.at(a).key()
-			if len(items) == 0 {
-				shared = key
-			}
-			shared = commonPrefix(shared, key)
 			items = append(items, sortItem{address: a})
 		}
 	}
+	var shared []byte
+	for i, item := range items {
+		c.prefetchAhead(items, i, recordHeader+recordAlignment)
+		if key := c.memory.at(item.address).key(); i == 0 {
+			shared = key
+		} else {
+			shared = commonPrefix(shared, key)
+		}
+	}
 	for i := range items {
+		c.prefetchAhead(items, i, recordHeader+recordAlignment)
 		var word [8]byte
 		copy(word[:], c.memory.at(items[i].address).key()[len(shared):])
 		items[i].abbreviation = be.Uint64(word[:])
@@ -342,6 +348,14 @@ func (c *frozenPart) sortSpace(sp SpaceID, items []sortItem) []sortItem {
 		return bytes.Compare(c.memory.at(a.address).key(), c.memory.at(b.address).key())
 	})
 	return items
+}
+
+// prefetchAhead asks the processor for a record that a loop will soon come to.
+func (c *frozenPart) prefetchAhead(items []sortItem, at, bytes int) {
+	const ahead = 8
+	if at+ahead < len(items) {
+		prefetch.Start(c.memory.at(items[at+ahead].address), uintptr(min(bytes, fetchedBytes)))
+	}
 }
 
 func commonPrefix(a, b []byte) []byte {

@@ -33,6 +33,8 @@ type Pairs interface {
 	// Get returns a value that is valid until the next use of the store.
 	Get(key []byte) ([]byte, bool)
 	Scan(from, to []byte, visit func(key, value []byte) bool)
+	// Fetch asks the processor for the pairs of some keys.
+	Fetch(keys [][]byte)
 	// Write replaces a pair whose sum the caller knows, and returns the new sum.
 	Write(key, value []byte, old store.Sum) store.Sum
 	// Insert is Write for a key that has no value. If it is erased before the next checkpoint, it never reaches the disk.
@@ -50,4 +52,7 @@ type Space struct {
 }
 
 // Scratch is for encoding one pair. Services that never run at the same time share one.
-type Scratch struct{ Key, Value []byte }
+type Scratch struct {
+	Key, Value []byte
+	keys       [store.FetchKeys][]byte
+}

@@ -118,10 +118,22 @@ func (t *Table[K, V]) save(outside []slot[K, V], find func(K) *slot[K, V]) {
 			return bytes.Compare(space.Key, space.Value)
 		})
 	}
-	for _, key := range t.changed {
-		if s := find(key); s != nil && s.unsaved {
-			space.Key, space.Value = key.AppendKey(space.Key[:0]), s.value.AppendValue(space.Value[:0])
-			s.setStored(space.Write(space.Key, space.Value, s.stored()))
+	for keys := range slices.Chunk(t.changed, store.FetchKeys) {
+		var slots [store.FetchKeys]*slot[K, V]
+		for _, key := range keys {
+			t.Prefetch(key)
+		}
+		n := 0
+		for _, key := range keys {
+			if s := find(key); s != nil && s.unsaved {
+				s.unsaved, slots[n], space.keys[n] = false, s, key.AppendKey(space.keys[n][:0])
+				n++
+			}
+		}
+		space.Fetch(space.keys[:n])
+		for i, s := range slots[:n] {
+			space.Value = s.value.AppendValue(space.Value[:0])
+			s.setStored(space.Write(space.keys[i], space.Value, s.stored()))
 		}
 	}
 	t.changed, t.overrun = t.changed[:0], false

@@ -28,7 +28,8 @@ func newSpace(t *testing.T) (*Space, *pairs) {
 	return &Space{Pairs: p, Scratch: new(Scratch)}, p
 }
 
-func (p *pairs) Tracked() bool { return false }
+func (p *pairs) Fetch([][]byte) {}
+func (p *pairs) Tracked() bool  { return false }
 
 func (p *pairs) Erase(key []byte, old store.Sum) {
 	var want store.Sum
