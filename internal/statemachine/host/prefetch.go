@@ -81,9 +81,14 @@ func (w *shard) prefetchRecords(s *service, message []byte) {
 func (h *Host) Foresee(messages [][]byte) {
 	rows := h.foreseen[:0]
 	for _, message := range messages {
-		if _, to, _, _ := grid.Header(message); int(to) < len(h.rows) {
+		kind, to, _, rest := grid.Header(message)
+		if int(to) < len(h.rows) {
 			rows = append(rows, &h.rows[to])
 			prefetch.Value(&h.rows[to])
+		}
+		fields := wire.Read(rest)
+		if from := fields.Uint(); kind <= grid.KindOutcome && from < uint64(len(h.rows)) {
+			prefetch.Value(&h.rows[from])
 		}
 	}
 	for _, r := range rows {

@@ -58,7 +58,7 @@ func (t *handler) SurelyFits(bytes int64) bool {
 
 // storedBytes is what counts toward StoredBytes. Outcomes that await a retry hold back new work, but not the handlers that would end them.
 func (t *handler) storedBytes() int64 {
-	if t.message.Kind == sandbox.KindOutcome {
+	if t.message.Kind == sandbox.KindOutcome || t.service.account.Held(budgets.Retries) == 0 {
 		return t.service.data.Bytes
 	}
 	return t.service.data.Bytes + t.service.retries.BodyBytes()

@@ -157,7 +157,7 @@ func (c *cache) mustDelete(p place, sp SpaceID) bool {
 func (c *cache) write(p place, sp SpaceID, key, value []byte, digest uint64, absent, isNew bool) {
 	g := c.dirty
 	var position uint32
-	cached, usedIn := p.record != nil, uint8(0)
+	cached, usedIn, listed := p.record != nil, uint8(0), p.address
 	if cached && !absent {
 		c.use(p.record)
 		usedIn = p.usedIn
@@ -199,10 +199,11 @@ func (c *cache) write(p place, sp SpaceID, key, value []byte, digest uint64, abs
 		c.forgetUnborn(p)
 	} else {
 		if position == 0 {
-			position = g.add(sp, p.key())
+			position, listed = g.add(sp, p.key()), 0
 		}
-		p.epoch, p.change = g.epoch, position
-		g.changes[position].address = p.address
+		if p.epoch, p.change = g.epoch, position; p.address != listed {
+			g.changes[position].address = p.address
+		}
 		g.bytes += size
 	}
 	c.makeRoom(size)

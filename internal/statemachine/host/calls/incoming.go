@@ -3,6 +3,7 @@ package calls
 import (
 	"cmp"
 
+	"meridian/internal/platform/prefetch"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/budgets"
@@ -87,6 +88,7 @@ type Begun struct {
 func (in *Incoming) Begin(m *grid.Message, askAt grid.Time) Begun {
 	c := in.edit(m.From)
 	before := Begun{c.lastRun, c.askAt}
+	prefetch.Bytes(c.inline[:min(cap(c.inline), 1)]) // for the outcome's copy
 	in.confirm(m.From, c, m.Received)
 	c.lastRun, c.askAt = m.Number, askAt
 	return before

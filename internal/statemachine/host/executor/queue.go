@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"slices"
 
 	"meridian/internal/storage/store"
 )
@@ -20,8 +21,9 @@ type Owner interface {
 
 type queue struct {
 	writes []queued
-	kept   int    // of those, by handlers that have succeeded
-	data   []byte // their keys and values
+	kept   int        // of those, by handlers that have succeeded
+	data   []byte     // their keys and values
+	latest [256]int32 // by bucket: one more than the place of its last write
 
 	batch  []store.Put // scratch
 	owners []Owner
@@ -32,11 +34,15 @@ type queued struct {
 	value    []byte
 	owner    Owner // nil once it has been stored or overwritten
 	replaces int   // the place of the key's last write, or -1
+	before   int32 // what queue.latest had for its bucket
 }
+
+// bucket is a cheap hash. At worst a search goes through the whole queue, which is short.
+func bucket(sp store.SpaceID, key []byte) uint8 { return uint8(sp)*29 + key[len(key)-1] }
 
 // find returns the place of a key's latest write, or -1.
 func (q *queue) find(sp store.SpaceID, key []byte) int {
-	for i := len(q.writes) - 1; i >= 0; i-- {
+	for i := int(q.latest[bucket(sp, key)]) - 1; i >= 0; i = int(q.writes[i].before) - 1 {
 		if w := &q.writes[i]; w.Space == sp && w.owner != nil && bytes.Equal(w.Name, key) {
 			return i
 		}
@@ -48,7 +54,9 @@ func (q *queue) add(owner Owner, sp store.SpaceID, key, value []byte) {
 	start, replaces := len(q.data), q.find(sp, key)
 	q.data = append(append(q.data, key...), value...)
 	key, value = q.data[start:start+len(key)], q.data[start+len(key):]
-	q.writes = append(q.writes, queued{store.Key{Space: sp, Name: key}, value, owner, replaces})
+	latest := &q.latest[bucket(sp, key)]
+	q.writes = append(q.writes, queued{store.Key{Space: sp, Name: key}, value, owner, replaces, *latest})
+	*latest = int32(len(q.writes))
 }
 
 // keep ends a handler that has succeeded.
@@ -63,8 +71,8 @@ func (q *queue) keep() {
 // takeBack removes the running handler's writes, and returns them. They are valid until the next is added.
 func (q *queue) takeBack() []queued {
 	own := q.writes[q.kept:]
-	for i := range own {
-		q.data = q.data[:len(q.data)-len(own[i].Name)-len(own[i].value)]
+	for _, w := range slices.Backward(own) {
+		q.data, q.latest[bucket(w.Space, w.Name)] = q.data[:len(q.data)-len(w.Name)-len(w.value)], w.before
 	}
 	q.writes = q.writes[:q.kept]
 	return own
@@ -91,7 +99,11 @@ func (x *Executor) Crowded() bool { return x.t.limits.QueuedWrites.Reached(len(x
 // Flush stores the queued writes. It must be called before anything but a handler uses a service's data or its sum.
 func (x *Executor) Flush() {
 	q := &x.t.queue
+	if len(q.writes) == 0 {
+		return
+	}
 	q.store(x.t.store, nil)
+	clear(q.latest[:])
 	q.writes, q.kept, q.data = q.writes[:0], 0, q.data[:0]
 }
 

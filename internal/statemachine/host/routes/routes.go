@@ -2,6 +2,8 @@
 package routes
 
 import (
+	"strings"
+
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 )
@@ -32,9 +34,10 @@ func ReadRow(b []byte) Row {
 // An Index finds services by address, and counts them by owner. The rows themselves lie beside what else the host knows of each
 // service, so that routing a message waits for one line of memory.
 type Index struct {
-	Version uint64 // of the registry's table
-	ids     map[string]grid.ServiceID
-	owned   map[grid.GroupID]int
+	Version   uint64 // of the registry's table
+	ids       map[string]grid.ServiceID
+	owned     map[grid.GroupID]int
+	addresses strings.Builder // the latest block
 }
 
 // Change gives a service's row a new value. An address never changes.
@@ -43,13 +46,26 @@ func (x *Index) Change(id grid.ServiceID, r *Row, to Row) {
 		x.ids, x.owned = map[string]grid.ServiceID{}, map[grid.GroupID]int{}
 	}
 	if r.Epoch == 0 {
-		r.Address, x.ids[to.Address] = to.Address, id
+		r.Address = x.keep(to.Address)
+		x.ids[r.Address] = id
 	} else if x.owned[r.Owner]--; x.owned[r.Owner] == 0 {
 		delete(x.owned, r.Owner)
 	}
 	x.owned[to.Owner]++
 	to.Address = r.Address
 	*r = to
+}
+
+// keep copies an address to where the others are. Every call reads three, and together they stay near the processor.
+func (x *Index) keep(address string) string {
+	const blockBytes = 4 << 10
+	if x.addresses.Cap()-x.addresses.Len() < len(address) {
+		x.addresses.Reset()
+		x.addresses.Grow(blockBytes)
+	}
+	start := x.addresses.Len()
+	x.addresses.WriteString(address)
+	return x.addresses.String()[start:]
 }
 
 // Find returns the service with an address.
