@@ -81,7 +81,7 @@ func (w *shard) bill(s *service, used int64) int64 {
 		s.slowUntil = max(s.slowUntil, now.Add(min(took, timeOf(sandbox.MaxFuel))*time.Duration(w.limits.SlowSteps.Use())))
 		w.slowUntil = max(w.slowUntil, s.slowUntil)
 	}
-	if w.watch != nil && (w.env.Leading() || used >= followersTime) {
+	if w.watch != nil {
 		w.time(s, used, charge)
 	}
 	return charge
@@ -142,8 +142,6 @@ const (
 	lapSlack = 10 * time.Microsecond
 	// restForSums is how many times its overtime a service rests at most, unless one step alone calls for more.
 	restForSums = 4
-	// followersTime is the least fuel of a step that a follower times. It looks only for hold-ups, and reading the clock is dear.
-	followersTime = 50 * sandbox.FuelPerMicrosecond
 	// maxFactor keeps the arithmetic of charges from overflowing.
 	maxFactor = 1 << 10
 )

@@ -146,7 +146,7 @@ func (s *service) Stored(grown store.Sum, missed bool) {
 // flushWrites stores the writes that are queued. The time that this takes counts for those that had to read the disk.
 func (w *shard) flushWrites() {
 	w.missed = w.missed[:0]
-	if w.executor.Flush(); len(w.missed) > 0 && w.watch != nil && w.env.Leading() {
+	if w.executor.Flush(); len(w.missed) > 0 && w.watch != nil {
 		each := w.watch.Lap(lapSlack) / time.Duration(len(w.missed))
 		for _, s := range w.missed {
 			s.meter.timing.took += each
