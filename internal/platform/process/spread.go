@@ -39,12 +39,8 @@ func (w *World) Spread(n int, job func(i int)) {
 		}
 	}
 	if w.hands == 1 {
-		since := w.Elapsed()
 		for i := range n {
-			if job(i); w.Elapsed()-since > yieldInterval {
-				yield()()
-				since = w.Elapsed()
-			}
+			job(i)
 		}
 		return
 	}

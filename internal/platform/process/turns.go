@@ -61,7 +61,6 @@ func (t *turns) give() {
 		return
 	}
 	yield()()
-	runtime.Gosched() // behind those whose sockets were ready too
 	divisor := time.Duration(1)
 	if began >= t.hurriedTo.Load() {
 		t.awaitIdle(longestRest - time.Duration(t.now()-began))

@@ -2,12 +2,17 @@ package process
 
 import (
 	"os"
+	"runtime"
 	"sync"
-	"time"
 )
 
-// yieldInterval is how long a process with one CPU computes before it lets its other goroutines run.
-const yieldInterval = 500 * time.Microsecond
+// Yielder serves world.Yielder.
+func (*World) Yielder() func() {
+	if runtime.GOMAXPROCS(0) > 1 {
+		return nil
+	}
+	return yield()
+}
 
 // yield lets the goroutines run that are ready, or whose sockets are. Go looks at sockets only when nothing else can run,
 // or every 10 ms. So on one busy CPU each step of a commit would wait for a whole entry to be applied, and
@@ -28,6 +33,7 @@ var yield = sync.OnceValue(func() func() {
 	return func() {
 		if _, err := w.Write(b); err == nil {
 			<-passed
+			runtime.Gosched() // behind those whose sockets were ready too
 		}
 	}
 })

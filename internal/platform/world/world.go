@@ -78,3 +78,11 @@ func Hurry(w World) {
 		w.Hurry()
 	}
 }
+
+// Yielder returns what a Compute lane calls a few times a millisecond if the world has only one core, and otherwise nil.
+func Yielder(w World) func() {
+	if w, ok := w.(interface{ Yielder() func() }); ok {
+		return w.Yielder()
+	}
+	return nil
+}

@@ -102,6 +102,7 @@ type Host struct {
 	// The rest is this replica's own, and has no effect on the above.
 	programs     programs
 	parallelism  Parallelism
+	unyielded    int64 // fuel
 	tasksChanged bool
 	tidied       int
 	meters       meters

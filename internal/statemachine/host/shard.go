@@ -208,6 +208,27 @@ type Parallelism struct {
 	Above time.Duration
 	// Elapsed, if set, times the rounds for Turns.
 	Elapsed func() time.Duration
+	// Yield, if set, lets the replica's other lanes have its only core for a moment.
+	Yield func()
+}
+
+// yieldWork is after how much work a replica with one core yields.
+const yieldWork = 400 * time.Microsecond
+
+// yieldAfter is given each step's fuel. Without it each hop of a commit would wait for a whole round, and entries would grow to make up for that.
+func (w *shard) yieldAfter(used int64) {
+	h := w.host
+	if h.parallelism.Yield == nil {
+		return
+	}
+	if h.unyielded += used; h.unyielded < fuel(yieldWork) {
+		return
+	}
+	if h.unyielded = 0; w.watch != nil {
+		w.watch.Stop()
+		defer w.watch.Start()
+	}
+	h.parallelism.Yield()
 }
 
 // Turns is what the services' turns have cost since the host was loaded.

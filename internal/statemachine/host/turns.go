@@ -222,6 +222,7 @@ func (w *shard) turn(s *service, more int64) (idle bool) {
 		if w.observeStep(s, used); w.executor.Crowded() {
 			w.flushWrites()
 		}
+		w.yieldAfter(used)
 	}
 	w.observeHold(s, held)
 	s.account.Settle()
