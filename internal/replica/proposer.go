@@ -92,6 +92,7 @@ func (p *proposer) obstacle(last, commit uint64) timeline.Kind {
 	case p.r.limits.MaxUnapplied.Reached(p.r.state.runnable(commit)):
 		return timeline.AwaitApply
 	case p.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, followed)),
+		p.backlogged && p.r.limits.MaxUnverifiedInBacklog.Reached(unverified-min(unverified, last-commit)),
 		p.r.limits.MaxUnverified.Reached(p.pacer.Overdue(unverified)), unverified+1 >= p.r.limits.KeptHashes.Get():
 		return timeline.AwaitFollowers
 	}

@@ -21,6 +21,9 @@ type Replica struct {
 	// MaxUnverified is how many entries may wait for a majority's hashes, with all that they have produced. It must be
 	// less than KeptHashes.
 	MaxUnverified Entries `default:"15" draw:"3.."`
+	// MaxUnverifiedInBacklog is how many of those may be committed while calls wait in mailboxes. It is to a majority what MaxUnapplied
+	// is to the leader: followers that also serve copies are the slower ones, and a move's messages would queue behind their entries.
+	MaxUnverifiedInBacklog Entries `default:"4" draw:"3.."`
 	// MinGap is the least time between entries while inputs overlap.
 	MinGap Duration `default:"500us" draw:"1us..5ms"`
 	// MaxGap is the most.
