@@ -16,6 +16,10 @@ const (
 	catchUpBytesPerSecond = 960 << 20
 )
 
+// outrun is how many times as fast as its service writes a copy goes at least. Then each round is a quarter of the one before. A slower copy
+// spares no caller: it sends the same keys again and again, and leaves the rest to the mirror, which sends them through both logs.
+const outrun = 4
+
 // An end is what a puller knows of a group at either end of its copies.
 type end struct {
 	rate    Rate
@@ -52,8 +56,11 @@ func (p *Puller) paces(l *pull) iter.Seq2[*time.Duration, int64] {
 			return
 		}
 		least := int64(0)
+		if !l.Copy.Staged {
+			least = outrun * l.writeRate
+		}
 		if l.Until != 0 { // its mirror costs the source's calls for as long as it lasts
-			least = firstRate * p.Limits.MinBytesPerSecond.Get()
+			least = max(least, firstRate*p.Limits.MinBytesPerSecond.Get())
 		}
 		follow := func(e *end) bool {
 			return yield(&e.pace, p.hastened(l, max(least, e.rate.BytesPerSecond(p.Limits, p.World.Elapsed()))))

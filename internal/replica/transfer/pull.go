@@ -21,6 +21,7 @@ type pull struct {
 	// Of a move:
 	round      round
 	leftBefore [2]int64 // to fetch when the round before that began, and when that did
+	writeRate  int64    // the bytes a second by which the source's changes have grown, in the last round that was long enough to tell
 	held       bool     // its last page waits to land
 	shunned    bool     // the source's replicas have all refused it in turn
 	borrowing  bool     // it is asking its own peers, since the source is out of reach

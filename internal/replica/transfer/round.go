@@ -42,6 +42,9 @@ func (p *Puller) advance(l *pull, got page) {
 	} else {
 		halving, l.leftBefore = left < l.leftBefore[0]/2, [2]int64{l.leftBefore[1], left}
 	}
+	if lasted := now - r.beganAt; p.Limits.StagedInterval.Reached(lasted) {
+		l.writeRate = int64(float64(max(0, got.changedBytes-r.changed)) / lasted.Seconds())
+	}
 	takes := time.Duration(min(float64(now-r.beganAt)*float64(left)/float64(max(1, fetched)), float64(time.Hour)))
 	little := !p.Limits.MirrorLead.Exceeded(takes) && !p.NearBytes.Exceeded(left)
 	l.Near = !l.Copy.Staged && (l.Near || l.at.Done || little || !halving)
