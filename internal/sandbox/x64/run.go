@@ -165,7 +165,9 @@ func (w *Workspace) Call(function uint32) error {
 	return nil
 }
 
-// serve is called by run.
+// serve does what a guest has left for.
+//
+//lint:ignore U1000 run calls it
 func serve(w *Workspace, reason int32) {
 	if reason != growReason {
 		w.guest.Host.Import(int(reason), w.args[:])
