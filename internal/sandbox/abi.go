@@ -1,8 +1,12 @@
 package sandbox
 
 import (
+	"context"
 	"fmt"
 	"slices"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
 
 	"meridian/internal/sandbox/wasm"
 )
@@ -34,6 +38,13 @@ var imports = map[string]map[string]hostFunc{
 type hostFunc struct {
 	signature signature
 	call      func(p *instance, args []uint64)
+}
+
+// Call implements api.GoFunction.
+func (f *hostFunc) Call(ctx context.Context, args []uint64) {
+	p := ctx.(*instance)
+	p.charge(priceImport)
+	f.call(p, args)
 }
 
 // A signature is parameters, a colon and results, with i for i32 and I for i64.
@@ -85,4 +96,26 @@ func fitToABI(m *wasm.Module) error {
 	}
 	m.Exports = kept
 	return nil
+}
+
+// provideImports makes the imports available to the modules of r.
+func provideImports(ctx context.Context, r wazero.Runtime) error {
+	for module, funcs := range imports {
+		b := r.NewHostModuleBuilder(module)
+		for name, f := range funcs {
+			s := f.signature.parse()
+			b.NewFunctionBuilder().WithGoFunction(&f, engineTypes(s.Params), engineTypes(s.Results)).Export(name)
+		}
+		if _, err := b.Instantiate(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func engineTypes(types []wasm.Type) (converted []api.ValueType) {
+	for _, t := range types {
+		converted = append(converted, api.ValueType(t))
+	}
+	return converted
 }

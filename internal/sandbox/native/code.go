@@ -6,7 +6,6 @@
 package native
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -60,12 +59,6 @@ func Copy(r io.ReaderAt, sum Sum) (*Code, error) {
 	}
 	return c, nil
 }
-
-// CopyOf makes some code executable.
-func CopyOf(code []byte) (*Code, error) { return Copy(bytes.NewReader(code), SumOf(code)) }
-
-// Bytes returns the code, which is valid until Close.
-func (c *Code) Bytes() []byte { return c.bytes }
 
 // Map returns the code at the start of f, and takes over closing that.
 //

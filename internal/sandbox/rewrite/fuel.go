@@ -1,16 +1,10 @@
 package rewrite
 
-import (
-	"meridian/internal/sandbox/meter"
-	"meridian/internal/sandbox/wasm"
-)
+import "meridian/internal/sandbox/wasm"
 
 // pricePage is the fuel for a page of new memory: the system must find and clear it.
 // A byte that is copied or filled costs 1.
 const pricePage = 100_000
-
-// freeLocals is how many locals a call sets to zero for nothing. Each further one costs 1.
-const freeLocals = 64
 
 // price is the fuel for the next instruction, with the code that is added to it.
 func (f *function) price(in wasm.Instruction) uint32 {
@@ -61,7 +55,7 @@ type stretch struct {
 // A payment is the price of a stretch, and its place in the code. The last is the current stretch's, if that has begun.
 type payment struct {
 	price uint32
-	blank blank
+	blank wasm.Blank
 }
 
 // longStretch is the price above which a stretch ends at the next branch.
@@ -80,10 +74,8 @@ type scope struct {
 // beginStretch emits the payment for the current stretch.
 func (f *function) beginStretch() {
 	var p payment
-	from := len(f.out)
-	f.out, p.blank.place = f.out.Op(wasm.GlobalGet, f.fuel).I64Blank()
+	f.out, p.blank = f.out.Op(wasm.GlobalGet, f.fuel).I64Blank()
 	f.out = f.out.Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel)
-	p.blank.idiom = f.note(meter.Pay, 0, from)
 	f.stretch.begun, f.payments = true, append(f.payments, p)
 }
 
@@ -151,9 +143,7 @@ func (f *function) followBranches(in wasm.Instruction) {
 	if in.Op == wasm.Loop {
 		f.endStretch()
 		f.pay(1) // a turn tests the fuel
-		from := len(f.out)
 		f.out = trapIfNegative(f.out.Op(wasm.GlobalGet, f.fuel))
-		f.note(meter.CheckFuel, 0, from)
 	} else if f.payments[len(f.payments)-1].price > longStretch && f.stretch.begun {
 		f.endStretch()
 	}

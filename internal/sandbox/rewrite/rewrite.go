@@ -15,7 +15,10 @@
 // The guest can't reach any of this. The globals, locals and functions that are
 // added have indices that package wasm refuses in the original. The marks lie
 // below Base, which is added to every address that the guest uses, in a way that
-// can't wrap around. Package meter has that layout.
+// can't wrap around:
+//
+//	0       savedGlobals    Tags     Base
+//	| marks | saved globals | caches | the guest's memory, from its address 0 ...
 package rewrite
 
 import (
@@ -23,9 +26,30 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/wasm"
 )
+
+// The layout of memory, in bytes.
+const (
+	// MaxMemory is the most memory that a guest may have.
+	MaxMemory = 64 << 20
+	// Byte i of memory is 1 if the guest may have written to its addresses from
+	// i*BlockSize up to (i+1)*BlockSize+Overhang. The overhang lets one mark
+	// serve a store that straddles two blocks, and all the fields of a small frame.
+	BlockSize = 1 << blockShift
+	Overhang  = 128
+	// Base is where the guest's address 0 is.
+	Base = basePages * wasm.PageSize
+
+	blockShift   = 9
+	savedGlobals = MaxMemory/BlockSize + 8
+	basePages    = codeEnd/wasm.PageSize + 1
+)
+
+// MaxStack is what Stack starts from, in bytes. wazero allows 50 MB.
+const MaxStack = 16 << 20
+
+const maxMutableGlobals = 64
 
 // The exports that are added.
 const (
@@ -47,8 +71,8 @@ type added struct {
 // The memory's declared maximum is one page above what the guest can grow it to.
 // The host needs that page to shrink it again.
 func Module(m *wasm.Module, entry string) error {
-	if m.Memory.Min > meter.MaxMemory/wasm.PageSize {
-		return fmt.Errorf("it starts with %d MiB of memory, and the limit is %d", (uint64(m.Memory.Min)+15)/16, meter.MaxMemory>>20)
+	if m.Memory.Min > MaxMemory/wasm.PageSize {
+		return fmt.Errorf("it starts with %d MiB of memory, and the limit is %d", (uint64(m.Memory.Min)+15)/16, MaxMemory>>20)
 	}
 	save, restore, err := saveAndRestore(m.Globals)
 	if err != nil {
@@ -62,17 +86,13 @@ func Module(m *wasm.Module, entry string) error {
 	}
 	// Until the bodies are done, m must have nothing that the guest may not name.
 	globals, funcs := uint32(len(m.Globals)), m.NumFuncs()
-	a := added{
-		fuel: globals + meter.Fuel, stack: globals + meter.Stack,
-		code: codeModel{globals + meter.Clock, globals + meter.FreeUntil, globals + meter.Below},
-		copy: funcs, fill: funcs + 1, grow: funcs + 2,
-	}
+	a := added{fuel: globals, stack: globals + 1, code: codeModel{globals + 2, globals + 3, globals + 4}, copy: funcs, fill: funcs + 1, grow: funcs + 2}
 	if err := rewriteBodies(m, a); err != nil {
 		return err
 	}
-	maxPages := min(m.Memory.Max, meter.MaxMemory/wasm.PageSize) + meter.BasePages
+	maxPages := min(m.Memory.Max, MaxMemory/wasm.PageSize) + basePages
 	a.addTo(m, maxPages)
-	if err := wrapEntry(m, entry, a.emptyCodeCache(restore).I64(meter.MaxStack).Op(wasm.GlobalSet, a.stack)); err != nil {
+	if err := wrapEntry(m, entry, a.emptyCodeCache(restore).I64(MaxStack).Op(wasm.GlobalSet, a.stack)); err != nil {
 		return err
 	}
 	m.Exports = append(m.Exports, wasm.Export{Name: Save, Index: m.AddFunc(wasm.Signature{}, nil, save)})
@@ -80,9 +100,9 @@ func Module(m *wasm.Module, entry string) error {
 		m.Exports = append(m.Exports, wasm.Export{Name: Start, Index: *m.Start})
 		m.Start = nil
 	}
-	m.Memory = wasm.Limits{Min: m.Memory.Min + meter.BasePages, Max: maxPages + 1}
+	m.Memory = wasm.Limits{Min: m.Memory.Min + basePages, Max: maxPages + 1}
 	for i := range m.Data {
-		m.Data[i].Offset += meter.Base
+		m.Data[i].Offset += Base
 	}
 	return nil
 }
@@ -116,10 +136,10 @@ func saveAndRestore(globals []wasm.Global) (save, restore wasm.Code, err error) 
 		if !g.Mutable {
 			continue
 		}
-		if n == meter.MaxMutableGlobals {
-			return nil, nil, fmt.Errorf("it has more than %d mutable globals", meter.MaxMutableGlobals)
+		if n == maxMutableGlobals {
+			return nil, nil, fmt.Errorf("it has more than %d mutable globals", maxMutableGlobals)
 		}
-		nth, at := wasm.Op(wasm.I32-g.Type), meter.SavedGlobals+8*n // types and opcodes have one order
+		nth, at := wasm.Op(wasm.I32-g.Type), savedGlobals+8*n // types and opcodes have one order
 		save = save.I32(0).Op(wasm.GlobalGet, uint32(i)).Access(wasm.I32Store+nth, at)
 		restore = restore.I32(0).Access(wasm.I32Load+nth, at).Op(wasm.GlobalSet, uint32(i))
 		n++

@@ -3,14 +3,14 @@ package rewrite
 import (
 	"errors"
 
-	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/wasm"
 )
 
 // Limits on code, which bound the engine's stack and its work of compiling. A Go
 // module of 9 MB, with templates, XML and cryptography, takes under half of each.
 const (
-	maxAllFrames = 128 << 20 // bytes, of all functions; it grows with the compiler's linear work
+	maxFrame     = 2 << 20   // bytes
+	maxAllFrames = 128 << 20 // of all functions; it grows with the compiler's linear work
 	maxMoves     = 512 << 10 // of one function; each takes the compiler some hundreds of bytes
 	maxAllMoves  = 24 << 20
 	maxTangle    = 256 << 20 // of all functions; a few seconds of its quadratic work
@@ -20,7 +20,6 @@ const (
 type size struct {
 	locals, mutableGlobals int
 	values                 int64 // that may need a slot in the frame
-	depth                  int64 // of the operand stack, at its deepest
 	moves                  int64 // of variables, on the way to where paths join
 	branches, loops        int64
 }
@@ -62,7 +61,7 @@ func (s *size) add(in wasm.Instruction) {
 }
 
 // frame is an upper bound of the native frame, in bytes.
-func (s *size) frame() int64 { return 8 * (max(s.values, s.depth) + int64(s.variables()) + 32) }
+func (s *size) frame() int64 { return 8 * (s.values + int64(s.variables()) + 32) }
 
 // A budget is the sum of the sizes of a module's functions.
 type budget struct{ frames, moves, tangle int64 }
@@ -72,7 +71,7 @@ func (b *budget) spend(s size) error {
 	b.moves += s.moves
 	b.tangle += s.branches * (s.branches + 10*s.loops)
 	switch {
-	case s.frame() > meter.MaxFrame || s.moves > maxMoves:
+	case s.frame() > maxFrame || s.moves > maxMoves:
 		return errors.New("it is too large or too complex: split it")
 	case b.frames > maxAllFrames || b.moves > maxAllMoves || b.tangle > maxTangle:
 		return errors.New("the code up to here is too complex to compile")

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package sandbox
+
+func zeroLines([]byte) int { return 0 }
