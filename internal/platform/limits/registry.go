@@ -70,7 +70,7 @@ type Registry struct {
 	RoomMoves Count `default:"512" draw:"1.."`
 	// RoomBytes is their size together, unless there is only one.
 	RoomBytes DiskBytes `default:"256MiB" draw:"1B.."`
-	// RunningBytes is the same for the small moves that are undecided and get on. A mirror lasts about as long as this takes to copy.
+	// RunningBytes is the same for the small moves that are being copied. A mirror lasts about as long as this takes to copy.
 	RunningBytes DiskBytes `default:"32MiB" draw:"1B.."`
 	// HaltingAfter is how long a move may make no progress before it is no longer among those, and holds no large copy back.
 	HaltingAfter Duration `default:"1s" draw:"1ms.."`

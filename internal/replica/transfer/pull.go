@@ -85,10 +85,15 @@ func (l *pull) oldestUseful() uint64 {
 // left returns about how many bytes are still to come.
 func (l *pull) left() int64 { return max(0, l.Copy.Bytes-l.at.Bytes) }
 
-// priority is the relief that a copy brings for each byte that is left.
+// priority is the relief that a copy brings for each byte that is left. But those whose mirrors run go first, and in the order of their
+// moves: the registry starts few of them at a time, and better ones that kept coming would make a mirror last for seconds.
 func (l *pull) priority() float64 {
 	if l.needed {
 		return math.Inf(1)
+	} else if l.Until != 0 && !l.Urgent {
+		return 1
+	} else if l.Until != 0 {
+		return 1 + grid.Relief(l.Load, l.left())
 	}
 	return grid.Relief(l.Load, l.left())
 }

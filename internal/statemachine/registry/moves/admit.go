@@ -13,7 +13,7 @@ func (c *Coordinator) admit() {
 	for i, m := range moves {
 		v := m.View
 		job := schedule.Job{
-			Index: i, Source: v.Source, Destination: v.Destination, Bytes: v.Bytes, Load: m.Load,
+			Index: i, Order: v.Order, Source: v.Source, Destination: v.Destination, Bytes: v.Bytes, Load: m.Load,
 			Staged: v.Staged, Precopied: m.Precopied, Throttled: v.RateLimit != 0,
 			Halting: m.Admitted && c.limits.HaltingAfter.Reached(c.since(m.Heard)),
 		}

@@ -4,8 +4,9 @@
 // waiting for large ones, and those that bring relief from waiting for either. The rules:
 //
 //   - A small move is mirrored for as long as it runs, so only as many run as take a moment to copy. Each that ends lets another start.
-//   - One that is committed or has stopped getting on no longer counts among those. It keeps its part of a larger room, so moves arrive
+//   - One that has been copied, or has stopped getting on, no longer counts among those. It keeps its part of a larger room, so moves arrive
 //     no faster than their destination checks them, and few begin toward a group that is in trouble.
+//   - Of one order's busy services, those go first that bring the most relief for each byte.
 //   - A move takes its room at both ends in one step, and keeping it depends on no other move. So swaps and cycles can't deadlock.
 //   - Later moves may pass one that has to wait, but not use the room that it waits for, so none starves. Only one waiter reserves
 //     any one room; if all did, a long queue at one group would close every other.
@@ -15,6 +16,9 @@
 package schedule
 
 import (
+	"cmp"
+	"slices"
+
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 )
@@ -29,6 +33,7 @@ const (
 // A Job is a move that has room, or waits for nothing else.
 type Job struct {
 	Index               int // by which Decide names it
+	Order               uint64
 	Source, Destination uint32
 	Bytes               int64
 	Load                float64 // the share of a core that the service uses
@@ -100,7 +105,7 @@ func Underrated(l *limits.Registry, estimate, bytes int64) bool {
 // A room is what the moves of one class use of a group, in one direction.
 type room struct {
 	moves          int
-	bytes, running int64 // of all, and of the small ones that get on
+	bytes, running int64 // of all, and of the small ones that are being copied
 	reserved       bool
 }
 
@@ -110,7 +115,7 @@ func (r *room) fits(l *limits.Registry, j *Job) bool {
 }
 
 func (r *room) take(l *limits.Registry, j *Job) {
-	if r.moves, r.bytes = r.moves+1, r.bytes+j.toCopy(); classOf(l, j) != large && j.State != Settling && !j.Halting && !j.Throttled {
+	if r.moves, r.bytes = r.moves+1, r.bytes+j.toCopy(); classOf(l, j) != large && j.State <= Copying && !j.Halting && !j.Throttled {
 		r.running += j.toCopy()
 	}
 }
@@ -152,10 +157,9 @@ func Decide(l *limits.Registry, jobs []Job) (hold, start []int) {
 			destination.take(l, j)
 		}
 	}
-	for i := range jobs {
-		j := &jobs[i]
+	for _, j := range inTurn(l, jobs) {
 		switch source, destination := rooms(j); {
-		case j.State != Waiting || outranked(j):
+		case outranked(j):
 		case source.fits(l, j) && destination.fits(l, j):
 			source.take(l, j)
 			destination.take(l, j)
@@ -167,6 +171,20 @@ func Decide(l *limits.Registry, jobs []Job) (hold, start []int) {
 		}
 	}
 	return hold, start
+}
+
+// inTurn returns the jobs that wait. The express ones come first, which costs the others nothing, since they have rooms of their own.
+func inTurn(l *limits.Registry, jobs []Job) []*Job {
+	var first, rest []*Job
+	for i := range jobs {
+		if j := &jobs[i]; j.State == Waiting && classOf(l, j) == express {
+			first = append(first, j)
+		} else if j.State == Waiting {
+			rest = append(rest, j)
+		}
+	}
+	slices.SortStableFunc(first, func(a, b *Job) int { return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(b.relief(), a.relief())) })
+	return append(first, rest...)
 }
 
 // claims returns the groups by number, with what would hold a large copy at each.

@@ -35,10 +35,12 @@ func TestRules(t *testing.T) {
 	}{
 		"each slot is refilled":               {[]Job{copying, copying, copying, waiting, waiting}, "[] [3]"},
 		"few bytes are mirrored at a time":    {[]Job{job(Copying, 1, 20*mib, 0), job(Waiting, 2, 10*mib, 0), job(Waiting, 2, 10*mib, 0)}, "[] [1]"},
-		"but not those that are committed":    {[]Job{job(Settling, 1, 30*mib, 0), job(Waiting, 1, 30*mib, 0)}, "[] [1]"},
+		"but not those that are copied":       {[]Job{job(Finishing, 1, 30*mib, 0), job(Waiting, 1, 30*mib, 0)}, "[] [1]"},
 		"nor those that have halted":          {[]Job{halting, job(Waiting, 2, 30*mib, 0.1)}, "[] [1]"},
 		"which hold no large copy":            {[]Job{halting, job(Waiting, 2, 4000*mib, 0)}, "[] [1]"},
 		"relief has a room of its own":        {[]Job{copying, copying, copying, copying, waiting, job(Waiting, 1, mib, 0.1)}, "[] [5]"},
+		"the best relief goes first":          {[]Job{job(Waiting, 1, 30*mib, 0.2), job(Waiting, 2, 3*mib, 0.1)}, "[] [1]"},
+		"but not that of a later order":       {[]Job{job(Waiting, 1, 30*mib, 0.2), {Order: 1, Destination: 2, Bytes: 3 * mib, Load: 0.1}}, "[] [0]"},
 		"a destination sets the pace":         {[]Job{settling, settling, settling, waiting, waiting, job(Waiting, 2, mib, 0)}, "[] [3 5]"},
 		"a hot move holds a cool one":         {[]Job{giant, hot}, "[0] [1]"},
 		"but not at its end":                  {[]Job{job(Finishing, 2, 4000*mib, 0), hot}, "[] []"},
