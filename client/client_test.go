@@ -58,7 +58,7 @@ func (d *desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	conn, in, _ := http.NewResponseController(w).Hijack()
 	defer conn.Close()
-	io.WriteString(conn, "HTTP/1.1 101 OK\r\nUpgrade: "+pipeline.Protocol+"\r\n\r\n")
+	io.WriteString(conn, "HTTP/1.1 101 OK\r\nUpgrade: "+pipeline.Protocol+"\r\n"+pipeline.DoubtsHeader+": 1\r\n\r\n")
 	go func() {
 		for new(pipeline.Batch).Flush(conn) == nil {
 			time.Sleep(pipeline.Heartbeat / 5)

@@ -30,9 +30,9 @@ const connectTimeout = 3 * time.Second
 // A connection is a pipeline to one gateway.
 type connection struct {
 	net.Conn
-	socket    net.Conn // under any TLS
-	in        *bufio.Reader
-	takesEras bool // an older gateway does not
+	socket                 net.Conn // under any TLS
+	in                     *bufio.Reader
+	takesEras, takesDoubts bool // an older gateway does not
 	*watch
 }
 
@@ -118,6 +118,7 @@ func (c *Client) upgrade(conn *connection, gateway *url.URL) error {
 	}
 	if response.StatusCode == http.StatusSwitchingProtocols && response.Header.Get("Upgrade") == pipeline.Protocol {
 		conn.takesEras = response.Header.Get(pipeline.ErasHeader) != ""
+		conn.takesDoubts = response.Header.Get(pipeline.DoubtsHeader) != ""
 		return nil
 	}
 	var problem outcome.Problem

@@ -284,6 +284,7 @@ func (l *link) send(c *call) {
 		Tag: c.tag, Address: f.address, Method: c.payload[:c.methodLen], Body: c.payload[c.methodLen:],
 		Session: f.name, Number: c.number, Received: f.first.number - 1,
 		FirstSent: uint64(c.firstSent), Era: c.era, UsesEras: l.conn != nil && l.conn.takesEras, Deadline: beginBy,
+		InDoubt: c.doubted && l.conn != nil && l.conn.takesDoubts,
 		Timeout: uint64(min(waitLimit, attemptTimeout).Milliseconds()), Patience: uint64(waitLimit.Milliseconds()),
 	})
 }

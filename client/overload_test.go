@@ -54,6 +54,16 @@ func TestACallInDoubtIsNotRefusedAsOverloaded(t *testing.T) {
 	d.ended("a")
 }
 
+func TestTheGatewayIsToldWhichCallsAreInDoubt(t *testing.T) {
+	d := newDesk(t, Config{})
+	d.call("a")
+	first := d.next("a 0/1/0")
+	first.conn.Close()
+	if again := d.next("a 0/1/0"); first.InDoubt || !again.InDoubt {
+		t.Errorf("the attempts were %+v and %+v", first.Call, again.Call)
+	}
+}
+
 func TestTheGatewayIsToldTheDeadlineAndTheWholeTimeoutAndSaysWhenToTryAgain(t *testing.T) {
 	d := newDesk(t, Config{Timeout: time.Hour})
 	deadline, errs := time.UnixMilli(12345), make(chan error, 1)

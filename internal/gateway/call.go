@@ -64,7 +64,7 @@ func (b *bearer) routed(c *pipeline.Call, session grid.SessionID) router.Call {
 		eras = router.ClientsEra
 	}
 	return router.Call{
-		Eras: eras, Era: c.Era,
+		Eras: eras, Era: c.Era, InDoubt: c.InDoubt,
 		Address: c.Address, Method: c.Method, Body: c.Body,
 		Timeout: timeout, Patience: pipeline.Duration(c.Patience), DeferredTimeout: c.DeferredTimeout(),
 		Caller: b.caller, Session: session, Number: c.Number, Received: c.Received, FirstSent: grid.Time(c.FirstSent) * grid.Time(time.Millisecond),
@@ -103,7 +103,13 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	case e.Outcome = <-ended:
 	case <-ctx.Done():
 	}
-	if e.Returned != nil {
+	if e.Returned != nil && e.Code != outcome.Timeout {
+		// The service has lost the session, as a revived one does, and so probably all that were lent for it.
+		g.sessions.forget(borrower{b.Tenant, b.Subject, address})
+		if c.Session, c.Body = nil, *e.Returned; session.number > 0 && g.reserveAlone(b, room) == nil {
+			return g.call(ctx, b, c, room)
+		}
+	} else if e.Returned != nil {
 		if c.Body = *e.Returned; lent && e.Era != 0 {
 			c.UsesEras, c.Era = true, e.Era
 		}

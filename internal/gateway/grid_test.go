@@ -169,6 +169,8 @@ func (g *testGrid) deliver(group grid.GroupID, c grid.ClientCall, replies map[ui
 		a = session.saved[c.Number]
 	case string(c.Method) == "hang":
 		return
+	case c.Received > session.ran:
+		a.Status, a.Attempt = grid.UnknownSession, c.Attempt
 	case c.Number > session.ran+1:
 		session.early[c.Number] = c
 		return

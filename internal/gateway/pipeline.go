@@ -249,7 +249,7 @@ func (p *pipe) discard() {
 // writeOutcomes sends all that gathered during its last write, so batches grow with the load.
 func (p *pipe) writeOutcomes(conn net.Conn) error {
 	conn.SetWriteDeadline(time.Now().Add(bodyTimeout))
-	_, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+pipeline.Protocol+"\r\n"+pipeline.ErasHeader+": 1\r\n\r\n")
+	_, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+pipeline.Protocol+"\r\n"+pipeline.ErasHeader+": 1\r\n"+pipeline.DoubtsHeader+": 1\r\n\r\n")
 	heartbeat := time.NewTicker(pipeline.Heartbeat)
 	defer heartbeat.Stop()
 	var outcomes unsent

@@ -54,3 +54,12 @@ func callOverALargePool(t *testing.T, path, body string) {
 		call(conn)
 	}
 }
+
+func TestACallWithNoIdentityRunsThoughItsServiceHasLostTheLentSession(t *testing.T) {
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
+	gateway.do("POST", "/v1/call/s/echo", secret, "before")
+	g.change(func() { clear(g.byAddress["s"].sessions) })
+	_, body := gateway.do("POST", "/v1/call/s/echo", secret, "after")
+	want(t, body, "after")
+}

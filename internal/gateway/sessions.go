@@ -64,6 +64,13 @@ func (p *sessionPool) put(to borrower, s pooledSession) {
 	}
 }
 
+func (p *sessionPool) forget(to borrower) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.count -= len(p.idle[to])
+	delete(p.idle, to)
+}
+
 func (p *sessionPool) sweep(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -27,7 +27,10 @@ type Call struct {
 	Patience time.Duration
 	// DeferredTimeout, if it is above Timeout, takes its place once the service has taken the call.
 	DeferredTimeout time.Duration
-	Tag             uint64 // comes back in the Outcome
+	// InDoubt says that an attempt through another router, or an earlier one here, may have run. Its session stands still until it has an
+	// outcome, so it is old work, and is not refused to shorten a queue.
+	InDoubt bool
+	Tag     uint64 // comes back in the Outcome
 }
 
 // An Outcome ends a Call.
@@ -42,7 +45,8 @@ type Outcome struct {
 	RetryAfter time.Duration
 	// TurnedAway says that none of this router's attempts has run or will. Another router's may have.
 	TurnedAway bool
-	// Returned is the body of a call that the router has given back unfinished, after Resign.
+	// Returned is the body of a call that the router has given back unfinished, after Resign. So it does with one whose
+	// identity was made for it (RoutersEra), if the service turns out to have lost that session.
 	Returned *[]byte
 }
 

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -76,9 +77,9 @@ type call struct {
 
 	outcomeMayBeLost bool // some of its group's answers have been lost since it was last taken
 
-	avoided     bool // its latest attempt named groups to avoid
-	behindHole  bool // its group has refused a lower number while it was on its way
-	awaitsLower bool // it has come before a lower number, so it names none, and waits for that in its group
+	avoided    bool // its latest attempt named groups to avoid
+	behindHole bool // its group has refused a lower number while it was on its way
+	avoidsNone bool // it is in doubt, or has come before a lower number and is to wait for that in its group
 
 	ticket    ticket
 	countedIn *largeBytes // see largeCalls
@@ -164,7 +165,7 @@ func (t *tracker) newCall(f *flow, in *Call) *call {
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, t.limits.FirstResend.Get()
 	c.ack, c.eras, c.era = in.Received == in.Number, in.Eras, f.service.eraFor(in)
-	c.arrived, c.sentAt, c.late = t.now, t.now, t.pastDeadline(c)
+	c.arrived, c.sentAt, c.late, c.avoidsNone = t.now, t.now, t.pastDeadline(c), in.InDoubt
 	return c
 }
 
@@ -195,7 +196,7 @@ func (t *tracker) send(c *call) {
 	if len(g.frame) == 0 {
 		g.frame = append(g.frame, byte(grid.FrameCalls))
 	}
-	refusable := !c.mayRun() && !c.awaitsLower && !c.wasTaken // a refusal says nothing while another attempt may run
+	refusable := !c.mayRun() && !c.avoidsNone && !c.wasTaken // a refusal says nothing while another attempt may run
 	attempt := grid.ClientCall{
 		To: s.id, Epoch: s.route.Epoch, Gateway: t.cfg.Gateway, Attempt: t.openAttempt(c), Caller: c.caller,
 		Session: c.session, Number: c.number, Received: min(c.received, c.number-1), FirstSent: c.firstSent,
@@ -266,6 +267,8 @@ func (t *tracker) giveUp(c *call) {
 		t.finish(c, s.refusedByGroup)
 	case c.refusal == outcome.Busy, c.refusal == outcome.Unavailable && s.window.Limited() && !t.links.down(s.group):
 		t.finish(c, t.refusal(s, outcome.Busy, s.pause))
+	case c.eras == RoutersEra && (c.refusal == outcome.Gap || c.refusal == outcome.UnknownSession):
+		t.finish(c, Outcome{Code: c.refusal, Returned: new(bytes.Clone(c.payload[c.methodLen:]))})
 	default:
 		t.finish(c, Outcome{Code: c.refusal})
 	}

@@ -94,7 +94,7 @@ const maxRenumbered = 1
 func (t *tracker) takeEarlyGap(c *call) {
 	switch {
 	case !c.behindHole:
-		if c.awaitsLower = true; c.state != closing {
+		if c.avoidsNone = true; c.state != closing {
 			c.service.setState(c, held)
 		}
 	case len(c.open) > 0: // that attempt may be lost, and its client can't wait to find out

@@ -29,6 +29,8 @@ const (
 	Protocol = "meridian-pipeline/2"
 	// ErasHeader is in the answer to the upgrade, if the gateway takes calls that have eras.
 	ErasHeader = "Meridian-Eras"
+	// DoubtsHeader is there if it takes calls that are marked as in doubt.
+	DoubtsHeader = "Meridian-Doubts"
 	// Heartbeat is the longest that a gateway stays silent.
 	Heartbeat = 200 * time.Millisecond
 
@@ -44,6 +46,7 @@ const (
 	MaxStamp = 7_258_118_400_000
 
 	hasEra        = 1 << TagBits // is added to the tag of a record in which an era follows the tag
+	inDoubt       = 2 << TagBits // is added to the tag of a call that is
 	headerBytes   = 8
 	frameBytes    = 128 << 10                        // at which a frame is closed
 	maxFrameBytes = frameBytes + 2*grid.MaxBodyBytes // so a call that is a little too large gets an answer
@@ -70,6 +73,8 @@ type Call struct {
 
 	UsesEras bool     // the client wants to be told eras, and understands outcome.StaleEra
 	Era      grid.Era // that the service had last given it when the call was first sent, or 0
+
+	InDoubt bool // an earlier attempt may have run, so a refusal would tell the client nothing
 }
 
 // IsAck reports whether c is no call, but only acknowledges the outcomes up to its own number. It has no method and no
@@ -94,7 +99,11 @@ func readTag(r *wire.Reader) (tag uint64, withEra bool, era grid.Era) {
 
 // Append encodes c.
 func (c *Call) Append(b []byte) []byte {
-	b = appendTag(b, c.Tag, c.UsesEras, c.Era)
+	tag := c.Tag
+	if c.InDoubt {
+		tag |= inDoubt
+	}
+	b = appendTag(b, tag, c.UsesEras, c.Era)
 	b = wire.Bytes(wire.Bytes(wire.Bytes(b, c.Address), c.Method), c.Session)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.Number), c.Received), c.FirstSent), c.Timeout)
 	return wire.Bytes(wire.Uint(wire.Uint(b, c.Patience), c.Deadline), c.Body)
@@ -103,6 +112,7 @@ func (c *Call) Append(b []byte) []byte {
 // Read takes the next Call from r.
 func (c *Call) Read(r *wire.Reader) {
 	c.Tag, c.UsesEras, c.Era = readTag(r)
+	c.Tag, c.InDoubt = c.Tag&^inDoubt, c.Tag&inDoubt != 0
 	c.Address, c.Method, c.Session = r.Bytes(), r.Bytes(), r.Bytes()
 	c.Number, c.Received, c.FirstSent, c.Timeout = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	c.Patience, c.Deadline, c.Body = r.Uint(), r.Uint(), r.Bytes()

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/gateway/router"
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
+	code "meridian/internal/protocol/outcome"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -82,5 +84,48 @@ func TestAFewCallsOfAFloodedMethodLeadElsewhereAndAreNotRefused(t *testing.T) {
 		for _, c := range others {
 			s.expect(s.outcomeOf(c).status == grid.Replied && c.attempts == 1, "a call that leads elsewhere took %d attempts", c.attempts)
 		}
+	})
+}
+
+// Its session would stand still until some resend was lucky.
+func TestACallInDoubtIsNotRefusedInAFlood(t *testing.T) {
+	scenario(t, fewEntries(2), func(s *simulation) {
+		services := s.deployOn(0, 1)
+		task := testservice.Task{Path: []string{services[1].address}, Fan: 4, CalleeWork: 4 * time.Millisecond, Ending: testservice.AfterCalls}
+		s.Weather.Delay = 5 * time.Millisecond
+		for began := s.Now(); s.reached["event: call toward an overloaded group"] < 200; s.pass(2 * time.Millisecond) {
+			s.expect(s.Now()-began < 5*time.Second, "hardly any call has been refused")
+			s.perform(s.newSession(services[0]), task)
+		}
+		said := map[bool]code.Code{}
+		for i, inDoubt := range []bool{false, true} {
+			task.Session, task.Number = "stranger", 1
+			s.gateways[0].router.Call([]router.Call{{
+				Address: []byte(services[0].address), Method: []byte(testservice.Method), Body: task.Encode(), InDoubt: inDoubt,
+				Session: grid.SessionID{0, uint64(i)}, Number: 1, FirstSent: s.TrueTime(), Timeout: time.Minute,
+			}}, func(o router.Outcome) {
+				if said[inDoubt] = o.Code; o.Code == code.Replied {
+					s.clients.outcomes = append(s.clients.outcomes, &outcome{
+						callID: callID{task.Session, 1}, callee: services[0], status: grid.Replied, body: o.Body, route: o.Route, ending: task.Ending,
+					})
+				}
+			})
+		}
+		s.await(waitLimit, func() string { return unless(len(said) == 2, "they have no outcomes") })
+		s.expect(!said[false].Ran() && said[true] == code.Replied, "they were told %v", said)
+	})
+}
+
+func TestACallOfASessionThatItsServiceHasLostIsRefusedAtOnce(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		to, began := s.deployOn(0)[0], s.Now()
+		var said *router.Outcome
+		s.gateways[0].router.Call([]router.Call{{
+			Address: []byte(to.address), Method: []byte(testservice.Method),
+			Session: grid.SessionID{7}, Number: 9, Received: 8, FirstSent: s.TrueTime(), Timeout: time.Minute,
+		}}, func(o router.Outcome) { said = &o })
+		s.await(waitLimit, func() string { return unless(said != nil, "it has no outcome") })
+		s.expect(!said.Code.Ran(), "it was told %v", said.Code)
+		s.expect(s.Now()-began < s.shared.Client.MaxGapWait.Get()/2, "it has waited for the missing number")
 	})
 }

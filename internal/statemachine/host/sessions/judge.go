@@ -57,6 +57,8 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 	case t.outOfStep(c.FirstSent):
 		t.env.Note("stamp out of step")
 		return refuse(grid.BadStamp)
+	case c.Number > s.Ran+1 && c.Received > s.Ran: // its client won't send the missing number again
+		return refuse(t.GapStatus(id.Session))
 	case c.Number > s.Ran+1:
 		return Hold, Outcome{}
 	case len(c.Method) == 0 && c.Deadline >= t.env.Wall():
