@@ -15,7 +15,7 @@ import (
 
 const keys = 1000
 
-// A work is a kind of load. Each caller sends its next call when it has the answer to the last.
+// A work is a kind of load.
 type work struct {
 	name  string
 	do    verb
@@ -53,16 +53,29 @@ type figures struct {
 
 // run puts the load on a system whose CPU time cpu tells. Any failed call or wrong answer is an error.
 func (l load) run(ctx context.Context, book *ledger, cpu func() time.Duration) (figures, error) {
+	return closedLoop{l.callers, l.lead, l.window}.run(ctx, cpu, func(i int) (func(context.Context) error, func()) {
+		to, random := l.door(i), rand.New(rand.NewPCG(uint64(i), 0))
+		return func(ctx context.Context) error { return book.add(ctx, to, call{do: l.do, key: random.IntN(l.keys)}) }, to.close
+	})
+}
+
+// In a closedLoop, each caller sends its next call when it has the answer to the last.
+type closedLoop struct {
+	callers      int
+	lead, window time.Duration
+}
+
+func (l closedLoop) run(ctx context.Context, cpu func() time.Duration, caller func(i int) (call func(context.Context) error, end func())) (figures, error) {
 	var measuring, over atomic.Bool
 	waits := make([][]time.Duration, l.callers)
 	callers, ctx := errgroup.WithContext(ctx)
 	for i := range l.callers {
 		callers.Go(func() error {
-			to, random := l.door(i), rand.New(rand.NewPCG(uint64(i), 0))
-			defer to.close()
+			call, end := caller(i)
+			defer end()
 			for !over.Load() {
 				sent := time.Now()
-				if err := book.add(ctx, to, call{do: l.do, key: random.IntN(l.keys)}); err != nil {
+				if err := call(ctx); err != nil {
 					return err
 				}
 				if measuring.Load() {

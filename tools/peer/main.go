@@ -33,8 +33,10 @@ type options struct {
 	Moves            int           `json:"moves"`
 	Partitions       int           `json:"restate_partitions"`
 	SDKProcesses     int           `json:"restate_sdk_processes"`
+	Seed             uint64        `json:"-"`
+	LargeMiB         int           `json:"-"`
 
-	only, cache, json string
+	only, cache, json, kinds string
 }
 
 func parseOptions() (o options, err error) {
@@ -52,12 +54,17 @@ func parseOptions() (o options, err error) {
 	flag.StringVar(&o.only, "only", "", "run only this system: Meridian or Restate")
 	flag.StringVar(&o.cache, "cache", filepath.Join(cache, "meridian-peer"), "`folder` to install Restate in")
 	flag.StringVar(&o.json, "json", "", "`file` to write every run's figures to")
-	flag.Parse()
+	flag.StringVar(&o.kinds, "kinds", "", "instead, time Meridian alone on the kinds of call that match this `pattern`; . for all")
+	flag.Uint64Var(&o.Seed, "seed", 1, "for the data of -kinds")
+	flag.IntVar(&o.LargeMiB, "large-mib", 768, "the state, in -kinds, that is to be larger than a replica's cache")
+	if flag.Parse(); o.kinds != "" {
+		o.only = meridianName
+	}
 	switch {
 	case flag.NArg() > 0:
 		err = fmt.Errorf("unexpected argument %q", flag.Arg(0))
-	case min(o.Repeats, o.Callers, o.PipelinedCallers, o.Partitions, o.SDKProcesses) < 1 || o.Moves < 0 || o.Duration <= 0 || o.Warmup <= 0:
-		err = errors.New("counts and times must be above 0, though -moves may be 0")
+	case min(o.Repeats, o.Callers, o.PipelinedCallers, o.Partitions, o.SDKProcesses, o.LargeMiB/4) < 1 || o.Moves < 0 || o.Duration <= 0 || o.Warmup <= 0:
+		err = errors.New("counts and times must be above 0, though -moves may be 0, and -large-mib is at least 4")
 	case !slices.Contains([]string{"", meridianName, restateName}, o.only):
 		err = errors.New("-only takes Meridian or Restate")
 	default:
@@ -121,6 +128,9 @@ func measure(ctx context.Context, o options, prepared string) error {
 	c := comparison{Options: o, Restate: restateVersion}
 	if err := errors.Join(json.Unmarshal([]byte(prepared), &c.prepared), raiseLoopback()); err != nil {
 		return err
+	}
+	if o.kinds != "" {
+		return c.with(ctx, meridianName, false, func(sys system, s *site) error { return timeKinds(ctx, o, sys.(*meridian), s) })
 	}
 	if err := c.run(ctx); err != nil {
 		return err

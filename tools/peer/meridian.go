@@ -21,7 +21,7 @@ import (
 // groups is the fewest with which a call can cross groups, and a service can move.
 const groups = 2
 
-// A build is a folder with Meridian's program and the two modules, made from the checkout.
+// A build is a folder with Meridian's program and the modules, made from the checkout.
 type build string
 
 func (b build) binary() string            { return filepath.Join(string(b), "meridian") }
@@ -32,7 +32,7 @@ func (b build) make(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, dir := range []string{"examples/counter", "tools/peer/relay"} {
+	for _, dir := range []string{"examples/counter", "tools/peer/relay", "tools/peer/chores"} {
 		code, err := guestbuild.Dir(ctx, filepath.Join(strings.TrimSpace(root), dir))
 		if err != nil {
 			return err
