@@ -86,7 +86,7 @@ if the host has a generator. Start it on every host at about the same time. The 
 tell each other how far they are and what they have measured, and nothing else.
 
 The first generator's host writes the reports, and exits non-zero if a promise broke.
-If a host is missing, fails or goes silent, all stop their nodes and say so.`,
+If a host is missing, fails or goes silent, all stop their nodes and say so, but see --may-lose.`,
 		Example: `  meridian bench play series --host "$(hostname)" --data /mnt/data --out results
   meridian bench play series --host "$(hostname)" --run 2 --profile --windows=-10s..0s,0s..10s`,
 		Args: arguments("DIR"),
@@ -111,6 +111,7 @@ If a host is missing, fails or goes silent, all stop their nodes and say so.`,
 	f.StringVar(&p.Data, "data", "", "make the nodes' disks in this folder (default: with the temporary files)")
 	f.StringVar(&p.Out, "out", "results", "write logs, profiles and reports to this folder")
 	f.DurationVar(&p.Wait, "wait", time.Minute, "how long to wait for a host that is late, or has gone silent")
+	f.IntVar(&p.MayLose, "may-lose", 0, "go on without up to so many hosts that fail or go silent, if they have no generator")
 	f.BoolVar(&p.Profile, "profile", false, "write CPU and heap profiles of this host's nodes and generator")
 	addNodeFlags(cmd, &p.Binary)
 	cobra.CheckErr(cmd.MarkFlagRequired("host"))

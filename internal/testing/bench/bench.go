@@ -47,6 +47,8 @@ type Options struct {
 
 	Say  func(format string, args ...any)
 	Tick func(*localgrid.Grid, Tick)
+	// BeforeControl, if set, is given the report before the control has had a chance to fail.
+	BeforeControl func(*Report) error
 	// Linger, if set, is given the grid and its report before the grid is stopped.
 	Linger func(*localgrid.Grid, *Report) error
 }
@@ -134,6 +136,11 @@ func (o Options) runTrials(ctx context.Context, plan *workload.Plan, module []by
 	r, err = (&trial{Options: o, name: "run", plan: plan, guest: guest, team: team.under("run"), starter: start}).run(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if o.Control && o.BeforeControl != nil && team.first() {
+		if err := o.BeforeControl(r); err != nil {
+			return nil, err
+		}
 	}
 	if o.Control {
 		o.Say("the control: the same traffic again, with no moves or faults")

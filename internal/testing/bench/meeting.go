@@ -28,7 +28,7 @@ const (
 )
 
 // A meeting is what the hosts of a play need to find each other. The first host serves the board over HTTP, and the
-// others send it heartbeats. When any host fails or goes silent, all call fail with the reason.
+// others send it heartbeats. When any host fails or goes silent, all call fail with the reason, but see lost.go.
 type meeting struct {
 	self    string
 	hosts   []string
@@ -37,6 +37,9 @@ type meeting struct {
 	program string        // differs between hosts that would not do the same runs in the same way
 	wait    time.Duration // for a host to come, and for one that has gone silent
 	fail    func(error)
+
+	mayLose    int // hosts
+	generators []string
 }
 
 // A heartbeat says that a host is there, or that it is leaving.
@@ -88,6 +91,7 @@ type boardServer struct {
 
 	mu      sync.Mutex
 	others  map[string]*presence
+	lost    map[string]*lostError
 	failure string
 }
 
@@ -113,7 +117,7 @@ func (m meeting) serve(ctx context.Context) (attendance, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listening for the other hosts: %w; is another play still running here?", err)
 	}
-	s := &boardServer{meeting: m, since: time.Now(), others: map[string]*presence{}}
+	s := &boardServer{meeting: m, since: time.Now(), others: map[string]*presence{}, lost: map[string]*lostError{}}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /heartbeat", s.serveHeartbeat)
 	mux.HandleFunc("PUT /board/{key...}", s.serveWrite)
@@ -161,25 +165,35 @@ func (s *boardServer) serveHeartbeat(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	s.mu.Lock()
-	known := s.others[h.Host]
-	if known != nil && known.left && known.process != h.Process { // it was done early, and has come for the next play
-		s.mu.Unlock()
+	if reply, ok := s.hear(h); ok {
+		_ = json.NewEncoder(w).Encode(reply) // the host asks again
+	} else {
 		http.Error(w, "the last play has yet to end", http.StatusServiceUnavailable)
-		return
 	}
-	switch {
+}
+
+// hear has no reply for a host that was done early, and has come for the next play.
+func (s *boardServer) hear(h heartbeat) (_ heartbeatReply, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch known := s.others[h.Host]; {
+	case s.lost[h.Host] != nil:
+	case known != nil && known.left && known.process != h.Process:
+		return heartbeatReply{}, false
 	case h.Program != s.program:
 		s.failAll(fmt.Errorf("host %s has another build of meridian, or another --run, than host %s", h.Host, s.self))
 	case known != nil && known.process != h.Process:
-		s.failAll(fmt.Errorf("two processes play as host %s: give each host its own name with --host", h.Host))
+		s.lose(h.Host, fmt.Errorf("two processes play as host %s: give each host its own name with --host", h.Host))
 	case h.Error != "":
-		s.failAll(fmt.Errorf("host %s: %s", h.Host, h.Error))
+		s.lose(h.Host, fmt.Errorf("host %s: %s", h.Host, h.Error))
 	}
-	s.others[h.Host] = &presence{process: h.Process, heard: time.Now(), left: h.Leaving}
 	reply := heartbeatReply{Began: s.since, Now: time.Now(), Error: s.failure}
-	s.mu.Unlock()
-	_ = json.NewEncoder(w).Encode(reply) // the host asks again
+	if lost := s.lost[h.Host]; lost != nil {
+		reply.Error = lost.Error()
+	} else {
+		s.others[h.Host] = &presence{process: h.Process, heard: time.Now(), left: h.Leaving}
+	}
+	return reply, true
 }
 
 // failAll ends the play on every host. The first reason is the one that is told. The caller holds mu.
@@ -195,7 +209,7 @@ func (s *boardServer) findSilent() {
 	defer s.mu.Unlock()
 	for host, p := range s.others {
 		if !p.left && time.Since(p.heard) > s.wait {
-			s.failAll(fmt.Errorf("host %s has been silent for %v", host, s.wait))
+			s.lose(host, fmt.Errorf("host %s has been silent for %v", host, s.wait))
 		}
 	}
 }
@@ -359,6 +373,8 @@ func (c *boardClient) clockAhead() time.Duration {
 	defer c.mu.Unlock()
 	return c.ahead
 }
+
+func (c *boardClient) losses() []error { return nil }
 
 func (c *boardClient) began() time.Time { return c.since }
 

@@ -22,6 +22,8 @@ type Player struct {
 	Host string
 	Runs []int         // their numbers, from 1; default: all
 	Wait time.Duration // for a host that is late, or has gone silent
+	// MayLose is how many hosts that have no generator may fail or go silent. Only the first host heeds it.
+	MayLose int
 
 	Data      string // where the nodes' disks are made; default: with temporary files
 	Out       string // where logs, profiles and reports go
@@ -37,7 +39,7 @@ type Player struct {
 	module []byte
 }
 
-// Play returns when this host's part is over, and its nodes have ended. An error on any host is one on all.
+// Play returns when this host's part is over, and its nodes have ended. An error on any host is one on all, beyond MayLose.
 // A broken promise is no error: it is in the report.
 func (p *Player) Play(ctx context.Context) (err error) {
 	hosts, err := p.read()
@@ -57,6 +59,7 @@ func (p *Player) Play(ctx context.Context) (err error) {
 	p.Say("waiting for the %d hosts to meet at %s", len(hosts), hosts[0])
 	place, err := meeting{
 		self: p.Host, hosts: hosts, port: p.script.Port, secret: p.script.Secret, program: fmt.Sprint(program, p.Runs), wait: p.Wait, fail: fail,
+		mayLose: p.MayLose, generators: p.script.Runs[0].Generators,
 	}.join(ctx)
 	if err != nil {
 		return err
@@ -127,6 +130,7 @@ func (p *Player) play(ctx context.Context, number int, team team, out string) (e
 		Mode: p.script.Mode, Gateways: len(p.script.Runs[number-1].Nodes.Gateways),
 		Binary: p.Binary, Say: p.Say, Tick: func(_ *localgrid.Grid, t Tick) { p.Say("%v", t) },
 	}
+	o.BeforeControl = func(r *Report) error { return r.Write(out + ".json") }
 	if p.Profile {
 		o.Profiling = p.Profiling
 		o.Profiling.Dir = filepath.Join(out, "profiles")

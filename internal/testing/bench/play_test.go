@@ -210,6 +210,53 @@ func TestPlayEndsEverywhereWithOneHost(t *testing.T) {
 	}
 }
 
+func TestARunOutlivesAHostAndItsReportOutlivesItsControl(t *testing.T) {
+	s := prepare(t, "127.0.0.2 generator gateway registry\n127.0.0.3\n127.0.0.4\n127.0.0.5", true, strings.Replace(brief, "replicas = 1", "replicas = 3", 1))
+	const quitter = "127.0.0.4"
+	errs := s.play(s.script.Hosts, func(p *Player, interrupt func()) {
+		p.MayLose = 1
+		p.Say = func(format string, _ ...any) {
+			if p.Host == quitter && strings.HasPrefix(format, "sending") {
+				interrupt()
+			}
+		}
+	})
+	delete(errs, quitter)
+	s.mustFailWith(errs, "the control: a new grid needs all hosts")
+	reports, _ := filepath.Glob(filepath.Join(s.out, "*", "*.json"))
+	if len(reports) != 1 {
+		t.Fatalf("the reports are %v", reports)
+	}
+	r, err := ReadReport(reports[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Passed() || len(r.Hosts) != 3 || !strings.Contains(fmt.Sprint(r.Notes), "without host "+quitter) {
+		t.Errorf("got %d hosts, and %s", len(r.Hosts), r.Summary())
+	}
+}
+
+func TestOnlySoManySilentHostsAreLeftOutAndNoGenerator(t *testing.T) {
+	for _, silent := range [][]string{{"a", "b"}, {"a", "generator"}, {"a", "b", "c"}} {
+		var failure error
+		s := &boardServer{
+			meeting: meeting{mayLose: 2, generators: []string{"generator"}, fail: func(err error) { failure = err }},
+			others:  map[string]*presence{}, lost: map[string]*lostError{},
+		}
+		for _, host := range silent {
+			s.others[host] = new(presence)
+			s.findSilent()
+		}
+		if (failure == nil) != slices.Equal(silent, []string{"a", "b"}) {
+			t.Errorf("without %v: %v", silent, failure)
+		}
+		_, err := s.read(t.Context(), "run/settled/a")
+		if reply, _ := s.hear(heartbeat{Host: "a"}); err == nil || reply.Error != err.Error() {
+			t.Errorf("reading gives %v, and the host is told %q when it is back", err, reply.Error)
+		}
+	}
+}
+
 func TestASilentHostEndsTheMeeting(t *testing.T) {
 	t.Parallel()
 	ctx, fail := context.WithCancelCause(t.Context())

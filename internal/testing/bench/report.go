@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -226,7 +227,21 @@ func (r *Report) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(text, '\n'), 0o644)
+	return os.WriteFile(path, append(joinFigures(text), '\n'), 0o644)
+}
+
+// joinFigures puts each list of figures in indented JSON on one line. With hundreds of nodes their indents would be most of a report.
+func joinFigures(text []byte) (joined []byte) {
+	inList := false
+	for line := range bytes.Lines(text) {
+		bare := bytes.TrimLeft(line, " ")
+		figure := !bytes.ContainsAny(bare[:1], `"{}[]`)
+		if figure || inList && bare[0] == ']' {
+			joined, line = bytes.TrimSuffix(joined, []byte("\n")), bare
+		}
+		joined, inList = append(joined, line...), figure
+	}
+	return joined
 }
 
 // ReadReport is the inverse of Report.Write.

@@ -25,6 +25,8 @@ type board interface {
 	read(ctx context.Context, key string) ([]byte, error)
 	// clockAhead returns how far this host's clock is ahead of the first host's.
 	clockAhead() time.Duration
+	// losses says, on the first host, why hosts have been given up.
+	losses() []error
 }
 
 // A memoryBoard is the board itself, which the first host keeps. Its zero value is empty.
@@ -59,6 +61,8 @@ func (b *memoryBoard) read(ctx context.Context, key string) ([]byte, error) {
 
 func (b *memoryBoard) clockAhead() time.Duration { return 0 }
 
+func (b *memoryBoard) losses() []error { return nil }
+
 // A team is the hosts of one run, as one of them sees it.
 type team struct {
 	board      board
@@ -92,18 +96,20 @@ func (t team) under(name string) team {
 	return t
 }
 
+func (t team) key(step, host string) string { return t.prefix + step + "/" + host }
+
 // post publishes this host's value for a step.
 func (t team) post(ctx context.Context, step string, value any) error {
 	data, err := encode(value)
 	if err != nil {
 		return err
 	}
-	return t.board.write(ctx, t.prefix+step+"/"+t.self, data)
+	return t.board.write(ctx, t.key(step, t.self), data)
 }
 
 // read waits for a host's value for a step.
 func (t team) read(ctx context.Context, step, host string, value any) error {
-	data, err := t.board.read(ctx, t.prefix+step+"/"+host)
+	data, err := t.board.read(ctx, t.key(step, host))
 	if err == nil {
 		err = decode(data, value)
 	}
@@ -113,11 +119,13 @@ func (t team) read(ctx context.Context, step, host string, value any) error {
 	return err
 }
 
-func readEach[T any](ctx context.Context, t team, step string, hosts []string) ([]*T, error) {
-	values := make([]*T, len(hosts))
-	for i, host := range hosts {
-		values[i] = new(T)
-		if err := t.read(ctx, step, host, values[i]); err != nil {
+// readEach leaves out the hosts that are lost.
+func readEach[T any](ctx context.Context, t team, step string, hosts []string) (values []*T, err error) {
+	for _, host := range hosts {
+		value := new(T)
+		if err := t.read(ctx, step, host, value); err == nil {
+			values = append(values, value)
+		} else if _, lost := errors.AsType[*lostError](err); !lost {
 			return nil, err
 		}
 	}

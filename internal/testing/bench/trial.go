@@ -38,6 +38,9 @@ type trial struct {
 
 // run returns the report, or an empty one on a host with no generator.
 func (t *trial) run(ctx context.Context) (r *Report, err error) {
+	if err := t.team.checkWhole(); err != nil {
+		return nil, err
+	}
 	// The first host comes here only when all nodes of the last trial have stopped. They have the same ports and keys.
 	if err := t.team.share(ctx, "begun", new(struct{})); err != nil {
 		return nil, err
@@ -117,7 +120,7 @@ func (t *trial) measure(ctx context.Context) (*Report, error) {
 		}
 		s.follower = g.follower
 	}
-	start, err := t.getReady(ctx, s)
+	start, err := t.getReady(ctx, g, s)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +142,7 @@ func (t *trial) load(ctx context.Context, target Target) error {
 }
 
 // getReady waits until all hosts are quiet, and returns when the traffic starts, by the first host's clock.
-func (t *trial) getReady(ctx context.Context, s *saboteur) (start time.Time, err error) {
+func (t *trial) getReady(ctx context.Context, g *Generator, s *saboteur) (start time.Time, err error) {
 	if err := t.team.meet(ctx, "connected"); err != nil {
 		return start, err
 	}
@@ -153,6 +156,9 @@ func (t *trial) getReady(ctx context.Context, s *saboteur) (start time.Time, err
 	}
 	if t.team.first() {
 		if err := t.awaitLeaders(ctx); err != nil {
+			return start, err
+		}
+		if err := timed(&t.setup.Settle, func() error { return g.introduce(ctx) }); err != nil {
 			return start, err
 		}
 		start = time.Now().Add(time.Second) // for all hosts to hear of it
@@ -237,6 +243,9 @@ func (t *trial) traffic(ctx context.Context, start time.Time, g *Generator, s *s
 		Workload: t.plan.Fingerprint(), Start: start, Nodes: t.meter.nodes, Hosts: []HostUsage{t.meter.hostUsage()},
 		Faults: s.log, Violations: crashes.Lines(), Notes: append(t.notes, s.skipped...),
 	})
+	if err == nil && t.team.first() {
+		metered[0].Notes = append(metered[0].Notes, t.team.noteLosses()...)
+	}
 	return append(parts, metered...), err
 }
 

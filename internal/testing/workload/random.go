@@ -17,6 +17,7 @@ const (
 	forBursts
 	forProbes
 	forOrders
+	forIntroductions
 )
 
 func newRandom(seed uint64, names ...uint64) random {

@@ -231,3 +231,32 @@ func (p *Plan) Probe(b *Burst, service int, due time.Duration) {
 	*b = Burst{ID: r.next(), Due: due, Caller: Client, Depth: 1, Calls: b.Calls[:0], keys: append(b.keys[:0], 0)}
 	b.Calls = append(b.Calls, Call{Callee: service, Keys: b.keys})
 }
+
+// Introductions returns, for each group, the bursts in which one of its services reads a value on every other. There are none
+// unless the plan has services call each other. Only the share with index 0 may send them, and only before the traffic.
+func (p *Plan) Introductions() (byGroup [][]Burst) {
+	const burst = 16
+	if !slices.ContainsFunc(p.Traffic, func(t Traffic) bool { return t.From != Outside || t.Depth > 1 }) {
+		return nil
+	}
+	var envoys []int
+	met := make([]bool, p.Grid.Groups)
+	for i, s := range p.Services {
+		if !met[s.Group] {
+			met[s.Group], envoys = true, append(envoys, i)
+		}
+	}
+	for i, caller := range envoys {
+		var bursts []Burst
+		for callees := range slices.Chunk(slices.Concat(envoys[i+1:], envoys[:i]), burst) {
+			r := newRandom(p.Seed, forIntroductions, uint64(caller), uint64(callees[0]))
+			b := Burst{ID: r.next(), Caller: caller, Depth: 1}
+			for _, callee := range callees {
+				b.Calls = append(b.Calls, Call{Callee: callee, Keys: []uint32{0}})
+			}
+			bursts = append(bursts, b)
+		}
+		byGroup = append(byGroup, bursts)
+	}
+	return byGroup
+}
