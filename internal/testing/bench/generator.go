@@ -88,7 +88,7 @@ func (g *Generator) greet(ctx context.Context) error {
 			continue
 		}
 		calls.Go(func() error {
-			reply, err := g.traffic.calls.Call(ctx, s.Address, testservice.MethodAudit, testservice.AuditBody(1, 1))
+			reply, err := callUntilTaken(ctx, g.traffic.calls.Call, s.Address, testservice.MethodAudit, testservice.AuditBody(1, 1))
 			if err != nil {
 				return fmt.Errorf("%s: %w; has the grid been loaded with this workload?", s.Address, err)
 			}

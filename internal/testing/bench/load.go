@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian/client"
+	"meridian/internal/platform/process"
 	"meridian/internal/testing/testservice"
 	"meridian/internal/testing/workload"
 )
@@ -48,11 +49,22 @@ func Load(ctx context.Context, plan *workload.Plan, target Target, module []byte
 	return eachPage(ctx, plan, plan.Placement().Owner, "filled", say, func(ctx context.Context, p page) error {
 		s := &plan.Services[p.service]
 		body := testservice.FillBody(testservice.Values{Seed: s.Seed, Bytes: s.ValueBytes}, p.from, p.to)
-		if _, err := c.Call(ctx, s.Address, testservice.MethodFill, body); err != nil {
+		if _, err := callUntilTaken(ctx, c.Call, s.Address, testservice.MethodFill, body); err != nil {
 			return fmt.Errorf("filling %s: %w", s.Address, err)
 		}
 		return nil
 	})
+}
+
+// callUntilTaken makes a call again while it is refused for want of capacity. Loading overloads a group on purpose.
+func callUntilTaken(ctx context.Context, call func(context.Context, string, string, []byte) (client.Reply, error), address, method string, body []byte) (client.Reply, error) {
+	for began := time.Now(); ; {
+		reply, err := call(ctx, address, method, body)
+		refusal, refused := errors.AsType[*client.Error](err)
+		if !refused || !refusal.Retryable || time.Since(began) > callTime || !process.Sleep(ctx, max(refusal.RetryAfter, retryGap)) {
+			return reply, err
+		}
+	}
 }
 
 // A readBack is what the services hold at the end.
@@ -102,7 +114,7 @@ func auditPage(ctx context.Context, c *client.Client, s *workload.Service, p pag
 	if int(p.to) == s.Keys {
 		p.to = 0 // to the very end
 	}
-	reply, err := c.Call(ctx, s.Address, testservice.MethodAudit, testservice.AuditBody(p.from, p.to))
+	reply, err := callUntilTaken(ctx, c.Call, s.Address, testservice.MethodAudit, testservice.AuditBody(p.from, p.to))
 	r := testservice.Reader{Rest: reply.Body}
 	return r.Audit(), reply.Group, err
 }
