@@ -41,13 +41,12 @@ func (r *Replica) noteDone(s *control.ReplicaStatus) {
 	}
 }
 
-// A task is a module to compile, a stage of a move's copy, a service to freeze, or an index to reach.
+// A task is a module to compile, a stage of a move's copy, or an index to reach.
 type task struct {
 	module     string
 	uncompiled bool // that module is to be unloaded instead
 	move       grid.MoveID
 	stage      control.Ready_Stage
-	frozen     bool
 	index      uint64
 }
 
@@ -58,7 +57,7 @@ type agreement struct {
 }
 
 // agree reports, once, that a majority has done a task and that the other live replicas have too, or have
-// had their time, if they are given any.
+// had their time.
 func (f *observations) agree(before map[task]agreement, c task, grace *limits.Duration, has func(*control.ReplicaStatus) bool) (news, everyone bool) {
 	done := f.liveReplicas(has)
 	a, known := before[c]
@@ -80,7 +79,7 @@ func (f *observations) agree(before map[task]agreement, c task, grace *limits.Du
 		}
 	}
 	switch {
-	case late == 0 || grace == nil || grace.Reached(now-a.since):
+	case late == 0 || grace.Reached(now-a.since):
 		news = true
 	case c.index == 0 && f.hasSlack(done&^f.leftBehind): // to settle without a replica costs the source its disk space for longer
 		if news = short.Reached(now - a.since); !news {

@@ -21,6 +21,7 @@ type leader struct {
 	observations observations
 	times        proposalTimes
 	reads        reads
+	seals        seals
 	waits        transfer.Waits
 
 	succession succession
@@ -82,6 +83,7 @@ func (l *leader) tick() {
 	r := l.r
 	l.streamSender.tick()
 	l.observations.review()
+	l.reviewSeals()
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
 	l.observations.askAround()

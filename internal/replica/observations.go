@@ -23,7 +23,7 @@ func (r *Replica) audited(index uint64) bool {
 }
 
 func (r *Replica) statusInterval() *limits.Duration {
-	if c := &r.state.tasks; len(c.Compile)+len(c.Checks)+len(c.Frozen)+len(c.Reached) > 0 || c.Moving && len(c.Copies) > 0 {
+	if c := &r.state.tasks; len(c.Compile)+len(c.Checks)+len(c.Reached) > 0 || c.Moving && len(c.Copies) > 0 {
 		return &r.limits.BusyStatusInterval
 	}
 	return &r.limits.StatusInterval
@@ -67,7 +67,7 @@ func (r *Replica) sendOwnStatus() {
 			s.Invalid = append(s.Invalid, uint64(c.Move))
 		}
 	}
-	s.Lacking, s.Frozen, s.Squeeze = r.state.tasks.Lacking, r.state.tasks.Frozen, r.tellSqueeze()
+	s.Lacking, s.Squeeze = r.state.tasks.Lacking, r.tellSqueeze()
 	s.VerifiedBytes = r.verifier.BytesRead()
 	r.noteDone(s)
 	if r.leader != nil {
@@ -128,7 +128,6 @@ type observations struct {
 	news         *control.Observations // for the next entry
 	agreed       map[task]agreement
 	outwaited    map[grid.MoveID]replicaSet // the replicas that were not near the end of a copy when their grace for that ran out
-	frozenAt     map[uint64]time.Duration   // when it first saw each move frozen
 	reported     map[grid.MoveID]int64
 	reportedAt   time.Duration
 	reportedOn   int  // how many replicas' statuses that was
@@ -177,10 +176,6 @@ func sortMoves(s *control.ReplicaStatus) {
 			slices.Sort(moves)
 		}
 	}
-}
-
-func byMove[T interface{ GetMove() uint64 }](a, b T) int {
-	return cmp.Compare(a.GetMove(), b.GetMove())
 }
 
 func hasMove(moves []uint64, move uint64) bool {
@@ -293,20 +288,6 @@ func (f *observations) review() {
 			f.note().Verified = append(f.note().Verified, uint64(c.Move))
 		}
 	}
-	frozenAt := f.frozenAt
-	f.frozenAt = nil
-	for _, own := range tasks.Frozen { // if a majority has another state, the audit has this leader rebuilt
-		if !f.registryOutlasts(own.Move, frozenAt) {
-			continue
-		}
-		shares := func(s *control.ReplicaStatus) bool {
-			i, found := slices.BinarySearchFunc(s.Frozen, own, byMove)
-			return found && s.Frozen[i].Digest == own.Digest
-		}
-		if ok, _ := f.agree(before, task{move: grid.MoveID(own.Move), frozen: true}, nil, shares); ok {
-			f.note().Frozen = append(f.note().Frozen, &control.Frozen{Move: own.Move, Digest: own.Digest})
-		}
-	}
 	for _, index := range tasks.Reached {
 		has := func(s *control.ReplicaStatus) bool { return s.Durable >= index }
 		if index > f.r.node.Stable() || f.chased(has) {
@@ -324,20 +305,6 @@ func (f *observations) refuse(move grid.MoveID) {
 	if !slices.Contains(f.news.GetInvalid(), uint64(move)) {
 		f.note().Invalid = append(f.note().Invalid, uint64(move))
 	}
-}
-
-// registryOutlasts reports whether the registry has been heard since a move's freeze. It was heard shortly before, but most
-// of the time in which its fall would strand the service lies between the two. Without a seal the source can thaw by itself.
-func (f *observations) registryOutlasts(move uint64, before map[uint64]time.Duration) bool {
-	at, known := before[move]
-	if !known {
-		at = f.r.world.Elapsed()
-	}
-	if f.frozenAt == nil {
-		f.frozenAt = map[uint64]time.Duration{}
-	}
-	f.frozenAt[move] = at
-	return f.r.leader.streamSender.heardSince(grid.Registry, at)
 }
 
 func nextStage(c host.Copy) control.Ready_Stage {
@@ -447,7 +414,7 @@ func (f *observations) otherCopier() (follower int, ok bool) {
 
 // copyingBytes returns how much a replica has of a copy that it is still fetching.
 func copyingBytes(s *control.ReplicaStatus, move grid.MoveID) int64 {
-	if i, found := slices.BinarySearchFunc(s.GetCopying(), &control.Progress{Move: uint64(move)}, byMove); found {
+	if i, found := slices.BinarySearchFunc(s.GetCopying(), uint64(move), func(p *control.Progress, move uint64) int { return cmp.Compare(p.Move, move) }); found {
 		return s.Copying[i].Bytes
 	}
 	return 0

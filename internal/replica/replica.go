@@ -358,6 +358,7 @@ func (r *Replica) onProgress(p progress) {
 	if r.leader != nil && p.leader == r.leader {
 		r.leader.onOutput(p.index, p.output)
 		r.leader.proposer.onProgress(&p)
+		r.leader.takeFrozen(p.frozen)
 	}
 	if p.index > s.executed || len(s.results) == 0 {
 		s.results = append(s.results, p.result)
@@ -373,9 +374,9 @@ func (r *Replica) onProgress(p progress) {
 }
 
 // setEager hurries the followers while they are awaited. A busy group's are never far behind, and hurrying them would
-// double its packets in mid-move, so there it takes a frozen service that waits for them, or hashes that are late.
+// double its packets in mid-move, so there it takes hashes that are late.
 func (r *Replica) setEager(awaited bool) {
-	r.node.SetEager(r.cfg.Self.Group == grid.Registry || awaited && !r.node.Busy() || len(r.state.tasks.Frozen) > 0 || r.state.verification.stalled() || r.leader != nil && r.leader.proposer.halted)
+	r.node.SetEager(r.cfg.Self.Group == grid.Registry || awaited && !r.node.Busy() || r.state.verification.stalled() || r.leader != nil && r.leader.proposer.halted)
 }
 
 // entersTerm reports whether the machine has just applied its first entry of the present term.

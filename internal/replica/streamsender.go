@@ -417,8 +417,8 @@ func (c *streamSender) onHint(from grid.NodeID, content []byte) {
 	} else if hint == k.leader && from.Index == hint.Index {
 		c.endDoubt(k)
 	}
-	if from.Group == grid.Registry && len(c.r.state.tasks.Frozen) > 0 {
-		c.l.observations.reviewSoon() // a seal may be waiting for this
+	if from.Group == grid.Registry {
+		c.l.reviewSeals()
 	}
 }
 

@@ -361,7 +361,7 @@ func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
 //	destination -> source    Ready      VERIFIED: the copies have been read back, and match the digest
 //	source -> destination    Changes    the last writes: the FREEZE
 //	source -> destination    Held       copies of the messages that the frozen service holds
-//	source -> destination    Changes    with a seal, once a majority of the source has frozen the same state
+//	source -> destination    Changes    with a seal, once the source has heard from the registry since the freeze
 //	destination -> registry  Prepared
 //	registry -> every group  Rows       the COMMIT: the destination runs, the source forwards
 //	source -> destination    Held       the last
@@ -2978,7 +2978,7 @@ type Observations struct {
 	RoundTripMicros uint32 `protobuf:"varint,302,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	// Moves of which so many replicas have an invalid copy that no majority can verify one.
 	Invalid []uint64 `protobuf:"varint,12,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`
-	// Services that a majority has frozen in the same state.
+	// Services that are frozen, and may be sealed.
 	Frozen []*Frozen `protobuf:"bytes,70,rep,name=frozen,proto3" json:"frozen,omitempty"`
 	// An index that is stable, and that all live replicas have applied; and whether all are live.
 	Applied  uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -3368,7 +3368,6 @@ type ReplicaStatus struct {
 	Staged        []uint64               `protobuf:"varint,300,rep,packed,name=staged,proto3" json:"staged,omitempty"`
 	Invalid       []uint64               `protobuf:"varint,17,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`                           // its copy doesn't match the source's digest, or is missing when the source may freeze
 	Lacking       []uint64               `protobuf:"varint,83,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`                           // the source's writes are coming, or all have, and it has no verified copy
-	Frozen        []*Frozen              `protobuf:"bytes,70,rep,name=frozen,proto3" json:"frozen,omitempty"`                                     // the services that it has frozen
 	VerifiedBytes int64                  `protobuf:"varint,16,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"` // that it has ever read back
 	Disk          *DiskCredit            `protobuf:"bytes,35,opt,name=disk,proto3" json:"disk,omitempty"`                                         // unless it has no state
 	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                                       // its wall clock
@@ -3536,13 +3535,6 @@ func (x *ReplicaStatus) GetInvalid() []uint64 {
 func (x *ReplicaStatus) GetLacking() []uint64 {
 	if x != nil {
 		return x.Lacking
-	}
-	return nil
-}
-
-func (x *ReplicaStatus) GetFrozen() []*Frozen {
-	if x != nil {
-		return x.Frozen
 	}
 	return nil
 }
@@ -6979,8 +6971,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\x9c\n" +
-	"\n" +
+	"compaction\"\xf0\t\n" +
 	"\rReplicaStatus\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x1d\n" +
 	"\tpreferred\x18\xe9\x02 \x01(\bR\tpreferred\x12\x18\n" +
@@ -6998,8 +6989,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\bverified\x18\x0f \x03(\x04R\bverified\x12\x17\n" +
 	"\x06staged\x18\xac\x02 \x03(\x04R\x06staged\x12\x18\n" +
 	"\ainvalid\x18\x11 \x03(\x04R\ainvalid\x12\x18\n" +
-	"\alacking\x18S \x03(\x04R\alacking\x120\n" +
-	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12%\n" +
+	"\alacking\x18S \x03(\x04R\alacking\x12%\n" +
 	"\x0everified_bytes\x18\x10 \x01(\x03R\rverifiedBytes\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x14\n" +
 	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1f\n" +
@@ -7027,7 +7017,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\tmay_erase\x18' \x01(\x06R\bmayErase\x123\n" +
 	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueeze\x123\n" +
 	"\acanvass\x18T \x01(\v2\x19.meridian.control.CanvassR\acanvassB\b\n" +
-	"\x06_reachJ\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\x13\x10\x14\"\x90\x01\n" +
+	"\x06_reachJ\x04\bF\x10GJ\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\x13\x10\x14\"\x90\x01\n" +
 	"\aCanvass\x122\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1e.meridian.control.Canvass.StepR\x04step\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\"7\n" +
@@ -7465,60 +7455,59 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	40, // 37: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
 	39, // 38: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
 	37, // 39: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	30, // 40: meridian.control.ReplicaStatus.frozen:type_name -> meridian.control.Frozen
-	40, // 41: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	43, // 42: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	44, // 43: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	47, // 44: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	46, // 45: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	42, // 46: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
-	3,  // 47: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	43, // 48: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	59, // 49: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	60, // 50: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	61, // 51: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	77, // 52: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	56, // 53: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	57, // 54: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	53, // 55: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	50, // 56: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	49, // 57: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	78, // 58: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	55, // 59: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	7,  // 60: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	63, // 61: meridian.control.Report.health:type_name -> meridian.control.Health
-	67, // 62: meridian.control.Report.load:type_name -> meridian.control.Load
-	76, // 63: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	79, // 64: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	58, // 65: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	54, // 66: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	51, // 67: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	80, // 68: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	66, // 69: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	64, // 70: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	65, // 71: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	70, // 72: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	45, // 73: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	45, // 74: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	70, // 75: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	64, // 76: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	75, // 77: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	74, // 78: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	73, // 79: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	71, // 80: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	71, // 81: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	71, // 82: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	72, // 83: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	70, // 84: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	69, // 85: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	68, // 86: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	4,  // 87: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	5,  // 88: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	40, // 40: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	43, // 41: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	44, // 42: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	47, // 43: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	46, // 44: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	42, // 45: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
+	3,  // 46: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	43, // 47: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	59, // 48: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	60, // 49: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	61, // 50: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	77, // 51: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	56, // 52: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	57, // 53: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	53, // 54: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	50, // 55: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	49, // 56: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	78, // 57: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	55, // 58: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	7,  // 59: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	63, // 60: meridian.control.Report.health:type_name -> meridian.control.Health
+	67, // 61: meridian.control.Report.load:type_name -> meridian.control.Load
+	76, // 62: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	79, // 63: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	58, // 64: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	54, // 65: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	51, // 66: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	80, // 67: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	66, // 68: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	64, // 69: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	65, // 70: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	70, // 71: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	45, // 72: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	45, // 73: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	70, // 74: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	64, // 75: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	75, // 76: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	74, // 77: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	73, // 78: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	71, // 79: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	71, // 80: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	71, // 81: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	72, // 82: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	70, // 83: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	69, // 84: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	68, // 85: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	4,  // 86: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	5,  // 87: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }

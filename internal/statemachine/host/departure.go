@@ -38,7 +38,7 @@ func newSourceEnd(h *Host) sourceEnd {
 // which records every write from then on. The replicas bring their copies up to the mirror's start, and the
 // recorded writes follow through the logs. Once the destination has read its copies back and found that they
 // match the digest, one batch of writes is simply the last. So a freeze carries one entry's worth of changes,
-// whatever the size of the state. The seal follows when a majority has frozen the same state: see sendSeals.
+// whatever the size of the state. The seal follows when the registry has been heard since: see sendSeals.
 //
 // journal/how-state-travels.md compares this with the designs that were rejected.
 type departure struct {
@@ -333,11 +333,10 @@ func (e *sourceEnd) awaitSeal(d *departure) (wake grid.Time) {
 	return e.env.Now
 }
 
-// sendSeals lets the moves be committed whose frozen states a majority shares. The destination has had the writes from the
-// leader alone, which may have diverged. So the digest that they must add up to is taken from the log, and not from
-// the replica that sends it. A new leader may log it again, and the destination ignores a second seal.
-func (e *sourceEnd) sendSeals(shared []*control.Frozen) {
-	for _, f := range shared {
+// sendSeals lets moves be committed. Each digest is that of the leader which logged it. If that one had diverged, the writes that a majority
+// has let out don't add up to it, and the destination has the move aborted. A new leader may log it again, and the destination ignores a second seal.
+func (e *sourceEnd) sendSeals(frozen []*control.Frozen) {
+	for _, f := range frozen {
 		if d := e.departures[grid.MoveID(f.Move)]; d != nil && d.state.IsFrozen() {
 			seal := e.describe(d.service.sum)
 			seal.Digest = f.Digest

@@ -27,7 +27,7 @@ type Tasks struct {
 	Lacking []uint64
 	// Checks lists the moves that may not be sealed unless a majority has verified its copies.
 	Checks []Check
-	// Frozen lists, in order, the moves of which the leader is to say when a majority has frozen the same state.
+	// Frozen lists, in order, the moves of which the leader is to say when they may be sealed.
 	Frozen []*control.Frozen
 	// Reach lists the groups of which the leader is to say whether they answer.
 	Reach []grid.GroupID

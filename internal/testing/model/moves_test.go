@@ -139,7 +139,7 @@ func (q *queue) take(i int8) message {
 type slot struct {
 	owner, epoch               int8
 	running, frozen, readySent bool
-	sealDue                    bool // a majority has yet to say that it has frozen the same state
+	sealDue                    bool // the source has yet to hear from the registry since the freeze
 	leaving, arriving, peer    int8
 	state, staged              service
 	held, copied               queue
@@ -344,7 +344,7 @@ func (b moves) steps(w *state, offer func(s step, take func(*state))) {
 				})
 			}
 			if s := &w.slots[g][svc]; s.sealDue {
-				offer(step{"a majority of %[1]v shares the frozen state, and %[2]v is sent the seal", end(g), end(s.peer), 0, false}, func(w *state) {
+				offer(step{"%[1]v hears from the registry, and %[2]v is sent the seal", end(g), end(s.peer), 0, false}, func(w *state) {
 					w.slots[g][svc].sealDue = false
 					w.streams[g][s.peer].push(message{kind: seal, svc: svc, move: s.leaving, state: s.state})
 				})
