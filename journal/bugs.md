@@ -117,3 +117,4 @@ because what a seed does changes with the code.
 | the check from outside, seed 75511 | A source kept its old copies for 35 s for a destination's absent replicas, though that filled its own disks, and it rejected 233 calls. | Released copies are freed at once when the disks are low. `TestALowDiskKeepsOnlyTheOldCopiesThatADestinationMayDependOn` |
 | a Go service that sold a seat twice, and generated functions | The engine compiled nine patterns of instructions wrongly, alike on every replica. | The rewriter emits other code for each: see [miscompiles](miscompiles.md). | `sandbox`: `TestASeatIsSoldOnce`; `rewrite`: `TestDetours` |
 | replaying a log on a corrected compiler | All replicas took themselves to have diverged, and could erase a sound state or checkpoint a wrong one. | See [a-wrong-build](a-wrong-build.md). | `sim`: `TestReplicasOnAWrongBuildDoNotVerifyEachOther` |
+| a wide seed | A service with no memory for an early call answered `gap`, though it had no record of the session. Its client went on resending. | It answers `unknown_session` if the client has had an outcome of that session. | `host`: `TestACallThatCannotWaitIsToldThatItsSessionIsUnknown` |

@@ -284,6 +284,16 @@ func TestARefusalLeavesTheNumberFree(t *testing.T) {
 	g.expect(g.client(1, g.now, "set"), "1 replied, 2 replied 1")
 }
 
+func TestACallThatCannotWaitIsToldThatItsSessionIsUnknown(t *testing.T) {
+	lower(t, &defaults.Host.WaitingBytes, 256)
+	g := newBench(t)
+	for received, want := range []string{"2 gap", "2 unknown session"} {
+		c := grid.ClientCall{To: a, Epoch: 1, Number: 2, Received: uint64(received), FirstSent: g.now, Method: []byte("set")}
+		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+		g.expect(g.told(), want)
+	}
+}
+
 func TestARefusalNamesItsAttempt(t *testing.T) {
 	g := newBench(t)
 	for _, id := range []grid.AttemptID{7, 1 << 31} {
