@@ -285,7 +285,8 @@ func TestARefusalLeavesTheNumberFree(t *testing.T) {
 }
 
 func TestACallThatCannotWaitIsToldThatItsSessionIsUnknown(t *testing.T) {
-	lower(t, &defaults.Host.WaitingBytes, 256)
+	lower(t, &defaults.Host.WaitingBytes, 438)
+	lower(t, &defaults.Host.ReserveBytes, 128)
 	g := newBench(t)
 	for received, want := range []string{"2 gap", "2 unknown session"} {
 		c := grid.ClientCall{To: a, Epoch: 1, Number: 2, Received: uint64(received), FirstSent: g.now, Method: []byte("set")}
