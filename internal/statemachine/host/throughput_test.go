@@ -26,22 +26,32 @@ import (
 
 // BenchmarkThroughput applies entries shaped like those of the throughput workload to one replica of each group, on one
 // thread, with no log or network. An operation is one call between groups, with both its handlers. The native guest does to
-// the host what the workload's service does, and so shows the host and the store alone.
+// the host what the workload's service does, and so shows the host and the store alone. Tenants have quotas, which they
+// stay within, and their services are open to all.
 func BenchmarkThroughput(b *testing.B) {
-	b.Run("guest=native", func(b *testing.B) {
-		newTraffic(b, []byte("code"), func([]byte) (sandbox.Program, error) { return new(nativeGuest), nil }).measure()
-	})
-	b.Run("guest=wasm", func(b *testing.B) {
-		code, err := testservice.Build(b.Context())
-		if err != nil {
-			b.Fatal(err)
+	for _, guest := range []string{"native", "wasm"} {
+		for _, tenants := range []int{0, 1, 10} {
+			b.Run(fmt.Sprintf("guest=%s/tenants=%d", guest, tenants), func(b *testing.B) {
+				code, load := []byte("code"), func([]byte) (sandbox.Program, error) { return new(nativeGuest), nil }
+				if guest == "wasm" {
+					code, load = wasmGuest(b)
+				}
+				newTraffic(b, code, load, tenants).measure()
+			})
 		}
-		engine, err := sandbox.NewEngine("")
-		if err != nil {
-			b.Fatal(err)
-		}
-		newTraffic(b, code, engine.Load).measure()
-	})
+	}
+}
+
+func wasmGuest(b *testing.B) (code []byte, load func([]byte) (sandbox.Program, error)) {
+	code, err := testservice.Build(b.Context())
+	if err != nil {
+		b.Fatal(err)
+	}
+	engine, err := sandbox.NewEngine("")
+	if err != nil {
+		b.Fatal(err)
+	}
+	return code, engine.Load
 }
 
 const (
@@ -55,6 +65,7 @@ type traffic struct {
 	b       *testing.B
 	groups  [trafficGroups]trafficGroup
 	rows    []*control.Row
+	callers [trafficServices]grid.Caller
 	peers   [trafficServices][trafficPeers]int
 	numbers [trafficServices]uint64 // of the last call from each service's client
 	waiting [trafficServices]bool   // for that call's reply
@@ -87,11 +98,15 @@ func (t *traffic) skewed(n int, skew float64) func() int {
 	return func() int { return sort.SearchFloat64s(sums, t.Float64()*total) }
 }
 
-func newTraffic(b *testing.B, code []byte, load func([]byte) (sandbox.Program, error)) *traffic {
+func newTraffic(b *testing.B, code []byte, load func([]byte) (sandbox.Program, error), tenants int) *traffic {
 	t, hash := &traffic{Rand: rand.New(rand.NewPCG(1, 2)), b: b, now: grid.Time(500_000 * time.Hour)}, sha256.Sum256(code)
 	callee := t.skewed(trafficServices, 0.7)
 	for i := range trafficServices {
 		t.rows = append(t.rows, &control.Row{Service: uint32(i + 1), Address: fmt.Sprint("app-", i), Owner: uint32(i % trafficGroups), Epoch: 1, Module: hash[:]})
+		if tenants > 0 {
+			name := fmt.Sprint("tenant", i/trafficGroups%tenants)
+			t.rows[i].Access, t.callers[i] = &control.Access{Tenant: name, OpenToAll: true}, grid.NewCaller(name, "client", false)
+		}
 		for j := range t.peers[i] {
 			t.peers[i][j] = callee()
 		}
@@ -107,7 +122,12 @@ func newTraffic(b *testing.B, code []byte, load func([]byte) (sandbox.Program, e
 		g.Lead(true)
 		module := &control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash[:], Code: code}}}
 		rows := &control.Message{Kind: &control.Message_Rows{Rows: &control.Rows{Rows: t.rows}}}
-		g.next = g.next.Slice(grid.Registry, 1, wire.Bytes(wire.Bytes(nil, module.Encode()), rows.Encode()))
+		news := wire.Bytes(wire.Bytes(nil, module.Encode()), rows.Encode())
+		for i := range tenants {
+			quota := &control.Quota{Tenant: fmt.Sprint("tenant", i), Bytes: 1 << 40, Millicores: 100_000}
+			news = wire.Bytes(news, (&control.Message{Kind: &control.Message_Quota{Quota: quota}}).Encode())
+		}
+		g.next = g.next.Slice(grid.Registry, 1, news)
 		for i := id; i < trafficServices; i += trafficGroups {
 			t.apply(id, t.clientCall(nil, i, testservice.MethodFill, testservice.FillBody(testservice.Values{Seed: uint64(i), Bytes: 64}, 0, trafficKeys)))
 		}
@@ -119,7 +139,7 @@ func (t *traffic) clientCall(calls []byte, service int, method string, body []by
 	t.numbers[service]++
 	t.waiting[service] = true
 	n := t.numbers[service]
-	c := grid.ClientCall{To: grid.ServiceID(service + 1), Epoch: 1, Number: n, Received: n - 1, FirstSent: t.now, Method: []byte(method), Body: body}
+	c := grid.ClientCall{To: grid.ServiceID(service + 1), Epoch: 1, Number: n, Received: n - 1, FirstSent: t.now, Caller: t.callers[service], Method: []byte(method), Body: body}
 	return wire.Bytes(calls, c.Append(nil))
 }
 
