@@ -52,8 +52,13 @@ func (t *handler) crowdedGroups() (groups grid.GroupSet) {
 
 // End implements executor.Rules.
 func (t *handler) End() error {
-	if err := t.checkBytes(); err != nil || t.avoid == 0 {
-		return err
+	if t.staged().Grown.Bytes > 0 {
+		if err := t.checkBytes(); err != nil {
+			return err
+		}
+	}
+	if t.avoid == 0 {
+		return nil
 	}
 	return t.checkOnward()
 }

@@ -71,8 +71,9 @@ func (h *Host) chargeQuota(t *tenant, fuel, bytes int64) {
 }
 
 func (ts *tenants) mayReport(t *tenant) {
-	if i, found := slices.BinarySearchFunc(ts.reporting, t.name, compareName); !found && t.quota.told != nil {
-		ts.reporting = slices.Insert(ts.reporting, i, t)
+	if !t.reports && t.quota.told != nil {
+		i, _ := slices.BinarySearchFunc(ts.reporting, t.rank, func(other *tenant, rank int) int { return other.rank - rank })
+		ts.reporting, t.reports = slices.Insert(ts.reporting, i, t), true
 	}
 }
 
@@ -98,7 +99,8 @@ func (h *Host) recountBytes() {
 // reportQuotas ends an entry, and returns when it wants the next.
 func (h *Host) reportQuotas() grid.Time {
 	wake, now := grid.Never, h.env.Now
-	h.tenants.reporting = slices.DeleteFunc(h.tenants.reporting, func(t *tenant) bool {
+	h.tenants.reporting = slices.DeleteFunc(h.tenants.reporting, func(t *tenant) (done bool) {
+		defer func() { t.reports = !done }()
 		q, interval := &t.quota, h.limits.QuotaReport.Use()
 		switch {
 		case !q.worthReporting(h.routes.Owners(), interval):
@@ -121,11 +123,11 @@ func (h *Host) reportQuotas() grid.Time {
 	return wake
 }
 
-// checkBytes judges a handler that has ended, so one may write before it deletes.
+// checkBytes judges a handler that has ended and added bytes, so one may write before it deletes.
 func (t *handler) checkBytes() error {
 	s, q := t.service, &t.service.tenant.quota
 	grown := t.staged().Grown.Bytes
-	if grown <= 0 || q.told.GetBytes() == 0 {
+	if q.told.GetBytes() == 0 {
 		return nil
 	}
 	over := s.share.grown + grown - q.bytesLeft()

@@ -48,12 +48,17 @@ func (t *handler) Write(key, value []byte, present bool, grown int64) error {
 	return nil
 }
 
-// SurelyFits is false for a service whose writes must each be seen at once: by a move's mirror, or by the check of an import.
-func (t *handler) SurelyFits(bytes int64) bool {
+// Room is 0 for a service whose writes must each be seen at once: by a move's mirror, or by the check of an import.
+func (t *handler) Room() int64 {
 	s, w := t.service, t.service.shard
-	q := &s.tenant.quota
-	return s.mirrored() == nil && !s.importing && t.storedBytes()+bytes <= w.limits.StoredBytes.Get() &&
-		w.ledger.Written+bytes <= w.host.round.growth && (q.told.GetBytes() == 0 || s.share.grown+bytes <= q.bytesLeft())
+	if s.mirrored() != nil || s.importing {
+		return 0
+	}
+	room := min(w.limits.StoredBytes.Get()-t.storedBytes(), w.host.round.growth-w.ledger.Written)
+	if q := &s.tenant.quota; q.told.GetBytes() != 0 {
+		room = min(room, q.bytesLeft()-s.share.grown)
+	}
+	return room
 }
 
 // storedBytes is what counts toward StoredBytes. Outcomes that await a retry hold back new work, but not the handlers that would end them.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian/internal/sandbox"
+	"meridian/internal/storage/store"
 )
 
 // A group's time is divided among the tenants that have work, and only then among each one's services. This is start-time fair
@@ -37,8 +38,11 @@ func (rs *rings) list(sh *share) {
 }
 
 func (rs *rings) insert(sh *share) {
-	i, _ := slices.BinarySearchFunc(*rs, sh.tenant.name, func(other *share, name string) int { return compareName(other.tenant, name) })
-	*rs, sh.listed = slices.Insert(*rs, i, sh), true
+	all := append(*rs, sh)
+	for i := len(all) - 1; i > 0 && all[i-1].tenant.rank > sh.tenant.rank; i-- {
+		all[i-1], all[i] = sh, all[i-1]
+	}
+	*rs, sh.listed = all, true
 }
 
 func (rs *rings) dropIdle() {
@@ -84,13 +88,17 @@ func (h *Host) planRound(budget int64) {
 			return
 		}
 		budget -= part
-		weights := 0
+		var weights [store.Parts]int64
+		var total int64
 		for i := range t.shares {
-			weights += h.weight(t, t.shares[i].len(), t.shares[i].messages)
+			if sh := &t.shares[i]; sh.listed {
+				weights[i] = int64(h.weight(t, sh.len(), sh.messages))
+				total += weights[i]
+			}
 		}
 		for i, w := range h.shards {
-			if sh := &t.shares[i]; sh.len() > 0 {
-				sh.budget = max(1, part*int64(h.weight(t, sh.len(), sh.messages))/int64(weights))
+			if sh := &t.shares[i]; weights[i] > 0 {
+				sh.budget = max(1, part*weights[i]/total)
 				w.plan, w.budget = append(w.plan, sh), w.budget+sh.budget
 			}
 		}
@@ -115,7 +123,10 @@ func (h *Host) activeTenants() []*tenant {
 		}
 	}
 	slices.SortFunc(ts.active, func(a, b *tenant) int {
-		return cmp.Or(cmp.Compare(a.served, b.served), cmp.Compare(a.waiting.messages, b.waiting.messages), compareName(a, b.name))
+		if a.served != b.served {
+			return cmp.Compare(a.served, b.served)
+		}
+		return cmp.Or(a.waiting.messages-b.waiting.messages, a.rank-b.rank)
 	})
 	return ts.active
 }

@@ -20,6 +20,8 @@ import (
 // During a round, a shard changes only its own share of it.
 type tenant struct {
 	name     string
+	rank     int    // its place among all, by name
+	reports  bool   // it is in tenants.reporting
 	identity []byte // what handlers are told of a caller that is one of its services
 	private  access // that of all its services which are open to nobody
 	rows     int
@@ -64,6 +66,9 @@ func (ts *tenants) named(name string) *tenant {
 			t.shares[part].tenant = t
 		}
 		ts.sorted = slices.Insert(ts.sorted, i, t)
+		for rank, t := range ts.sorted {
+			t.rank = rank
+		}
 	}
 	return ts.sorted[i]
 }
@@ -79,7 +84,9 @@ func (ts *tenants) setAccess(r *row, a *control.Access) {
 	}
 }
 
-func (a *access) admitsService(of *tenant) bool { return a.tenant == of || a.Admits([]byte(of.name)) }
+func (a *access) admitsService(of *tenant) bool {
+	return a.tenant == of || a.GetOpenToAll() || a.Admits([]byte(of.name))
+}
 
 // join puts a service in its tenant's share of its shard. An arriving one may have no row before it is taken over.
 func (s *service) join(r *row) {

@@ -23,8 +23,8 @@ import (
 type Rules interface {
 	// Write is told by how many bytes the service's data will have grown since the handler began.
 	Write(key, value []byte, present bool, grown int64) error
-	// SurelyFits reports whether so many more bytes may be written with no call of Write.
-	SurelyFits(bytes int64) bool
+	// Room returns how many bytes may be written with no call of Write.
+	Room() int64
 	// Call fills in the callee, and turns the deadline into wall time.
 	Call(address []byte, c *Call) error
 	Reply(body []byte) error
@@ -131,7 +131,7 @@ func (x *Executor) Execute(m *sandbox.Message, s State) *Effects {
 		*t = transaction{store: t.store, limits: t.limits, queue: t.queue}
 	}
 	t.space, t.rules, t.now, t.refusedRoom = s.Space, s.Rules, grid.Time(m.Now), false
-	t.owner, t.largest, t.direct, e.Writes = s.Owner, m.Largest, false, 0
+	t.owner, t.largest, t.room, t.direct, e.Writes = s.Owner, m.Largest, s.Rules.Room(), false, 0
 	if t.firstRead = nil; m.Kind == sandbox.KindCall {
 		t.firstRead = s.FirstRead
 	}

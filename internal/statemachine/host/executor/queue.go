@@ -111,7 +111,7 @@ func (x *Executor) Flush() {
 func (t *transaction) enqueue(key, value []byte) bool {
 	e, q, size := &t.effects, &t.queue, len(key)+len(value)
 	if t.direct || t.limits.QueuedWriteBytes.Exceeded(max(size, t.largest)) || len(q.writes)-q.kept >= t.limits.QueuedWrites.Get() ||
-		e.Bytes+size > t.limits.MaxEffectBytes.Get() || !t.rules.SurelyFits(int64(len(q.data)+size)) {
+		e.Bytes+size > t.limits.MaxEffectBytes.Get() || int64(len(q.data)+size) > t.room {
 		return false
 	}
 	q.add(t.owner, t.space, key, value)

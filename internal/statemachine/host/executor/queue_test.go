@@ -25,7 +25,7 @@ type modelled struct {
 }
 
 func (s *modelled) Write([]byte, []byte, bool, int64) error { return nil }
-func (s *modelled) SurelyFits(int64) bool                   { return s.IntN(20) > 0 }
+func (s *modelled) Room() int64                             { return s.Int64N(4000) }
 func (s *modelled) End() error                              { return nil }
 func (s *modelled) Stored(grown store.Sum, _ bool)          { s.sum = s.sum.Plus(grown) }
 

@@ -20,7 +20,8 @@ type transaction struct {
 	space   store.SpaceID
 	rules   Rules
 	owner   Owner
-	largest int // of the values that the service has stored
+	room    int64 // see Rules
+	largest int   // of the values that the service has stored
 	now     grid.Time
 	effects Effects
 
