@@ -80,9 +80,15 @@ func TestAReplicaIsFoundedOnlyOnce(t *testing.T) {
 
 func TestALargeHeapMayNotDouble(t *testing.T) {
 	for live, want := range map[int]int{1 << 20: 100, 192 << 20: 100, 256 << 20: 75, 1 << 30: 50} {
-		if got := new(pacer).percent(time.Time{}, live, 0); got != want {
+		if got := new(pacer).percent(time.Time{}, live, live, 0); got != want {
 			t.Errorf("%d MiB may grow by %d%%, want %d%%", live>>20, got, want)
 		}
+	}
+}
+
+func TestAHeapWithFewPointersMayNotDouble(t *testing.T) {
+	if got := new(pacer).percent(time.Time{}, 192<<20, 32<<20, 0); got != 50 {
+		t.Errorf("it may grow by %d%%", got)
 	}
 }
 
@@ -104,7 +110,7 @@ func TestTheHeapsSlackFollowsTheLoadButNotABurst(t *testing.T) {
 		{"rest", 2 * time.Minute, 5, 100},
 	} {
 		now, allocated = now.Add(step.took), allocated+step.mib<<20
-		if got := p.percent(now, live, allocated); got != step.percent {
+		if got := p.percent(now, live, live, allocated); got != step.percent {
 			t.Errorf("%s: %d%%, want %d%%", step.name, got, step.percent)
 		}
 	}

@@ -61,17 +61,18 @@ func (p *pacer) collected() {
 	if p.ctx.Err() != nil {
 		return
 	}
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(heap)
-	debug.SetGCPercent(p.percent(time.Now(), int(heap[0].Value.Uint64()), heap[1].Value.Uint64()))
+	debug.SetGCPercent(p.percent(time.Now(), int(heap[0].Value.Uint64()), int(heap[2].Value.Uint64()), heap[1].Value.Uint64()))
 	runtime.AddCleanup(new(*byte), (*pacer).collected, p) // garbage already, so this runs after the next collection
 }
 
-func (p *pacer) percent(now time.Time, live int, allocated uint64) int {
+// percent is given how much of the live heap has pointers. A collection costs by that, so a cache's index and blocks needn't double.
+func (p *pacer) percent(now time.Time, live, scanned int, allocated uint64) int {
 	if window := now.Sub(p.since); window >= rateWindow {
 		p.slack = min(int(float64(allocated-p.allocated)*float64(wantedCycle)/float64(window)), p.most)
 		p.since, p.allocated = now, allocated
 	}
 	live = max(live, smallestHeap)
-	return 100 * max(p.slack, min(live, largeHeap), live/2) / live
+	return 100 * max(p.slack, min(max(scanned, smallestHeap), largeHeap), live/2) / live
 }
