@@ -313,3 +313,28 @@ func BenchmarkSizes(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkScatteredPuts writes in batches to a cache that is far larger than the processor's.
+func BenchmarkScatteredPuts(b *testing.B) {
+	const keys = 3_000_000
+	s, err := Open(vfs.NewMem(), "store", Options{CacheBytes: 512 << 20})
+	must(b, err)
+	defer s.Close()
+	puts, value := make([]Put, FetchKeys), make([]byte, 64)
+	write := func(key func() int) {
+		for i := range puts {
+			n := key()
+			puts[i] = Put{Key: Key{SpaceID(1).In(n % Parts), benchKey(puts[i].Name[:0], n)}, Value: value}
+		}
+		if s.PutAll(puts); s.WantsMemory() {
+			s.Provide()
+		}
+	}
+	for n := 0; n < keys; {
+		write(func() int { n++; return n })
+	}
+	for b.Loop() {
+		write(func() int { return 1 + rand.IntN(keys) })
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(puts)), "ns/put")
+}

@@ -305,7 +305,7 @@ func (c *cache) sweep(number int, keepHot bool) {
 	c.sweeps++
 	c.vacancies = vacancies{}
 	inCheckpoint, space, dropped := false, SpaceID(0), false
-	for p := range c.placesOf(number) {
+	for p := range c.placesOf(number, c) {
 		r := p.record
 		inCheckpoint = inCheckpoint || c.isFrozen(r) && c.frozen.changes[r.change].address == p.address
 		if r.dead {
@@ -353,8 +353,9 @@ func (c *cache) thaw() {
 	c.frozen, c.retired, c.thawed = nil, c.retired[:0], true
 }
 
-// placesOf yields the records of a chunk, the dead too. Whoever moves one needs its cell, so it asks for several of those at a time.
-func (c *cache) placesOf(number int) iter.Seq[place] {
+// placesOf yields the records of a chunk, the dead too, with their hashes in the cache that they are to be moved to.
+// It asks for their cells there, several at a time.
+func (c *cache) placesOf(number int, to *cache) iter.Seq[place] {
 	return func(yield func(place) bool) {
 		var places [FetchKeys]place
 		for offset, used := 0, c.chunks[number].used; offset < used; {
@@ -362,7 +363,7 @@ func (c *cache) placesOf(number int) iter.Seq[place] {
 			for offset < used && len(next) < cap(next) {
 				p := place{address: c.address(number, offset)}
 				if p.record = c.at(p.address); !p.dead {
-					p.hash = c.startProbe(p.space, p.key(), 0).hash
+					p.hash = to.startProbe(p.space, p.key(), 0).hash
 				}
 				next, offset = append(next, p), offset+int(p.size)
 			}
@@ -378,7 +379,7 @@ func (c *cache) placesOf(number int) iter.Seq[place] {
 // recordsOf yields the records of a chunk that have not been replaced.
 func (c *cache) recordsOf(number int) iter.Seq[place] {
 	return func(yield func(place) bool) {
-		for p := range c.placesOf(number) {
+		for p := range c.placesOf(number, c) {
 			if !p.dead && !yield(p) {
 				return
 			}

@@ -31,6 +31,7 @@ type shard struct {
 	cells []cell
 	shift uint // a hash's top bits are its home
 	count int
+	slab  *slab // that has the cells, or nil
 	room  *room // that its growth is counted in, or nil
 }
 
@@ -87,7 +88,9 @@ func (x *shard) insert(hash uint32, a address) {
 
 func (x *shard) resize(shift uint) {
 	old := x.cells
-	x.cells, x.shift = make([]cell, 1<<(32-shift)), shift
+	defer x.room.giveBackCells(old, x.slab)
+	x.cells, x.slab = x.room.takeCells(1 << (32 - shift))
+	x.shift = shift
 	if x.room != nil {
 		x.room.bytes.Add(int64((len(x.cells) - len(old)) * cellBytes))
 	}
@@ -119,7 +122,8 @@ func (x *index) close() {
 	for i := range x.shards {
 		if s := &x.shards[i]; s.room != nil {
 			s.room.bytes.Add(int64((1<<minIndexBits - len(s.cells)) * cellBytes))
-			s.room = nil
+			s.room.giveBackCells(s.cells, s.slab)
+			*s = shard{}
 		}
 	}
 }

@@ -175,7 +175,9 @@ func (s *Store) Dirty() int {
 func (s *Store) IndexBytes() (bytes int) {
 	for _, in := range s.parts {
 		for _, shard := range in.cache.index.shards {
-			bytes += len(shard.cells) * cellBytes
+			if shard.slab == nil {
+				bytes += len(shard.cells) * cellBytes
+			}
 		}
 	}
 	return bytes

@@ -27,6 +27,9 @@ type room struct {
 	large  [][]byte // the mappings of the last few large records
 	closed bool     // an ingest may give its chunks back after that
 	low    atomic.Bool
+
+	slabsMu sync.Mutex
+	slabs   map[int][]*slab // that have a free table, by its cells
 }
 
 func (r *room) free() int { return r.budget - int(r.bytes.Load()) }

@@ -155,8 +155,10 @@ const (
 // merge takes the records of a cache that has none of this one's spaces, and closes it.
 func (c *cache) merge(other *cache) {
 	for number := range other.chunks {
-		for p := range other.recordsOf(number) {
-			if vacant := (place{hash: c.index.hash(p.space, p.key())}); p.kind == summary {
+		for p := range other.placesOf(number, c) {
+			if vacant := (place{hash: p.hash}); p.dead {
+				continue
+			} else if p.kind == summary {
 				c.addSummary(vacant, p.space, p.key(), p.value(), p.digest)
 			} else {
 				c.replace(vacant, p.space, p.key(), p.value()).absent = p.absent
