@@ -82,6 +82,28 @@ func TestRebalance(t *testing.T) {
 	expect(t, g.Rebalance(unlimited), "s>1 s>2 s>1 s>2", "stays at 80%")
 }
 
+func TestSliversMoveOnlyIfTogetherTheyMakeADifference(t *testing.T) {
+	for _, c := range []struct {
+		others  []Service
+		slivers int
+		moved   bool
+	}{
+		{nil, 400, true},
+		{[]Service{{Busy: 0.9, Fixed: true}}, 15, false},
+		{[]Service{{Busy: 0.9, Fixed: true}}, 40, true},  // it is no longer saturated
+		{[]Service{{Busy: 0.72, Fixed: true}}, 20, true}, // nor hot
+		{[]Service{{Busy: 0.55, Fixed: true}, {Address: "large", Busy: 0.4}}, 30, false},
+	} {
+		for i := range c.slivers {
+			c.others = append(c.others, Service{Address: fmt.Sprint("sliver-", i), Busy: 0.002})
+		}
+		plan := Grid{group(0, c.others...), group(1), group(2)}.Rebalance(unlimited)
+		if moved := slices.ContainsFunc(plan.Moves, func(m Move) bool { return m.Busy < sliver }); moved != c.moved {
+			t.Errorf("of %d slivers beside %+v, %d moves were planned", c.slivers, c.others[0], len(plan.Moves))
+		}
+	}
+}
+
 // apply returns the grid with its services moved.
 func apply(g Grid, moves []Move) Grid {
 	g = g.After(moves)

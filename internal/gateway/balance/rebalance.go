@@ -2,6 +2,7 @@ package balance
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -38,6 +39,10 @@ const (
 	moveCostBytes = 1 << 20
 	// minRelief is the least load for which a service is worth disturbing.
 	minRelief = 1e-4
+	// Services with less load than sliver are disturbed only if together they make a difference. They do if they take away
+	// sliverShare of what has to go, or leave the group in a better state.
+	sliver      = 0.005
+	sliverShare = 0.25
 )
 
 // Rebalance first brings groups within their budgets for modules, disk and memory. Then it cools the hot groups, hottest first,
@@ -70,7 +75,8 @@ func (g Grid) Rebalance(limits Limits) Plan {
 		if group.Busy >= saturated {
 			ceiling = max(ceiling, min(mean+emergencySlack, emergencyFill))
 		}
-		r.cool(group, min(max(limits.Hot*cooledTo, mean), ceiling), ceiling)
+		target := min(max(limits.Hot*cooledTo, mean), ceiling)
+		r.cool(group, target, ceiling, r.leastWorthMoving(group, target, ceiling))
 	}
 	if len(hot) == 0 && len(r.plan.Moves) == 0 {
 		r.plan.note("no group is busier than %.0f%%", 100*limits.Hot)
@@ -101,8 +107,25 @@ func (r *rebalancing) destination(from uint32, s Service, ceiling float64) *Grou
 	return to
 }
 
-func (r *rebalancing) cool(from *Group, target, ceiling float64) {
-	services := from.busiestFirst(func(s Service) bool { return free(s) && !r.moved[s.Address] && s.Busy >= minRelief })
+// leastWorthMoving tries cooling a group with its slivers and without. A hundred moves that change nothing would only add to its work.
+func (r *rebalancing) leastWorthMoving(from *Group, target, ceiling float64) float64 {
+	after := func(least float64) float64 {
+		trial := rebalancing{grid: r.grid.clone(), left: r.left, moved: maps.Clone(r.moved)}
+		group := trial.grid.Find(from.ID)
+		trial.cool(group, target, ceiling, least)
+		return group.Busy
+	}
+	with, without := after(minRelief), after(sliver)
+	better := func(bound float64) bool { return with <= bound && without > bound }
+	if without-with >= sliverShare*(from.Busy-target) || better(saturated) || better(r.left.Hot) || better(r.left.Hot*filledTo) {
+		return minRelief
+	}
+	return sliver
+}
+
+// cool moves services with the least load or more, until their group is at target or the others are at ceiling.
+func (r *rebalancing) cool(from *Group, target, ceiling, least float64) {
+	services := from.busiestFirst(func(s Service) bool { return free(s) && !r.moved[s.Address] && s.Busy >= least })
 	// Load beyond what has to go is no relief, so it doesn't make a large service a bargain.
 	excess := from.Busy - target
 	worth := func(s Service) float64 {
