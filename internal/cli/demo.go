@@ -29,8 +29,8 @@ const (
 	demoEnd   = 26
 )
 
-// demoRelief is how many times shorter than their peak the waits must end, to count as having fallen. Refusals keep that peak under a second.
-const demoRelief = 4
+// demoRelief is how many times shorter than their peak the waits must end, to count as having fallen.
+const demoRelief = 10
 
 // demoWorkload offers group 0 a little more work than the one core that a replica has. The calls are few and
 // long, so that two cores can carry them after the moves, with all else. The work is calibrated to the machine.
@@ -194,7 +194,7 @@ func (d *demo) conclude(r *bench.Report) {
 	d.say("Calls:          %s answered of %s, and %s rejected", countText(float64(r.Calls.Answered)), countText(float64(r.Calls.Offered)), countText(float64(r.Calls.Rejected)))
 	var misses []string
 	if end > hot/demoRelief {
-		misses = append(misses, "The waits did not fall to a quarter of their peak. The groups share this machine's cores, and moves add none.")
+		misses = append(misses, "The waits did not fall to a tenth of their peak. The groups share this machine's cores, and moves add none.")
 	}
 	if r.Moves.Done < r.Moves.Ordered {
 		misses = append(misses, "Some moves were not done.")

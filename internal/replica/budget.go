@@ -18,8 +18,8 @@ type budget struct {
 	recent  laneTimes // sums that fade with each entry
 	entries float64   // in those
 
-	lookedAt   time.Duration
-	lookedBusy time.Duration
+	lookedAt time.Duration
+	looked   laneTimes
 }
 
 // laneTimes is what the machine lane has spent on entries so far.
@@ -33,6 +33,7 @@ const (
 	budgetMemory = 8
 	// turnsPerRest is how many times as long as the rest of an entry its handlers may always take.
 	turnsPerRest = 2
+	shortStep    = 50 * time.Microsecond
 )
 
 // observe takes the times after an entry.
@@ -57,9 +58,13 @@ func (b *budget) work(interval time.Duration, l *limits.Set) time.Duration {
 	return l.Replica.MaxWork.Clamp(time.Duration(span * speed))
 }
 
-// busyShare returns for what share of the time since it was last called the machine lane has worked.
+// busyShare returns for what share of the time since it was last called the machine lane has done work that longer entries make cheaper.
+// They save a few microseconds of each step, so a long step counts only as shortStep.
 func (b *budget) busyShare(now time.Duration) float64 {
-	share := float64(b.last.busy-b.lookedBusy) / float64(now-b.lookedAt+1)
-	b.lookedAt, b.lookedBusy = now, b.last.busy
+	share := float64(b.last.busy-b.looked.busy) / float64(now-b.lookedAt+1)
+	if work, short := b.last.turns.Work-b.looked.turns.Work, shortStep*time.Duration(b.last.turns.Steps-b.looked.turns.Steps); work > short && short > 0 {
+		share *= float64(short) / float64(work)
+	}
+	b.lookedAt, b.looked = now, b.last
 	return share
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian/internal/platform/limits"
+	"meridian/internal/statemachine/host"
 )
 
 func TestAnEntrysBudgetFollowsTheHandlersSpeedAndTheRestOfTheEntry(t *testing.T) {
@@ -32,6 +33,16 @@ func TestAnEntrysBudgetFollowsTheHandlersSpeedAndTheRestOfTheEntry(t *testing.T)
 		}
 		if got := b.work(c.interval, l); got < c.least || got > c.most {
 			t.Errorf("%s: a budget of %v, want %v to %v", c.name, got, c.least, c.most)
+		}
+	}
+}
+
+func TestLongCallsAreNoReasonForLongEntries(t *testing.T) {
+	for steps, want := range map[int64]float64{100_000: 0.8, 16_000: 0.8, 1600: 0.08} {
+		var b budget
+		b.observe(laneTimes{busy: 800 * time.Millisecond, turns: host.Turns{Work: 800 * time.Millisecond, Steps: steps}})
+		if got := b.busyShare(time.Second); got < want*0.99 || got > want*1.01 {
+			t.Errorf("with %d steps the share is %.2f, want %.2f", steps, got, want)
 		}
 	}
 }

@@ -31,7 +31,7 @@ type meters struct {
 	compilerWaits uint64 // see instanceMaker
 
 	calls, forwarded uint64
-	fuel             int64
+	fuel, steps      int64
 	took             time.Duration // by the rounds
 	busy             float64
 	refusals         uint64

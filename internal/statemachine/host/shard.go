@@ -233,12 +233,13 @@ func (w *shard) yieldAfter(used int64) {
 
 // Turns is what the services' turns have cost since the host was loaded.
 type Turns struct {
-	Work time.Duration // by their fuel
-	Took time.Duration // on this replica, however many cores shared them
+	Work  time.Duration // by their fuel
+	Took  time.Duration // on this replica, however many cores shared them
+	Steps int64
 }
 
 // Turns is for the leader, to set the budget of entries.
-func (h *Host) Turns() Turns { return Turns{h.Work(), h.meters.took} }
+func (h *Host) Turns() Turns { return Turns{h.Work(), h.meters.took, h.meters.steps} }
 
 // Use sets the parallelism for the entries to come.
 func (h *Host) Use(parallelism Parallelism) { h.parallelism = parallelism }
@@ -286,7 +287,7 @@ func (h *Host) runRound(shards []*shard) {
 		workInOrder(shards)
 	}
 	for _, w := range shards {
-		h.meters.fuel += w.spent
+		h.meters.fuel, h.meters.steps = h.meters.fuel+w.spent, h.meters.steps+w.steps
 		w.stepFuel += (w.spent/max(1, w.steps) - w.stepFuel) / 4
 		if w.posted = max(w.posted-w.steps, w.steps); w.turns.len() == 0 {
 			w.posted = 0
