@@ -101,3 +101,16 @@ func (t *turns) compute(lanes int) {
 		t.idle = nil
 	}
 }
+
+// Beside serves world.Beside.
+func (*World) Beside(a, b func()) {
+	if theTurns().few {
+		a()
+		b()
+		return
+	}
+	var other sync.WaitGroup
+	other.Go(b)
+	a()
+	other.Wait()
+}

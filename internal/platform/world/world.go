@@ -86,3 +86,13 @@ func Yielder(w World) func() {
 	}
 	return nil
 }
+
+// Beside calls two functions of a Background lane, side by side if the world has cores to spare, and returns when both have.
+func Beside(w World, a, b func()) {
+	if w, ok := w.(interface{ Beside(a, b func()) }); ok {
+		w.Beside(a, b)
+		return
+	}
+	a()
+	b()
+}

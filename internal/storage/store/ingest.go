@@ -300,10 +300,35 @@ func (in *Ingest) add(page Page, p Progress) error {
 	if onePage { // so the record can share its table
 		in.writeRecord(p)
 	}
-	if in.cache != nil {
-		in.cachePage(page.Pairs)
+	var err error
+	if write := func() { err = in.write(page.Pairs) }; in.cache == nil {
+		write()
+	} else {
+		in.store.beside(write, func() { in.cachePage(page.Pairs) })
 	}
-	err := EachChange(page.Pairs, func(key, value []byte, present bool) error {
+	if err == nil && in.whole {
+		err = in.tally.reach(p.Next)
+	}
+	switch {
+	case err != nil || p.Next != nil && in.cutBytes+in.table.bytes < in.store.ingestBytes:
+	case in.whole:
+		err = in.landRestore(p)
+	case onePage:
+		err = in.table.finish()
+	default:
+		if err = in.closeTables(&p); err == nil && !p.Done {
+			err = in.store.landCopies(in)
+		}
+	}
+	if err == nil {
+		in.progress = p
+	}
+	return err
+}
+
+// write adds changes to the tables that have yet to land.
+func (in *Ingest) write(pairs []byte) error {
+	return EachChange(pairs, func(key, value []byte, present bool) error {
 		if !in.whole {
 			in.key = appendDataKey(in.key[:0], in.space, key)
 			key = in.key
@@ -325,24 +350,6 @@ func (in *Ingest) add(page Page, p Progress) error {
 		}
 		return in.table.err
 	})
-	if err == nil && in.whole {
-		err = in.tally.reach(p.Next)
-	}
-	switch {
-	case err != nil || p.Next != nil && in.cutBytes+in.table.bytes < in.store.ingestBytes:
-	case in.whole:
-		err = in.landRestore(p)
-	case onePage:
-		err = in.table.finish()
-	default:
-		if err = in.closeTables(&p); err == nil && !p.Done {
-			err = in.store.landCopies(in)
-		}
-	}
-	if err == nil {
-		in.progress = p
-	}
-	return err
 }
 
 // landRestore ingests the pairs so far with the record of them.

@@ -127,7 +127,7 @@ type Scrub struct {
 // Scrub begins one as of the snapshot, which its last step closes. Any other is as of its first step.
 func (p *Snapshot) Scrub(sp SpaceID) *Scrub { return &Scrub{p.store, sp, p, p.runs} }
 
-// Step reads tables until it has read maxBytes, and reports whether any are left. A scrub must be stepped until none is.
+// Step reads tables, two at a time, until it has read maxBytes, and reports whether any are left. A scrub must be stepped until none is.
 func (c *Scrub) Step(maxBytes int64) (more bool, err error) {
 	s, keys := c.Store, spaceRange(c.Space)
 	if c.snapshot == nil {
@@ -141,12 +141,18 @@ func (c *Scrub) Step(maxBytes int64) (more bool, err error) {
 		*c = *snapshot.Scrub(c.Space)
 	}
 	err = c.snapshot.read(func(*pebble.Iterator) {
-		for ; len(c.left) > 0 && maxBytes > 0; c.left = c.left[1:] {
-			if s.failAsDamaged(s.checkTables(fuse{s.pebbleFS, s}, c.left[:1], keys, keys)) != nil {
-				return
-			}
-			if info, err := s.pebbleFS.Stat(c.left[0].path); err == nil {
-				maxBytes -= info.Size()
+		var errs [2]error
+		for len(c.left) > 0 && maxBytes > 0 && errs == [2]error{} {
+			pair := c.left[:min(2, len(c.left))]
+			c.left = c.left[len(pair):]
+			s.beside(
+				func() { errs[0] = s.failAsDamaged(s.checkTables(fuse{s.pebbleFS, s}, pair[:1], keys, keys)) },
+				func() { errs[1] = s.failAsDamaged(s.checkTables(fuse{s.pebbleFS, s}, pair[1:], keys, keys)) },
+			)
+			for _, r := range pair {
+				if info, err := s.pebbleFS.Stat(r.path); err == nil {
+					maxBytes -= info.Size()
+				}
 			}
 		}
 	})

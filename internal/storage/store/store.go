@@ -74,6 +74,8 @@ type Options struct {
 	IngestBytes int
 	// Space, if set, holds the store's files to their ranks. It must be that of the store's file system.
 	Space *diskspace.Space
+	// Beside, if set, calls two functions, perhaps side by side, and returns when both have.
+	Beside func(a, b func())
 	// MaxPile is how many tables may pile up while compactions wait for space.
 	MaxPile int
 	// UnrankedCompactions leaves out what Pebble writes on its own goroutines, so that a simulation replays.
@@ -104,6 +106,7 @@ type Store struct {
 	readOptions  sstable.ReaderOptions
 	knownDamaged string // see Options.DamagedTable
 	ingestBytes  int
+	sideBySide   func(a, b func()) // or nil
 
 	failure  atomic.Pointer[error]
 	onDamage atomic.Pointer[func(error)]
@@ -152,8 +155,8 @@ func newStore(fsys vfs.FS, dir string, o *Options) *Store {
 	s := &Store{
 		fs:          fsys,
 		dir:         fsys.PathJoin(dir),
-		ingestBytes: cmp.Or(o.IngestBytes, defaultIngestBytes),
-		snapshots:   map[*Snapshot]struct{}{},
+		ingestBytes: cmp.Or(o.IngestBytes, defaultIngestBytes), sideBySide: o.Beside,
+		snapshots: map[*Snapshot]struct{}{},
 	}
 	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))
 	s.useSpace(*o)
@@ -299,6 +302,15 @@ func (s *Store) fail(err error) error {
 		}
 	}
 	return s.Err()
+}
+
+func (s *Store) beside(a, b func()) {
+	if s.sideBySide == nil {
+		a()
+		b()
+	} else {
+		s.sideBySide(a, b)
+	}
 }
 
 func (s *Store) usable() error {
