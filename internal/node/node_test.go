@@ -110,6 +110,9 @@ func TestTheHeapsSlackFollowsTheLoadButNotABurst(t *testing.T) {
 		{"rest", 2 * time.Minute, 5, 100},
 	} {
 		now, allocated = now.Add(step.took), allocated+step.mib<<20
+		if idle := p.idle(now, allocated); idle != (step.name == "rest") {
+			t.Errorf("%s is taken to be idle: %v", step.name, idle)
+		}
 		if got := p.percent(now, live, live, allocated); got != step.percent {
 			t.Errorf("%s: %d%%, want %d%%", step.name, got, step.percent)
 		}

@@ -24,6 +24,9 @@ const (
 	wantedCycle = 500 * time.Millisecond
 	// rateWindow is the least time over which allocation is averaged. Compiling a module is not a load.
 	rateWindow = 2 * time.Second
+	// A node is idle if it has allocated less than idleRate a second for idleWindow. Go collects at least every two minutes.
+	idleWindow = 100 * time.Second
+	idleRate   = 128 << 10
 	// smallestHeap is what Go takes the live heap to be at least, when it applies its percentage.
 	smallestHeap = 4 << 20
 	// largeHeap is the size beyond which a heap may no longer double, but grow by that much or by half. Only a
@@ -63,8 +66,17 @@ func (p *pacer) collected() {
 	}
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(heap)
-	debug.SetGCPercent(p.percent(time.Now(), int(heap[0].Value.Uint64()), int(heap[2].Value.Uint64()), heap[1].Value.Uint64()))
+	now, allocated := time.Now(), heap[1].Value.Uint64()
+	if p.idle(now, allocated) {
+		go debug.FreeOSMemory() // or Go would keep room for garbage that never comes
+	}
+	debug.SetGCPercent(p.percent(now, int(heap[0].Value.Uint64()), int(heap[2].Value.Uint64()), allocated))
 	runtime.AddCleanup(new(*byte), (*pacer).collected, p) // garbage already, so this runs after the next collection
+}
+
+func (p *pacer) idle(now time.Time, allocated uint64) bool {
+	window := now.Sub(p.since)
+	return window >= idleWindow && float64(allocated-p.allocated) < idleRate*window.Seconds()
 }
 
 // percent is given how much of the live heap has pointers. A collection costs by that, so a cache's index and blocks needn't double.

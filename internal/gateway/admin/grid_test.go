@@ -125,6 +125,12 @@ func (d day) deploy(t *testing.T) {
 	if top := ask(t, d.Top, &apiv1.TopRequest{By: apiv1.TopRequest_BY_BYTES, Limit: 5}); len(top.Services) != 5 || top.Services[4].Bytes == 0 {
 		t.Errorf("the largest are %v", top)
 	}
+	ask(t, d.Call, &apiv1.CallRequest{Address: "c7", Method: "add", Body: []byte("1000000000000")})
+	all := ask(t, d.Top, &apiv1.TopRequest{By: apiv1.TopRequest_BY_BYTES, Limit: 9})
+	if top := ask(t, d.Top, &apiv1.TopRequest{By: apiv1.TopRequest_BY_BYTES, Limit: 1}); top.Services[0].Bytes != all.Services[0].Bytes {
+		t.Errorf("the largest is %v, of %v", top, all)
+	}
+	ask(t, d.Call, &apiv1.CallRequest{Address: "c7", Method: "add", Body: []byte("-1000000000000")})
 }
 
 func (d day) move(t *testing.T) {

@@ -67,6 +67,10 @@ func rank(l *apiv1.ServiceLoad, by apiv1.TopRequest_By) float64 {
 	return l.Busy
 }
 
+var measures = map[apiv1.TopRequest_By]control.LoadQuestion_Measure{
+	apiv1.TopRequest_BY_CALLS: control.LoadQuestion_CALLS, apiv1.TopRequest_BY_BYTES: control.LoadQuestion_BYTES, apiv1.TopRequest_BY_MEMORY: control.LoadQuestion_MEMORY,
+}
+
 func (s *Server) topLoads(ctx context.Context, q *apiv1.TopRequest, limit uint32) (map[uint32]*control.Load, error) {
 	if len(q.Addresses) > 0 {
 		return s.loadsOf(ctx, q.Addresses)
@@ -81,8 +85,8 @@ func (s *Server) topLoads(ctx context.Context, q *apiv1.TopRequest, limit uint32
 	if q.Group != nil && len(groups) == 0 {
 		return nil, errorf(connect.CodeNotFound, "there is no group %d", q.GetGroup())
 	}
-	// A group ranks only by CPU.
-	question := &control.LoadQuestion{Busiest: limit, All: q.By != apiv1.TopRequest_BY_CPU}
+	// A group doesn't know how many of its services' calls the others refuse.
+	question := &control.LoadQuestion{Busiest: limit, By: measures[q.By], All: q.By == apiv1.TopRequest_BY_REFUSED}
 	return s.loads(ctx, groups, func(uint32) *control.LoadQuestion { return question }), nil
 }
 

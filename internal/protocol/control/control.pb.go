@@ -231,6 +231,58 @@ func (Canvass_Step) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36, 0}
 }
 
+type LoadQuestion_Measure int32
+
+const (
+	LoadQuestion_CPU    LoadQuestion_Measure = 0
+	LoadQuestion_CALLS  LoadQuestion_Measure = 1
+	LoadQuestion_BYTES  LoadQuestion_Measure = 2
+	LoadQuestion_MEMORY LoadQuestion_Measure = 3
+)
+
+// Enum value maps for LoadQuestion_Measure.
+var (
+	LoadQuestion_Measure_name = map[int32]string{
+		0: "CPU",
+		1: "CALLS",
+		2: "BYTES",
+		3: "MEMORY",
+	}
+	LoadQuestion_Measure_value = map[string]int32{
+		"CPU":    0,
+		"CALLS":  1,
+		"BYTES":  2,
+		"MEMORY": 3,
+	}
+)
+
+func (x LoadQuestion_Measure) Enum() *LoadQuestion_Measure {
+	p := new(LoadQuestion_Measure)
+	*p = x
+	return p
+}
+
+func (x LoadQuestion_Measure) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LoadQuestion_Measure) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_control_control_proto_enumTypes[4].Descriptor()
+}
+
+func (LoadQuestion_Measure) Type() protoreflect.EnumType {
+	return &file_internal_protocol_control_control_proto_enumTypes[4]
+}
+
+func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LoadQuestion_Measure.Descriptor instead.
+func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54, 0}
+}
+
 // The public API has these names in lower case, and describes them.
 type Refused_Cause int32
 
@@ -274,11 +326,11 @@ func (x Refused_Cause) String() string {
 }
 
 func (Refused_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[4].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[5].Descriptor()
 }
 
 func (Refused_Cause) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[4]
+	return &file_internal_protocol_control_control_proto_enumTypes[5]
 }
 
 func (x Refused_Cause) Number() protoreflect.EnumNumber {
@@ -329,11 +381,11 @@ func (x BlockedService_Cause) String() string {
 }
 
 func (BlockedService_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[5].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[6].Descriptor()
 }
 
 func (BlockedService_Cause) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[5]
+	return &file_internal_protocol_control_control_proto_enumTypes[6]
 }
 
 func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
@@ -5010,6 +5062,7 @@ type LoadQuestion struct {
 	Busiest       uint32                 `protobuf:"varint,1,opt,name=busiest,proto3" json:"busiest,omitempty"`          // list this many services; or
 	Services      []uint32               `protobuf:"varint,2,rep,packed,name=services,proto3" json:"services,omitempty"` // these; or
 	All           bool                   `protobuf:"varint,3,opt,name=all,proto3" json:"all,omitempty"`
+	By            LoadQuestion_Measure   `protobuf:"varint,520,opt,name=by,proto3,enum=meridian.control.LoadQuestion_Measure" json:"by,omitempty"`
 	Tenant        *string                `protobuf:"bytes,70,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`                      // list only its services; empty for those that have none
 	SteadyTime    int64                  `protobuf:"varint,30,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"` // the group's, now. The replica that is asked fills it in, since its last entry may be old.
 	unknownFields protoimpl.UnknownFields
@@ -5065,6 +5118,13 @@ func (x *LoadQuestion) GetAll() bool {
 		return x.All
 	}
 	return false
+}
+
+func (x *LoadQuestion) GetBy() LoadQuestion_Measure {
+	if x != nil {
+		return x.By
+	}
+	return LoadQuestion_CPU
 }
 
 func (x *LoadQuestion) GetTenant() string {
@@ -7119,14 +7179,21 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\"E\n" +
 	"\tAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1a\n" +
-	"\bservices\x182 \x03(\rR\bservices\"\x9f\x01\n" +
+	"\bservices\x182 \x03(\rR\bservices\"\x8e\x02\n" +
 	"\fLoadQuestion\x12\x18\n" +
 	"\abusiest\x18\x01 \x01(\rR\abusiest\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\rR\bservices\x12\x10\n" +
-	"\x03all\x18\x03 \x01(\bR\x03all\x12\x1b\n" +
+	"\x03all\x18\x03 \x01(\bR\x03all\x127\n" +
+	"\x02by\x18\x88\x04 \x01(\x0e2&.meridian.control.LoadQuestion.MeasureR\x02by\x12\x1b\n" +
 	"\x06tenant\x18F \x01(\tH\x00R\x06tenant\x88\x01\x01\x12\x1f\n" +
 	"\vsteady_time\x18\x1e \x01(\x03R\n" +
-	"steadyTimeB\t\n" +
+	"steadyTime\"4\n" +
+	"\aMeasure\x12\a\n" +
+	"\x03CPU\x10\x00\x12\t\n" +
+	"\x05CALLS\x10\x01\x12\t\n" +
+	"\x05BYTES\x10\x02\x12\n" +
+	"\n" +
+	"\x06MEMORY\x10\x03B\t\n" +
 	"\a_tenant\"\x85\x01\n" +
 	"\x0eExportQuestion\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
@@ -7329,185 +7396,187 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_control_control_proto_rawDescData
 }
 
-var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                 // 0: meridian.control.Strain
 	(Ready_Stage)(0),            // 1: meridian.control.Ready.Stage
 	(Progress_Stage)(0),         // 2: meridian.control.Progress.Stage
 	(Canvass_Step)(0),           // 3: meridian.control.Canvass.Step
-	(Refused_Cause)(0),          // 4: meridian.control.Refused.Cause
-	(BlockedService_Cause)(0),   // 5: meridian.control.BlockedService.Cause
-	(*Message)(nil),             // 6: meridian.control.Message
-	(*Rows)(nil),                // 7: meridian.control.Rows
-	(*Row)(nil),                 // 8: meridian.control.Row
-	(*Access)(nil),              // 9: meridian.control.Access
-	(*Quota)(nil),               // 10: meridian.control.Quota
-	(*QuotaUse)(nil),            // 11: meridian.control.QuotaUse
-	(*TenantRecord)(nil),        // 12: meridian.control.TenantRecord
-	(*Retire)(nil),              // 13: meridian.control.Retire
-	(*Flush)(nil),               // 14: meridian.control.Flush
-	(*Module)(nil),              // 15: meridian.control.Module
-	(*Migrate)(nil),             // 16: meridian.control.Migrate
-	(*Migrated)(nil),            // 17: meridian.control.Migrated
-	(*ModuleReady)(nil),         // 18: meridian.control.ModuleReady
-	(*DropModule)(nil),          // 19: meridian.control.DropModule
-	(*ModuleGone)(nil),          // 20: meridian.control.ModuleGone
-	(*Begin)(nil),               // 21: meridian.control.Begin
-	(*Begun)(nil),               // 22: meridian.control.Begun
-	(*Expect)(nil),              // 23: meridian.control.Expect
-	(*Pace)(nil),                // 24: meridian.control.Pace
-	(*Ready)(nil),               // 25: meridian.control.Ready
-	(*Mirror)(nil),              // 26: meridian.control.Mirror
-	(*Changes)(nil),             // 27: meridian.control.Changes
-	(*Held)(nil),                // 28: meridian.control.Held
-	(*Seal)(nil),                // 29: meridian.control.Seal
-	(*Frozen)(nil),              // 30: meridian.control.Frozen
-	(*Prepared)(nil),            // 31: meridian.control.Prepared
-	(*Left)(nil),                // 32: meridian.control.Left
-	(*Settled)(nil),             // 33: meridian.control.Settled
-	(*Release)(nil),             // 34: meridian.control.Release
-	(*Abort)(nil),               // 35: meridian.control.Abort
-	(*Failed)(nil),              // 36: meridian.control.Failed
-	(*Progress)(nil),            // 37: meridian.control.Progress
-	(*Observations)(nil),        // 38: meridian.control.Observations
-	(*Overtime)(nil),            // 39: meridian.control.Overtime
-	(*DiskCredit)(nil),          // 40: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),       // 41: meridian.control.ReplicaStatus
-	(*Canvass)(nil),             // 42: meridian.control.Canvass
-	(*Delay)(nil),               // 43: meridian.control.Delay
-	(*Ping)(nil),                // 44: meridian.control.Ping
-	(*SlowReplica)(nil),         // 45: meridian.control.SlowReplica
-	(*Squeeze)(nil),             // 46: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),         // 47: meridian.control.SpaceAdvice
-	(*Question)(nil),            // 48: meridian.control.Question
-	(*InspectQuestion)(nil),     // 49: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),         // 50: meridian.control.LogQuestion
-	(*LogPage)(nil),             // 51: meridian.control.LogPage
-	(*LogRecord)(nil),           // 52: meridian.control.LogRecord
-	(*UsageQuestion)(nil),       // 53: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),         // 54: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),        // 55: meridian.control.ServiceUsage
-	(*Lives)(nil),               // 56: meridian.control.Lives
-	(*TimelineQuestion)(nil),    // 57: meridian.control.TimelineQuestion
-	(*Timeline)(nil),            // 58: meridian.control.Timeline
-	(*Addresses)(nil),           // 59: meridian.control.Addresses
-	(*LoadQuestion)(nil),        // 60: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),      // 61: meridian.control.ExportQuestion
-	(*Report)(nil),              // 62: meridian.control.Report
-	(*Health)(nil),              // 63: meridian.control.Health
-	(*Clock)(nil),               // 64: meridian.control.Clock
-	(*GatewayClock)(nil),        // 65: meridian.control.GatewayClock
-	(*Backlog)(nil),             // 66: meridian.control.Backlog
-	(*Load)(nil),                // 67: meridian.control.Load
-	(*ApplyTotals)(nil),         // 68: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),          // 69: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 70: meridian.control.LongWait
-	(*Pool)(nil),                // 71: meridian.control.Pool
-	(*Refused)(nil),             // 72: meridian.control.Refused
-	(*CalendarLead)(nil),        // 73: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 74: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 75: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 76: meridian.control.ExportPage
-	(*v1.SnapshotRequest)(nil),  // 77: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),   // 78: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil), // 79: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),  // 80: meridian.v1.InspectResponse
+	(LoadQuestion_Measure)(0),   // 4: meridian.control.LoadQuestion.Measure
+	(Refused_Cause)(0),          // 5: meridian.control.Refused.Cause
+	(BlockedService_Cause)(0),   // 6: meridian.control.BlockedService.Cause
+	(*Message)(nil),             // 7: meridian.control.Message
+	(*Rows)(nil),                // 8: meridian.control.Rows
+	(*Row)(nil),                 // 9: meridian.control.Row
+	(*Access)(nil),              // 10: meridian.control.Access
+	(*Quota)(nil),               // 11: meridian.control.Quota
+	(*QuotaUse)(nil),            // 12: meridian.control.QuotaUse
+	(*TenantRecord)(nil),        // 13: meridian.control.TenantRecord
+	(*Retire)(nil),              // 14: meridian.control.Retire
+	(*Flush)(nil),               // 15: meridian.control.Flush
+	(*Module)(nil),              // 16: meridian.control.Module
+	(*Migrate)(nil),             // 17: meridian.control.Migrate
+	(*Migrated)(nil),            // 18: meridian.control.Migrated
+	(*ModuleReady)(nil),         // 19: meridian.control.ModuleReady
+	(*DropModule)(nil),          // 20: meridian.control.DropModule
+	(*ModuleGone)(nil),          // 21: meridian.control.ModuleGone
+	(*Begin)(nil),               // 22: meridian.control.Begin
+	(*Begun)(nil),               // 23: meridian.control.Begun
+	(*Expect)(nil),              // 24: meridian.control.Expect
+	(*Pace)(nil),                // 25: meridian.control.Pace
+	(*Ready)(nil),               // 26: meridian.control.Ready
+	(*Mirror)(nil),              // 27: meridian.control.Mirror
+	(*Changes)(nil),             // 28: meridian.control.Changes
+	(*Held)(nil),                // 29: meridian.control.Held
+	(*Seal)(nil),                // 30: meridian.control.Seal
+	(*Frozen)(nil),              // 31: meridian.control.Frozen
+	(*Prepared)(nil),            // 32: meridian.control.Prepared
+	(*Left)(nil),                // 33: meridian.control.Left
+	(*Settled)(nil),             // 34: meridian.control.Settled
+	(*Release)(nil),             // 35: meridian.control.Release
+	(*Abort)(nil),               // 36: meridian.control.Abort
+	(*Failed)(nil),              // 37: meridian.control.Failed
+	(*Progress)(nil),            // 38: meridian.control.Progress
+	(*Observations)(nil),        // 39: meridian.control.Observations
+	(*Overtime)(nil),            // 40: meridian.control.Overtime
+	(*DiskCredit)(nil),          // 41: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),       // 42: meridian.control.ReplicaStatus
+	(*Canvass)(nil),             // 43: meridian.control.Canvass
+	(*Delay)(nil),               // 44: meridian.control.Delay
+	(*Ping)(nil),                // 45: meridian.control.Ping
+	(*SlowReplica)(nil),         // 46: meridian.control.SlowReplica
+	(*Squeeze)(nil),             // 47: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),         // 48: meridian.control.SpaceAdvice
+	(*Question)(nil),            // 49: meridian.control.Question
+	(*InspectQuestion)(nil),     // 50: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),         // 51: meridian.control.LogQuestion
+	(*LogPage)(nil),             // 52: meridian.control.LogPage
+	(*LogRecord)(nil),           // 53: meridian.control.LogRecord
+	(*UsageQuestion)(nil),       // 54: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),         // 55: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),        // 56: meridian.control.ServiceUsage
+	(*Lives)(nil),               // 57: meridian.control.Lives
+	(*TimelineQuestion)(nil),    // 58: meridian.control.TimelineQuestion
+	(*Timeline)(nil),            // 59: meridian.control.Timeline
+	(*Addresses)(nil),           // 60: meridian.control.Addresses
+	(*LoadQuestion)(nil),        // 61: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),      // 62: meridian.control.ExportQuestion
+	(*Report)(nil),              // 63: meridian.control.Report
+	(*Health)(nil),              // 64: meridian.control.Health
+	(*Clock)(nil),               // 65: meridian.control.Clock
+	(*GatewayClock)(nil),        // 66: meridian.control.GatewayClock
+	(*Backlog)(nil),             // 67: meridian.control.Backlog
+	(*Load)(nil),                // 68: meridian.control.Load
+	(*ApplyTotals)(nil),         // 69: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),          // 70: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 71: meridian.control.LongWait
+	(*Pool)(nil),                // 72: meridian.control.Pool
+	(*Refused)(nil),             // 73: meridian.control.Refused
+	(*CalendarLead)(nil),        // 74: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 75: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 76: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 77: meridian.control.ExportPage
+	(*v1.SnapshotRequest)(nil),  // 78: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),   // 79: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil), // 80: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),  // 81: meridian.v1.InspectResponse
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
-	7,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	15, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	18, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	21, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	22, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	23, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	25, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	27, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	31, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	32, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	33, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	34, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	35, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	36, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	37, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	24, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	13, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	14, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
-	26, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	28, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
-	19, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	20, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
-	10, // 22: meridian.control.Message.quota:type_name -> meridian.control.Quota
-	11, // 23: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
-	16, // 24: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
-	17, // 25: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
-	8,  // 26: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	9,  // 27: meridian.control.Row.access:type_name -> meridian.control.Access
-	10, // 28: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	8,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
+	16, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	19, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	22, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	23, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	24, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	26, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	28, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	32, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	33, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	34, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	35, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	36, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	37, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	38, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	25, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	14, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	15, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	27, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	29, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
+	20, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	21, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	11, // 22: meridian.control.Message.quota:type_name -> meridian.control.Quota
+	12, // 23: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
+	17, // 24: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
+	18, // 25: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
+	9,  // 26: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	10, // 27: meridian.control.Row.access:type_name -> meridian.control.Access
+	11, // 28: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
 	1,  // 29: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	29, // 30: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	29, // 31: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	29, // 32: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	30, // 30: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	30, // 31: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	30, // 32: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
 	2,  // 33: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	37, // 34: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	38, // 34: meridian.control.Observations.copying:type_name -> meridian.control.Progress
 	0,  // 35: meridian.control.Observations.strain:type_name -> meridian.control.Strain
-	30, // 36: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	40, // 37: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	39, // 38: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	37, // 39: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	40, // 40: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	43, // 41: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	44, // 42: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	47, // 43: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	46, // 44: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	42, // 45: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
+	31, // 36: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	41, // 37: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	40, // 38: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	38, // 39: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	41, // 40: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	44, // 41: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	45, // 42: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	48, // 43: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	47, // 44: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	43, // 45: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
 	3,  // 46: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	43, // 47: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	59, // 48: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	60, // 49: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	61, // 50: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	77, // 51: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	56, // 52: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	57, // 53: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	53, // 54: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	50, // 55: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	49, // 56: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	78, // 57: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	55, // 58: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	7,  // 59: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	63, // 60: meridian.control.Report.health:type_name -> meridian.control.Health
-	67, // 61: meridian.control.Report.load:type_name -> meridian.control.Load
-	76, // 62: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	79, // 63: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	58, // 64: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	54, // 65: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	51, // 66: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	80, // 67: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	66, // 68: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	64, // 69: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	65, // 70: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	70, // 71: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	45, // 72: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	45, // 73: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	70, // 74: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	64, // 75: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	75, // 76: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	74, // 77: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	73, // 78: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	71, // 79: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	71, // 80: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	71, // 81: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	72, // 82: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	70, // 83: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	69, // 84: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	68, // 85: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	4,  // 86: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	5,  // 87: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	44, // 47: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	60, // 48: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	61, // 49: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	62, // 50: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	78, // 51: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	57, // 52: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	58, // 53: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	54, // 54: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	51, // 55: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	50, // 56: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	79, // 57: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	56, // 58: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	4,  // 59: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	8,  // 60: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	64, // 61: meridian.control.Report.health:type_name -> meridian.control.Health
+	68, // 62: meridian.control.Report.load:type_name -> meridian.control.Load
+	77, // 63: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	80, // 64: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	59, // 65: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	55, // 66: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	52, // 67: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	81, // 68: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	67, // 69: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	65, // 70: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	66, // 71: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	71, // 72: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	46, // 73: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	46, // 74: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	71, // 75: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	65, // 76: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	76, // 77: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	75, // 78: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	74, // 79: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	72, // 80: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	72, // 81: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	72, // 82: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	73, // 83: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	71, // 84: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	70, // 85: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	69, // 86: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	5,  // 87: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	6,  // 88: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -7573,7 +7642,7 @@ func file_internal_protocol_control_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -163,7 +163,9 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		}
 	}
 	listed = slices.DeleteFunc(listed, func(s *service) bool { return q.Tenant != nil && s.tenant.name != *q.Tenant })
-	slices.SortStableFunc(listed, func(a, b *service) int { return cmp.Compare(b.meter.demand, a.meter.demand) })
+	slices.SortStableFunc(listed, func(a, b *service) int {
+		return cmp.Or(cmp.Compare(b.measure(q.By), a.measure(q.By)), cmp.Compare(b.meter.demand, a.meter.demand))
+	})
 	if !q.All && q.Busiest > 0 {
 		listed = listed[:min(len(listed), int(q.Busiest))]
 	}
@@ -176,6 +178,18 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		})
 	}
 	return load
+}
+
+func (s *service) measure(by control.LoadQuestion_Measure) float64 {
+	switch by {
+	case control.LoadQuestion_CALLS:
+		return s.meter.callsPerSecond
+	case control.LoadQuestion_BYTES:
+		return float64(s.data.Bytes)
+	case control.LoadQuestion_MEMORY:
+		return float64(s.mail.Bytes() + s.account.Total())
+	}
+	return s.meter.demand
 }
 
 func describePool(p admission.Pool) *control.Pool {
