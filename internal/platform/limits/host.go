@@ -78,6 +78,8 @@ type Host struct {
 	NoticeTTL Duration `default:"1s" draw:"1ms.."`
 	// BacklogMemory is for how long after that it tells gateways which of their calls lead to that callee.
 	BacklogMemory Duration `default:"3s" draw:"1ms.."`
+	// TrailTime is for how long all calls to a callee must have led on to one group's backlog, before that is expected of the next.
+	TrailTime Duration `default:"250ms" draw:"1us.."`
 	// LongestWait is the expected wait from which a call is refused in its caller's handler, though it has no deadline.
 	LongestWait Duration `default:"10s" draw:"1us.."`
 	// UnansweredCalls is the pool of a group's unanswered calls. A caller begins no client's call while those of its

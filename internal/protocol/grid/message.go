@@ -56,14 +56,30 @@ type Backlog struct {
 	Wait time.Duration // that a call would now wait, to the microsecond
 	Each time.Duration // that each further call would add to that
 	Full bool          // the callee is near its share of its group's memory
+
+	Beyond Beyond // of this outcome's call alone
 }
+
+// A Beyond says that a call has led its callee to another service, which has lately had a backlog.
+type Beyond struct {
+	Hops  uint8         // how many calls further on that is; 0 if there is none
+	Group GroupID       // which runs it
+	Wait  time.Duration // there, to the microsecond; 0 if it isn't long just now
+}
+
+const hasBeyond = 1 << 62
 
 func (l Backlog) append(b []byte) []byte {
 	word := l.Wait.Microseconds() << 1
 	if l.Full {
 		word++
 	}
-	if b = wire.Uint(b, word); word > 1 {
+	if l.Beyond.Hops == 0 {
+		b = wire.Uint(b, word)
+	} else {
+		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, word|hasBeyond), l.Beyond.Hops), l.Beyond.Group), l.Beyond.Wait.Microseconds())
+	}
+	if word > 1 {
 		b = wire.Uint(b, l.Each.Microseconds())
 	}
 	return b
@@ -75,7 +91,10 @@ func ReadBacklog(r *wire.Reader) Backlog {
 		return time.Duration(min(micros, uint64(MaxSpan.Microseconds()))) * time.Microsecond
 	}
 	word := r.Uint()
-	b := Backlog{Wait: span(word >> 1), Full: word&1 == 1}
+	b := Backlog{Wait: span(word &^ hasBeyond >> 1), Full: word&1 == 1}
+	if word&hasBeyond != 0 {
+		b.Beyond = Beyond{uint8(r.Uint()), GroupID(min(r.Uint(), MaxGroups-1)), span(r.Uint())}
+	}
 	if b.Wait > 0 {
 		b.Each = span(r.Uint())
 	}

@@ -15,21 +15,26 @@ import (
 // undone, and the attempt is refused. The client's other calls to the same service go on.
 
 // longestOnwardWait returns the longest wait that the running handler's calls, or their outcomes, will have in one of some groups,
-// and the service in whose mailbox that is. It returns 0 if no such wait is long.
-func (t *handler) longestOnwardWait(in grid.GroupSet) (longest time.Duration, at grid.ServiceID) {
+// and that group. It returns 0 if no such wait is long.
+func (t *handler) longestOnwardWait(in grid.GroupSet) (longest time.Duration, at grid.GroupID) {
 	s, calls := t.service, t.staged().Calls
 	h := s.shard.host
-	if len(calls) > 0 && in.Has(h.env.Group) {
-		longest, at = s.longWait(), s.id
+	consider := func(wait time.Duration, group grid.GroupID) {
+		if wait > longest && in.Has(group) {
+			longest, at = wait, group
+		}
+	}
+	if len(calls) > 0 {
+		consider(s.longWait(), h.env.Group)
 	}
 	if len(h.noticed) == 0 {
 		return longest, at
 	}
 	for i := range calls {
-		if r := &h.rows[calls[i].Callee]; r.backlogged() && in.Has(r.Owner) {
-			if wait := r.notice.drainedAt.Sub(h.env.Now); wait > longest && h.limits.LongWait.Exceeded(wait) {
-				longest, at = wait, calls[i].Callee
-			}
+		if r := &h.rows[calls[i].Callee]; r.notice != nil {
+			consider(h.ifLong(r.notice.drainedAt), r.Owner)
+			further := h.beyond(r)
+			consider(further.Wait, further.Group)
 		}
 	}
 	return longest, at
@@ -43,8 +48,12 @@ func (t *handler) crowdedGroups() (groups grid.GroupSet) {
 		groups.Add(h.env.Group)
 	}
 	for i := range calls {
-		if r := &h.rows[calls[i].Callee]; r.crowded() {
+		r := &h.rows[calls[i].Callee]
+		if r.crowded() {
 			groups.Add(r.Owner)
+		}
+		if further := h.beyond(r); further.Hops != 0 {
+			groups.Add(further.Group)
 		}
 	}
 	return groups
@@ -67,37 +76,34 @@ func (t *handler) End() error {
 // is to avoid. Each of its calls then counts as refused, which shows what their callees are being offered.
 func (t *handler) checkOnward() error {
 	w, calls := t.service.shard, t.staged().Calls
-	wait, at := t.longestOnwardWait(t.avoid)
-	if wait == 0 {
+	if wait, _ := t.longestOnwardWait(t.avoid); wait == 0 {
 		return nil
 	}
 	for i := range calls {
 		w.countRefusal(calls[i].Callee, control.Refused_BACKLOG)
 	}
 	w.env.Note("call toward an overloaded group")
-	t.needs = mailbox.Capacity{Toward: at}
+	t.needs = mailbox.Capacity{}
 	return budgets.ErrNoRoomToReply
 }
 
 // refuseUndone answers a client's call whose handler has found no room: for a reply of some bytes, or else in a mailbox.
 func (w *shard) refuseUndone(s *service, message []byte) {
 	var c grid.ClientCall
-	needs := w.handler.needs
-	if needs.Bytes > 0 || c.Decode(message) != nil {
+	if w.handler.needs.Bytes > 0 || c.Decode(message) != nil {
 		w.refuse(message, grid.NoRoomToReply)
 		return
 	}
 	a := w.answerToAttempt(s, &c, grid.Overloaded)
-	a.Onward.Group, a.Onward.Crowded = w.host.rows[needs.Toward].Owner, w.handler.crowdedGroups()
+	_, a.Onward.Group = w.handler.longestOnwardWait(c.Avoid)
+	a.Onward.Crowded = w.handler.crowdedGroups()
 	w.tell(c.Gateway, &a)
 }
 
 // deferred tells a gateway that the handler which has just run has put its reply off, and where its calls will wait long.
 func (w *shard) deferred(s *service, c *grid.ClientCall) {
 	a := w.answerToAttempt(s, c, grid.Taken)
-	if wait, at := w.handler.longestOnwardWait(grid.AllGroups); wait > 0 {
-		a.Onward = grid.OnwardWait{Wait: wait, Group: w.host.rows[at].Owner}
-	}
+	a.Onward.Wait, a.Onward.Group = w.handler.longestOnwardWait(grid.AllGroups)
 	if c.Avoid != 0 {
 		a.Onward.Crowded = w.handler.crowdedGroups()
 	}

@@ -32,6 +32,7 @@ type notice struct {
 	full      bool      // the callee is near its share of its group's memory
 
 	noRoomUntil grid.Time // as a caller, it has no room for large replies: see overflow.go
+	trail       trail
 
 	// What a callee says is a round trip old, and a flood can send it seconds of work in that time. So the group adds up
 	// the calls with deadlines that it has sent since. It then sends them as fast as they are served, and not in waves.
@@ -53,8 +54,11 @@ func (s *service) longWait() time.Duration {
 	return 0
 }
 
-func (s *service) backlog(full bool) grid.Backlog {
+func (s *service) backlog(full bool, beyond grid.Beyond) grid.Backlog {
 	b := grid.Backlog{Wait: s.longWait(), Full: full}
+	if beyond.Hops != 0 {
+		b.Beyond = beyond
+	}
 	if b.Wait > 0 {
 		b.Each = b.Wait / time.Duration(s.mail.Services.Len())
 	}
@@ -63,14 +67,14 @@ func (s *service) backlog(full bool) grid.Backlog {
 
 // noteBacklog takes what a callee has said of its mailbox.
 func (h *Host) noteBacklog(callee grid.ServiceID, b grid.Backlog) {
-	if b == (grid.Backlog{}) {
-		if len(h.noticed) > 0 && h.rows[callee].notice != nil {
-			n := h.rows[callee].notice
-			n.drainedAt, n.full = 0, false
-		}
+	if b == (grid.Backlog{}) && (len(h.noticed) == 0 || h.rows[callee].notice == nil) {
 		return
 	}
 	n := h.noticeOf(callee)
+	if n.trail.follow(b.Beyond, h.env.Now); b.Wait == 0 && !b.Full {
+		n.drainedAt, n.full = 0, false
+		return
+	}
 	n.until = h.env.Now.Add(h.limits.NoticeTTL.Clamp(max(b.Wait, h.limits.LongWait.Get())))
 	if n.drainedAt, n.full, n.each = 0, b.Full, b.Each; b.Wait > 0 {
 		n.drainedAt = h.env.Now.Add(b.Wait)
@@ -94,10 +98,16 @@ func (n *notice) book(now grid.Time) {
 func (h *Host) dropLapsedNotices() {
 	h.noticed = slices.DeleteFunc(h.noticed, func(id grid.ServiceID) bool {
 		r := &h.rows[id]
-		if n := r.notice; max(n.until.Add(h.limits.BacklogMemory.Use()), n.noRoomUntil) <= h.env.Now {
+		n, memory := r.notice, h.limits.BacklogMemory.Use()
+		if n.trail.at.Add(memory) <= h.env.Now {
+			n.trail = trail{}
+		}
+		if max(n.until.Add(memory), n.noRoomUntil) <= h.env.Now && n.trail.hops == 0 {
 			r.notice = nil
+		} else if n.until.Add(memory) <= h.env.Now {
+			*n = notice{noRoomUntil: n.noRoomUntil, trail: n.trail}
 		} else if n.until <= h.env.Now {
-			*n = notice{until: n.until, noRoomUntil: n.noRoomUntil}
+			*n = notice{until: n.until, noRoomUntil: n.noRoomUntil, trail: n.trail}
 		}
 		return r.notice == nil
 	})
@@ -193,8 +203,11 @@ func (h *Host) appendNotices(b []byte) []byte {
 	b = wire.Uint(wire.Uint(b, h.recheckAt), len(h.noticed))
 	for _, id := range h.noticed {
 		n := h.rows[id].notice
-		b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, id), n.drainedAt), n.until), n.full)
+		b = wire.Flagged(wire.Uint(wire.Uint(wire.Uint(b, id), n.drainedAt), n.until), n.full, uint64(n.trail.hops))
 		b = wire.Uint(wire.Uint(wire.Uint(b, n.noRoomUntil), n.each), n.bookedUntil)
+		if t := &n.trail; t.hops != 0 {
+			b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, t.group), t.drainedAt), t.since), t.at)
+		}
 	}
 	return b
 }
@@ -203,7 +216,13 @@ func (h *Host) readNotices(r *wire.Reader) {
 	h.recheckAt = grid.Time(r.Uint())
 	for range r.Count() {
 		if id := grid.ServiceID(r.Uint()); h.mustKnow(id, r) {
-			*h.noticeOf(id) = notice{grid.Time(r.Uint()), grid.Time(r.Uint()), r.Bool(), grid.Time(r.Uint()), time.Duration(r.Uint()), grid.Time(r.Uint())}
+			n := h.noticeOf(id)
+			n.drainedAt, n.until = grid.Time(r.Uint()), grid.Time(r.Uint())
+			full, hops := r.Flagged()
+			n.full, n.noRoomUntil, n.each, n.bookedUntil = full, grid.Time(r.Uint()), time.Duration(r.Uint()), grid.Time(r.Uint())
+			if hops != 0 {
+				n.trail = trail{uint8(hops), grid.GroupID(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())}
+			}
 		}
 	}
 }

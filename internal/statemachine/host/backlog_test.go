@@ -94,7 +94,7 @@ func TestStuckCallsAndAFloodedNeighbourDoNotKeepAServicesClientsWaiting(t *testi
 func TestABacklogIsReportedOnlyOnceItHasStood(t *testing.T) {
 	g := newBench(t)
 	g.flood(a)
-	g.expect(g.sent[0].Backlog, "{0s 0s false}")
+	g.expect(g.sent[0].Backlog, fmt.Sprint(grid.Backlog{}))
 	for range 100 {
 		g.wait(3 * time.Millisecond)
 	}

@@ -89,7 +89,7 @@ func (w *shard) conclude(s *service, to *tickets.Asker, status grid.Status, body
 func (w *shard) sendOutcome(s *service, to grid.ServiceID, number uint64, status grid.Status, body []byte) {
 	w.send(&grid.Message{
 		Kind: grid.KindOutcome, To: to, From: s.id, Number: number, Status: status, Body: body,
-		Backlog: s.backlog(s.nearlyFull(w.host.round.waiting)),
+		Backlog: s.backlog(s.nearlyFull(w.host.round.waiting), w.beyond),
 	})
 }
 
@@ -119,7 +119,8 @@ func (w *shard) onOutcome(s *service, m *grid.Message) (used int64) {
 func (w *shard) hear(s *service, source int, call *calls.Pending, status grid.Status, body []byte) *executor.Effects {
 	t := w.prepare(s, source, sandbox.KindOutcome, call.Note[:call.Handler], body)
 	t.message.Context, t.message.Status, t.serves = call.Note[call.Handler:], sandbox.Status(status), call.Serves
-	t.from(&w.host.rows[call.Callee])
+	t.heard = &w.host.rows[call.Callee]
+	t.from(t.heard)
 	e := w.run(t)
 	if e.Verdict == executor.Decided {
 		s.giveBack(call.Serves, s.replyClock().Sub(call.SentAt))

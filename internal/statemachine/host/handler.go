@@ -26,6 +26,7 @@ type handler struct {
 	source  int           // see trials.go
 	asker   tickets.Asker // of a call
 	avoid   grid.GroupSet // of a client's call: see admit.go
+	heard   *row          // the service whose outcome it takes
 	serves  tickets.ID    // the deferred reply that waits for this timer or outcome, or 0
 	freed   int           // this timer's charge: the handler may always set timers of that size
 
@@ -115,6 +116,9 @@ func (w *shard) commit(t *handler, e *executor.Effects) {
 		w.commitCalls(s, e, serves)
 		w.commitTimers(s, e, serves)
 	}
+	if len(w.host.noticed) > 0 && (t.asker.Service != 0 || len(e.Replies) > 0) {
+		w.beyond = t.findBeyond()
+	}
 	if e.Ticket != 0 {
 		s.lastTicket++
 		if s.addTicket(e.Ticket, t.asker); t.asker.IsClient() {
@@ -127,6 +131,7 @@ func (w *shard) commit(t *handler, e *executor.Effects) {
 	for _, staged := range e.Replies {
 		w.redeem(s, staged.Ticket, grid.Replied, staged.Body)
 	}
+	w.beyond.Hops = 0
 }
 
 // Stored implements executor.Owner. It accounts for all of handlers' writes.

@@ -57,7 +57,7 @@ func (h *Host) Deliver(message []byte) {
 		case kind.HasBacklog():
 			h.noteBacklog(from, grid.ReadBacklog(&fields))
 		case kind == grid.KindCall && !small && s.nearlyFull(h.waitingPool()):
-			h.desk().send(&grid.Message{Kind: grid.KindBacklog, To: from, From: to, Backlog: s.backlog(true)})
+			h.desk().send(&grid.Message{Kind: grid.KindBacklog, To: from, From: to, Backlog: s.backlog(true, grid.Beyond{})})
 		}
 	} else if !h.admitsClient(r, message, rest) {
 		return

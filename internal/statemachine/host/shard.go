@@ -62,9 +62,10 @@ type shard struct {
 	// The rest is this replica's own.
 	executor      executor.Executor
 	handler       handler
-	heldBytes     int       // of outcomes that wait for a checkpoint
-	ownWatch      Stopwatch // or nil
-	watch         Stopwatch // that times the round which it is in
+	beyond        grid.Beyond // for the outcomes of the handler that is being committed: see beyond.go
+	heldBytes     int         // of outcomes that wait for a checkpoint
+	ownWatch      Stopwatch   // or nil
+	watch         Stopwatch   // that times the round which it is in
 	overtime      []*control.Overtime
 	missed        []*service // scratch: see flushWrites
 	loans         []loan

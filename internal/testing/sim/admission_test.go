@@ -129,3 +129,24 @@ func TestACallOfASessionThatItsServiceHasLostIsRefusedAtOnce(t *testing.T) {
 		s.expect(s.Now()-began < s.shared.Client.MaxGapWait.Get()/2, "it has waited for the missing number")
 	})
 }
+
+func TestAFloodIsRefusedAtItsClientsThoughTheOverloadedServiceIsThreeCallsAway(t *testing.T) {
+	scenario(t, fewEntries(3), func(s *simulation) {
+		services := s.deployOn(0, 1, 0, 2, 1)
+		door, first, second, hot, mixed := services[0], services[1], services[2], services[3], services[4]
+		s.Weather.Delay = 5 * time.Millisecond
+		through := func(path ...string) *call {
+			return s.perform(s.newSession(door), testservice.Task{Path: path, Fan: 1, Relay: true, CalleeWork: 10 * time.Millisecond, Ending: testservice.AfterCalls})
+		}
+		var others []*call
+		for began := s.Now(); s.reached["event: call toward an overloaded group"] < 50; s.pass(4 * time.Millisecond) {
+			s.expect(s.Now()-began < 3*time.Second, "hardly any call has been refused")
+			through(first.address, second.address, hot.address)
+			through(mixed.address, hot.address)
+			others = append(others, s.perform(s.newSession(door), testservice.Task{Path: []string{mixed.address}, Fan: 1, Ending: testservice.AfterCalls}))
+		}
+		for _, c := range others {
+			s.expect(s.outcomeOf(c).status == grid.Replied && c.attempts == 1, "a call that leads elsewhere took %d attempts", c.attempts)
+		}
+	})
+}

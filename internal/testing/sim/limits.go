@@ -24,7 +24,7 @@ var oftenDrawn = []string{
 	"Host.BacklogBytes", "Host.ForgetAfter", "Host.LongWait", "Host.UnansweredCalls", "Clock.StepDelay", "Replica.ReserveBytes",
 	"Move.SmallBytes", "Move.WindowBytes", "Move.RoundsAboveBytes", "Move.BatchBytes", "Move.KeptChangesBytes", "Move.LingerTime",
 	"Host.LongestClientsWait", "Router.SampleEvery", "Router.DelayTarget", "Router.DelayTolerance", "Router.OverloadRises", "Router.LeastRise",
-	"Router.SlowSpell",
+	"Router.SlowSpell", "Host.TrailTime",
 	"Machine.LongStreamBytes",
 }
 

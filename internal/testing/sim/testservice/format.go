@@ -40,6 +40,8 @@ type Task struct {
 	Fan  int      // how many times to call the first
 	// CalleeWork is the Work of each of those calls.
 	CalleeWork time.Duration
+	// Relay has each service on the path wait for the next and then reply, and only the last do CalleeWork, of which there must be some.
+	Relay bool
 	// Within gives each of those calls, and those that they lead to, a deadline this long after it is made.
 	Within time.Duration
 	// Swayed lets a divergence show: a replica that has the stray value makes one call more, and gives a LargeReply.
@@ -64,6 +66,9 @@ func (t *Task) Encode() []byte {
 	if t.CalleeWork != 0 {
 		b = wire.Uint(b, t.CalleeWork)
 	}
+	if t.Relay {
+		b = wire.Bool(b, true)
+	}
 	return b
 }
 
@@ -84,6 +89,7 @@ func decodeTask(b []byte) (Task, error) {
 	if r.More() {
 		t.CalleeWork = time.Duration(r.Uint())
 	}
+	t.Relay = r.More() && r.Bool()
 	return t, r.Err()
 }
 

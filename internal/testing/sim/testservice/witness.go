@@ -302,6 +302,9 @@ func (r *run) callOn(t *Task, n note) (accepted bool) {
 			Keys: t.Keys, Writes: min(t.Writes, 1), ValueBytes: t.ValueBytes, Reserve: t.Reserve,
 			Ending: [...]Ending{Reject, AfterCalls, AfterCalls, AfterTimer, LargeReply, 15: Reply}[r.random.Uint64()%16],
 		}
+		if t.Relay && len(next.Path) > 0 {
+			next.Relay, next.Work, next.CalleeWork, next.Ending = true, 0, t.CalleeWork, AfterCalls
+		}
 		n.number, n.owed = next.Number, t.Ending == AfterCalls && i == t.Fan-1
 		err := r.host.Call([]byte(t.Path[0]), []byte(Method), next.Encode(), []byte("heard"), n.encode(), deadline)
 		if accepted = err == nil; accepted {
