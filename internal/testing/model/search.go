@@ -48,6 +48,10 @@ func (r Result) String() string {
 // batchStates is how many states a worker takes at a time.
 const batchStates = 256
 
+// recentKeys is how many keys a worker remembers. Most steps lead to a state that a neighbour has just led to, and the table is far
+// larger than the processor's caches.
+const recentKeys = 1 << 15
+
 // Search explores all that can be reached from start, on every core, until a state has a finding.
 func Search[S any, A fmt.Stringer](m Model[S, A], start S) Result {
 	s := &search[S, A]{model: m, start: start}
@@ -85,9 +89,14 @@ func (s *search[S, A]) expand(level [][]S) [][]S {
 		workers.Go(func() {
 			var parent uint64
 			var batch []S
+			recent := new([recentKeys]uint64)
 			visit := func(_ A, next *S) {
 				key := s.key(next)
-				if !s.seen.add(key, parent) {
+				slot := &recent[key%recentKeys]
+				if *slot == key {
+					return
+				}
+				if *slot = key; !s.seen.add(key, parent) {
 					return
 				}
 				if s.model.Finding(next) != "" {

@@ -153,19 +153,20 @@ type switchOffer func(possible bool, does string, change func(*switcher, *switch
 
 func (m switching) each(w *switchState, yield func(switchStep, *switchState), steps func(*switchState, switcher, switchOffer)) {
 	next := new(switchState)
-	for i, r := range w.replicas {
-		if r.dead || slices.Contains(w.replicas[:i], r) {
-			continue
+	var i int
+	offer := func(possible bool, does string, change func(*switcher, *switchState)) {
+		if !possible {
+			return
 		}
-		steps(w, r, func(possible bool, does string, change func(*switcher, *switchState)) {
-			if !possible {
-				return
-			}
-			*next = *w
-			if change(&next.replicas[i], next); *next != *w {
-				yield(switchStep{i, does}, next)
-			}
-		})
+		*next = *w
+		if change(&next.replicas[i], next); *next != *w {
+			yield(switchStep{i, does}, next)
+		}
+	}
+	for i = range w.replicas {
+		if r := w.replicas[i]; !r.dead && !slices.Contains(w.replicas[:i], r) {
+			steps(w, r, offer)
+		}
 	}
 }
 
@@ -174,14 +175,16 @@ func (m switching) progress(w *switchState, r switcher, offer switchOffer) {
 	sameBuild := func(is func(switcher) bool) int {
 		return w.living(func(p switcher) bool { return p.switched == r.switched && is(p) })
 	}
-	exchange := w.living
-	if m.without == exchanging {
-		exchange = sameBuild
+	apart := m.without == exchanging
+	exchange := func(is func(switcher) bool) int {
+		return w.living(func(p switcher) bool { return (!apart || p.switched == r.switched) && is(p) })
 	}
 	quorum, logs := sameBuild(func(switcher) bool { return true }) >= majority, sameBuild(func(p switcher) bool { return p.logged })
 	holds := func(p switcher) bool { return p.checkpoint != beforeHalt }
 	for _, p := range w.replicas {
-		offer(!p.dead && p.switched && r.switched && holds(p) && !holds(r), "fetches a state", func(r *switcher, _ *switchState) { r.checkpoint = p.checkpoint })
+		if state := p.checkpoint; !p.dead && p.switched && r.switched && holds(p) && !holds(r) {
+			offer(true, "fetches a state", func(r *switcher, _ *switchState) { r.checkpoint = state })
+		}
 	}
 	offer(exchange(func(p switcher) bool { return p.knowsHalt }) > 0, "hears of the halt", func(r *switcher, _ *switchState) { r.heard, r.knowsHalt = true, true })
 	final := exchange(holds) > 0 && exchange(func(p switcher) bool { return holds(p) || p.switched && p.knowsHalt }) >= majority || exchange(func(p switcher) bool { return p.knowsFinal }) > 0 || holds(r) && m.without == awaitingMajority
