@@ -107,8 +107,8 @@ func withStrayValue(frame []byte) []byte {
 	return frame
 }
 
-// misleadFetchers has some replicas of a move's destination take their pages from a replica of the source that has
-// diverged, that its peers don't hear, and whose pages are wrong. Chance hardly ever brings this about.
+// misleadFetchers has some replicas of a move's destination take their pages from a replica of the source whose pages are wrong.
+// Chance hardly ever brings this about. Sometimes that replica has also diverged, and its peers don't hear it, but then it soon stops serving.
 //
 // It takes a grid whose first services have just been deployed, and returns while the move may still be under way.
 func (s *simulation) misleadFetchers() {
@@ -117,9 +117,9 @@ func (s *simulation) misleadFetchers() {
 	s.pass(300 * time.Millisecond)
 	s.await(waitLimit, s.unreadyReplicas)
 	diverged := pick(s.Rand, except(source.members, source.leader())...)
-	disarm := s.diverge(diverged)
-	if disarm == nil {
-		return
+	var disarm func()
+	if s.Chance(0.3) {
+		disarm = s.diverge(diverged)
 	}
 	misled := slices.DeleteFunc(slices.Clone(destination.members), func(*member) bool { return s.Chance(0.6) })
 	s.say("FAULT %d replicas of group %v can fetch copies only from %v", len(misled), destination.id, diverged.id)
@@ -129,7 +129,7 @@ func (s *simulation) misleadFetchers() {
 	s.repairAfter(lasts, s.forgePages(diverged))
 	s.repairAfter(lasts, s.sever(func(from, to grid.NodeID) bool {
 		isMisled := slices.ContainsFunc(misled, func(m *member) bool { return m.id == from })
-		return to.Group == source.id && (from == diverged.id || from.Group == destination.id && isMisled != (to == diverged.id))
+		return to.Group == source.id && (from == diverged.id && disarm != nil || from.Group == destination.id && isMisled != (to == diverged.id))
 	}))
 	s.perform(s.newSession(mover), testservice.Task{})
 	s.pass(50 * time.Millisecond)

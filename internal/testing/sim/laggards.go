@@ -91,6 +91,7 @@ func (s *simulation) keepLogsShort() {
 
 // holdersBehindTheLog has a move commit while all who hold its copy, but the leader, are cut off for longer than a log is usually kept.
 // The rest can't reach the source. Then the source and the leader go down, and the others must serve without them.
+// In a larger group, one that lacks the copy may have been away throughout, and get a new base for its log just before that.
 func (s *simulation) holdersBehindTheLog() {
 	s.finishMoves()
 	source, g := s.groups[0], s.groups[len(s.groups)-1]
@@ -103,13 +104,24 @@ func (s *simulation) holdersBehindTheLog() {
 	}
 	mover, resident, followers := pick(s.Rand, movers...), pick(s.Rand, residents...), s.someOf(except(g.members, leader), len(g.members)-1)
 	lacking, laggards := followers[:len(followers)/2], followers[len(followers)/2:]
+	write := func(d time.Duration) {
+		until := s.Now() + d
+		s.stream(resident, 10*time.Millisecond, func() bool { return s.Now() < until }, func() testservice.Task {
+			return testservice.Task{Keys: 100, Writes: 5, ValueBytes: 100}
+		})
+		s.pass(d)
+	}
+	lost, returns := []*member{leader}, new(repair)
+	if len(laggards) > 1 && s.Chance(0.6) {
+		lost, laggards, returns.undo = append(lost, laggards[0]), laggards[1:], s.cutOff(lacking[0])
+	}
 	s.fill(mover, 100<<10)
-	s.pass(s.Between(200*time.Millisecond, time.Second))
+	write(s.Between(time.Second, 3*time.Second))
 	s.untilOver(s.sever(func(from, to grid.NodeID) bool { return among(lacking, from) && to.Group == source.id }))
 
 	// The source freezes only once it has heard the registry.
 	allowFreeze, back := new(repair), new(repair)
-	s.untilOver(func() { allowFreeze.make(); back.make() })
+	s.untilOver(func() { allowFreeze.make(); back.make(); returns.make() })
 	s.when(phaseExpect, func(*sighting) {
 		allowFreeze.undo = s.sever(func(from, to grid.NodeID) bool { return from.Group == grid.Registry && to.Group == source.id })
 	})
@@ -118,15 +130,15 @@ func (s *simulation) holdersBehindTheLog() {
 		s.say("FAULT %v and %d more fall behind", laggards[0].id, len(laggards)-1)
 		back.undo = s.sever(func(from, to grid.NodeID) bool { return among(laggards, from) || among(laggards, to) })
 	})
-	until := s.Now() + s.Between(time.Second, 3*time.Second)
-	s.stream(resident, 10*time.Millisecond, func() bool { return s.Now() < until }, func() testservice.Task {
-		return testservice.Task{Keys: 100, Writes: 5, ValueBytes: 100}
-	})
-	s.pass(until - s.Now())
+	write(s.Between(time.Second, 3*time.Second))
 	allowFreeze.make()
 	s.atPhase(pick(s.Rand, phasePrepared, phaseCommitted), g, 5*time.Second, func(*sighting) { s.untilOver(s.cutPower(source.members)) })
 	s.pass(s.Between(10*time.Millisecond, time.Second))
-	s.untilOver(pick(s.Rand, s.killOne, s.cutOff)(leader))
+	returns.make()
+	s.pass(s.Between(100*time.Millisecond, time.Second))
+	for _, m := range lost {
+		s.untilOver(pick(s.Rand, s.killOne, s.cutOff)(m))
+	}
 	back.make()
 	s.expectReads(g, nil)
 }

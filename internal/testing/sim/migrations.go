@@ -4,6 +4,7 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/testing/sim/testservice"
 )
@@ -25,9 +26,15 @@ func (s *simulation) migrate(c *service, migration string) {
 
 // migrateAmidCommands gives the service new rows and a move at about the time of its migration.
 func (s *simulation) migrateAmidCommands(c *service) {
+	migrated := s.reached["event: migrated"]
 	s.migrate(c, pick(s.Rand, testservice.Migration, testservice.Migration, testservice.FailingMigration))
+	if s.hostile && s.Chance(0.5) { // so the registry is slow to hear that it has run
+		s.repairAfter(s.Between(100*time.Millisecond, time.Second), s.sever(func(from, to grid.NodeID) bool {
+			return from.Group < grid.Registry && to.Group == grid.Registry && s.reached["event: migrated"] > migrated
+		}))
+	}
 	for range 4 {
-		s.later(s.Between(time.Millisecond, 100*time.Millisecond), func() {
+		s.later(s.Between(time.Millisecond, 500*time.Millisecond), func() {
 			set := &request.Command_SetAudience{SetAudience: &apiv1.SetAudienceRequest{Address: c.address, Audience: &apiv1.Audience{All: true}}}
 			s.command(&request.Command{Kind: set}, nil, func(error) {})
 		})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -126,8 +127,9 @@ func (s *simulation) create(code []byte, on ...grid.GroupID) []*service {
 		s.command(command, nil, func(error) {})
 	}
 	s.command(command, nil, func(err error) {
-		if s.operator.meddling && (refused(err, request.Response_CONFLICT) || refused(err, request.Response_NOT_FOUND)) {
-			s.count("deploy refused") // its group is being drained, is down, or is too new
+		squeezed := s.reached["module budget lowered"] > 0 && err != nil && strings.Contains(err.Error(), "no room for the module")
+		if s.operator.meddling && (refused(err, request.Response_CONFLICT) || refused(err, request.Response_NOT_FOUND) || squeezed) {
+			s.count("deploy refused") // its group is being drained, is down, is too new, or has had its budget lowered
 			return
 		}
 		if s.must("a deploy")(err); err == nil {

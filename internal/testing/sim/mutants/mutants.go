@@ -233,15 +233,15 @@ var mutants = []mutant{
 		"	if a.copy.state, e.host.tasksChanged = copyVerified, true; !matches {",
 		"	if a.copy.state, e.host.tasksChanged = copyVerified, true; false {",
 	}}},
+}
+
+// wideMutants each break a rule, or take out the fix of a bug, that ordinary seeds miss. Wide seeds hunt them.
+var wideMutants = []mutant{
 	{"rebase-at-the-commit", []edit{{
 		"internal/replica/consensus/storage.go",
 		"min(s.Stable(), s.commit)",
 		"s.commit",
 	}}},
-}
-
-// wideMutants each break a rule, or take out the fix of a bug, that ordinary seeds miss. Wide seeds hunt them.
-var wideMutants = []mutant{
 	{"truncate-beyond-the-stable-index", []edit{{
 		"internal/replica/space.go",
 		"min(r.state.checkpoint, r.node.Stable())",

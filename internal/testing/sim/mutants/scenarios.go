@@ -13,22 +13,13 @@ const simPackage = "./internal/testing/sim"
 
 // scenarios has, for each mutant that seeds are slow to catch, a test that must fail with it.
 var scenarios = map[string]scenario{
-	"a-full-window-is-never-polled":         {simPackage, "TestAStreamGoesOnAfterAFullWindowWasLost"},
-	"charge-arriving-writes-to-nothing":     {simPackage, "TestTheWritesOfAnArrivingServiceDoNotFillItsDestination"},
-	"delete-nothing-that-is-in-a-move":      {simPackage, "TestADestinationThatIsDestroyedAtTheCommitCanBeRetired"},
 	"erase-on-the-stable-index-alone":       {simPackage, "TestAStarvedReplicaKeepsItsStateUntilAMajorityWithANewerOneIsInTouch"},
 	"expire-calls-by-an-unsettled-clock":    {simPackage, "TestALongStepOfMostClocksCostsOnlyTime"},
-	"give-up-a-state-at-the-takeover":       {simPackage, "TestALoneHolderGivesItsPeersTheCopy"},
 	"judge-a-deadline-by-the-calendar":      {simPackage, "TestADeadlineIsAsFarOffAsItsCallerMeant"},
-	"jump-on-the-replicas-word-alone":       {simPackage, "TestAGroupTakesNoJumpOnItsReplicasWordAlone"},
-	"keep-the-code-of-a-failed-migration":   {simPackage, "TestARowOrAMoveCannotUndoAMigrationThatTheRegistryHasNotHeardOf"},
 	"lead-on-with-too-few-copiers":          {simPackage, "TestALeaderThatHearsTooFewCopiersGivesWay"},
 	"leader-ignores-its-followers-commit":   {"./internal/replica/consensus", "TestALeaderTakesACommitThatOnlyAFollowerKnows"},
 	"leader-needs-no-witnesses":             {simPackage, "TestADivergedLeaderWithABareMajorityGivesNoWrongAnswer"},
-	"rebase-at-the-commit":                  {simPackage, "TestTheLastHolderKeepsItsStateWhoeverIsElected"},
 	"rely-on-old-disks-without-a-power-cut": {simPackage, "TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica"},
-	"rows-undo-a-migration":                 {simPackage, "TestARowOrAMoveCannotUndoAMigrationThatTheRegistryHasNotHeardOf"},
-	"take-over-with-a-wrong-copy":           {simPackage, "TestACopyThatIsWrongCostsOnlyThatCopy"},
 	"wall-time-never-goes-back":             {simPackage, "TestALongStepOfMostClocksCostsOnlyTime"},
 }
 
