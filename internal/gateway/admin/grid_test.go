@@ -74,7 +74,7 @@ func signed(t *testing.T, g *localgrid.Grid, q *apiv1.RetireGroupRequest) *apiv1
 }
 
 func TestAnOperatorsDay(t *testing.T) {
-	g := gridtest.Start(t, localgrid.Options{Groups: 3, Replicas: 3})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 3, Replicas: 3})
 	d := day{apiv1connect.NewGridClient(&http.Client{Transport: bearer(g.Token())}, g.Gateways()[0]), g}
 	_ = t.Run("deploy", d.deploy) && t.Run("move", d.move) && t.Run("export", d.export) &&
 		t.Run("drain", d.drain) && t.Run("audit", d.audit) && t.Run("lose the registry", d.loseRegistry)
@@ -237,7 +237,7 @@ func (d day) loseRegistry(t *testing.T) {
 
 // A check that is cut short has found nothing, and a refusal would be the answer to every resend.
 func TestACheckThatIsCutShortRefusesNothing(t *testing.T) {
-	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 2, Replicas: 1})
 	d := day{apiv1connect.NewGridClient(&http.Client{Transport: bearer(g.Token())}, g.Gateways()[0]), g}
 	eventually(t, "the registry lists the groups", func() bool { return len(ask(t, d.Directory, new(apiv1.DirectoryRequest)).Groups) == 2 })
 	d.kill(t, 1)
@@ -270,7 +270,7 @@ func TestAWordIsAuditedThoughItsGatewayDiesBeforeTheRegistryIsBack(t *testing.T)
 
 func giveAWordWithoutTheRegistry(t *testing.T, meanwhile func(gateway *localgrid.Node) error) {
 	t.Parallel()
-	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 1})
 	d := day{apiv1connect.NewGridClient(&http.Client{Transport: bearer(g.Token())}, g.Gateways()[0]), g}
 	d.kill(t, grid.Registry)
 	eventually(t, "the group has taken the word", func() bool {

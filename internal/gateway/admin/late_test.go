@@ -21,7 +21,7 @@ func operatorAt(g *localgrid.Grid, gateway int) day {
 
 // L420: a client hangs up on a gateway that is cut off from the registry, and goes on at another.
 func TestAChangeWhoseClientHasHungUpDoesNotUndoItsNext(t *testing.T) {
-	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1, Gateways: 2, Proxied: true})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 1, Gateways: 2, Proxied: true})
 	first, second := operatorAt(g, 0), operatorAt(g, 1)
 	cut, registry := g.Group(grid.Gateways)[:1], g.Group(grid.Registry)
 	if err := g.CutLinks(cut, registry); err != nil {

@@ -92,7 +92,7 @@ const slowRefusals = `window.refusals = [], window.fetch = ((fetch) => async (..
 
 // startGrid returns a grid with 30,000 idle services and, on group 0, a busy one.
 func startGrid(t *testing.T) (*localgrid.Grid, apiv1connect.GridClient) {
-	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 2, Replicas: 1})
 	c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token()})
 	if err != nil {
 		t.Fatal(err)

@@ -16,7 +16,7 @@ import (
 )
 
 func (p page) startGrid(groups int) (*localgrid.Grid, apiv1connect.GridClient) {
-	g := gridtest.Start(p.T, localgrid.Options{Groups: groups, Replicas: 1})
+	g := gridtest.StartWarm(p.T, localgrid.Options{Groups: groups, Replicas: 1})
 	c, err := client.Dial(p.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token()})
 	p.must(err)
 	p.Cleanup(func() { c.Close() })

@@ -112,7 +112,7 @@ func (l *load) advance() {
 }
 
 func loadedGrid(t *testing.T) (*localgrid.Grid, *load) {
-	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 3, Gateways: 2})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 3, Gateways: 2})
 	meridian(t, g.Dir(), "deploy", "../../../examples/counter", "--address", "counter")
 	l := startLoad(t, g, "counter")
 	l.advance()
@@ -187,7 +187,7 @@ func TestAGridGrowsAndReplacesMachinesUnderLoad(t *testing.T) {
 
 func TestAReplacedGatewayKeepsItsURL(t *testing.T) {
 	t.Parallel()
-	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1, Gateways: 2})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 1, Gateways: 2})
 	before := g.Gateways()
 	for _, n := range g.Group(grid.Gateways) {
 		_, err := g.Replace(patient(t), n.ID)
@@ -285,7 +285,7 @@ func checkAdminNeedsToken(t *testing.T, admin, secret, token string) {
 
 func TestAPanicOrADivergenceInALogIsAnAlarm(t *testing.T) {
 	t.Parallel()
-	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 1})
 	check(t, g.Stop())
 	path := g.Group(0)[0].LogPath()
 	calm, err := os.ReadFile(path)
@@ -305,7 +305,7 @@ func TestAPanicOrADivergenceInALogIsAnAlarm(t *testing.T) {
 
 func TestUpStartsTheNodesThatWereKilledAMomentAgo(t *testing.T) {
 	t.Parallel()
-	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 3})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 3})
 	killed := map[*localgrid.Node]int{}
 	for _, n := range g.Group(0) {
 		killed[n] = n.PID()

@@ -19,7 +19,7 @@ type localGrid struct {
 func startLocal(t *testing.T, groups int) localGrid {
 	next := gridtest.Successor(t)
 	t.Parallel()
-	g := gridtest.Start(t, localgrid.Options{Groups: groups, Replicas: 3})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: groups, Replicas: 3})
 	l := localGrid{operator{T: t, dir: g.Dir()}, g, gridtest.Binary(t), next}
 	l.run("", l.old, "deploy", "./testdata/latch", "--address", "latch", "--group", "0")
 	return l

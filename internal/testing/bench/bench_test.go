@@ -30,6 +30,7 @@ func run(t *testing.T, plan *workload.Plan, o Options) *Report {
 	if o.Dir, o.Binary, o.Say = t.TempDir(), gridtest.Binary(t), t.Logf; o.Tick == nil {
 		o.Tick = func(*localgrid.Grid, Tick) {}
 	}
+	o.Cache = gridtest.Cache(t)
 	r, err := Run(t.Context(), plan, o)
 	if err != nil {
 		t.Fatal(err)
@@ -151,7 +152,7 @@ grid = {groups = 2, replicas = 1}
 services = [{name = "app", count = 20, state = "100B..8KiB", value = "64B"}]
 traffic = [{from = "app", to = "app", rate = 400, writes = 1}, {from = "client", to = "app", rate = 100}]
 moves = [{at = "500ms", class = "app", count = 4, to = "swap"}]`)
-	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 2, Replicas: 1})
 	target := Target{Gateways: g.Gateways(), Token: g.Token()}
 	module, err := testservice.Build(t.Context())
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 func TestAGroupTakesNoJumpOnItsReplicasWordAlone(t *testing.T) {
 	t.Parallel()
 	const jump = 48 * time.Hour
-	u := newUser(t)
+	u := newWarmUser(t)
 	u.must(os.CopyFS(filepath.Join(u.home, "clock"), os.DirFS("testdata/clock")))
 	u.run("up --detach --groups 1 --replicas 7 --port 0")
 	u.run("deploy clock --address clock")

@@ -14,7 +14,7 @@ import (
 
 func TestACallPastItsDeadlineIsRejected(t *testing.T) {
 	t.Parallel()
-	u := newUser(t)
+	u := newWarmUser(t)
 	u.must(os.CopyFS(filepath.Join(u.home, "asker"), os.DirFS("testdata/asker")))
 	u.run("up --detach --groups 2 --replicas 1 --port 0")
 	u.run("deploy examples/counter --address visits --group 0")

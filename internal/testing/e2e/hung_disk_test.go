@@ -12,7 +12,7 @@ import (
 
 func TestNoSoundReplicaIsEndedWhileAnothersDiskHangs(t *testing.T) {
 	t.Parallel()
-	u := newUser(t)
+	u := newWarmUser(t)
 	u.run("up --detach --groups 1 --replicas 3 --port 0")
 	g, err := localgrid.Open(u.gridDir())
 	u.must(err)

@@ -10,7 +10,7 @@ import (
 func TestAnOperatorsImportKeepsTheOwner(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
-	gridtest.Start(t, localgrid.Options{Dir: u.gridDir(), Groups: 1, Replicas: 1})
+	gridtest.StartWarm(t, localgrid.Options{Dir: u.gridDir(), Groups: 1, Replicas: 1})
 	asShop, asBank := " --token "+u.run("token create shop --role deploy"), " --token "+u.run("token create bank --role deploy")
 	u.run("deploy examples/c-greeter/greeter.wasm --address door%s", asShop)
 	u.run("export door door.export")

@@ -59,7 +59,7 @@ func holdUp(t *testing.T, u user, g *localgrid.Grid, procedure, command string) 
 func TestACommandThatAProxyHeldUpDoesNotUndoTheNext(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
-	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 1})
 	deliver := holdUp(t, u, g, "SetAutopilot", "autopilot on")
 	want := u.run("--token %s --endpoint %s autopilot off", g.Token(), g.Gateways()[0])
 	answer := deliver()
@@ -71,7 +71,7 @@ func TestACommandThatAProxyHeldUpDoesNotUndoTheNext(t *testing.T) {
 func TestALateMoveDoesNotUndoACommandThatMovedNothing(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
-	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 2, Replicas: 1})
 	at := "--token " + g.Token() + " --endpoint " + g.Gateways()[0]
 	u.run("%s deploy examples/counter --address visits --group 0", at)
 	plan := filepath.Join(t.TempDir(), "plan.toml")
@@ -100,7 +100,7 @@ func TestALateMoveDoesNotUndoACommandThatMovedNothing(t *testing.T) {
 func TestATokenWithTheLowestRateCanMakeAChange(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
-	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1})
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 1})
 	slow := u.run("--token %s --endpoint %s token create ann --role operate --rate 1", g.Token(), g.Gateways()[0])
 	for _, command := range []string{"autopilot on", "deploy examples/counter --address a,b", "upgrade examples/counter --address a,b"} {
 		u.run("--token %s --endpoint %s %s", strings.TrimSpace(slow), g.Gateways()[0], command)

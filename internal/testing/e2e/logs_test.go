@@ -15,7 +15,7 @@ import (
 
 // newAuthor has a grid of two groups, with the service chatty on group 0.
 func newAuthor(t *testing.T) user {
-	u := newUser(t)
+	u := newWarmUser(t)
 	u.must(os.CopyFS(filepath.Join(u.home, "chatty"), os.DirFS("testdata/chatty")))
 	u.run("up --detach --groups 2 --replicas 3 --port 0")
 	u.run("deploy ./chatty --address chatty --group 0")

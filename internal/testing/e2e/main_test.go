@@ -92,6 +92,13 @@ func newUser(t *testing.T) user {
 	return u
 }
 
+// newWarmUser is for a test that isn't about loading modules: see gridtest.StartWarm.
+func newWarmUser(t *testing.T) user {
+	u := newUser(t)
+	gridtest.ShareCache(t, u.gridDir())
+	return u
+}
+
 func (u user) gridDir() string { return filepath.Join(u.home, localgrid.DefaultDir) }
 
 // step runs part of a scenario. Each builds on the last, so a failure ends the scenario.

@@ -13,7 +13,7 @@ import (
 
 // newTallyUser has a running grid, and two versions of a service in ./v1 and ./v2.
 func newTallyUser(t *testing.T) user {
-	u := newUser(t)
+	u := newWarmUser(t)
 	source, err := os.ReadFile("testdata/tally/main.go")
 	u.must(err)
 	for _, version := range []string{"v1", "v2"} {

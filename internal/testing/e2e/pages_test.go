@@ -95,7 +95,11 @@ func TestThePagesCommandsWork(t *testing.T) {
 					t.Skipf("the page uses %s, which is not installed", tool)
 				}
 			}
-			newUser(t).runScript(prelude + commands)
+			u := newUser(t)
+			if page != "README.md" {
+				gridtest.ShareCache(t, u.gridDir())
+			}
+			u.runScript(prelude + commands)
 		})
 	}
 }

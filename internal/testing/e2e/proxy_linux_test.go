@@ -32,7 +32,7 @@ func TestCommandsWorkThroughAProxyWithoutHTTP2(t *testing.T) {
 		t.Skip("nginx is not on PATH")
 	}
 	t.Parallel()
-	u := newUser(t)
+	u := newWarmUser(t)
 	u.greeterGrid()
 	write := func(name string, data []byte) { u.must(os.WriteFile(filepath.Join(u.home, name), data, 0o600)) }
 

@@ -15,7 +15,7 @@ import (
 // Otherwise the repair counts as a restart, and with a dead replica beside two such the group waits for trust-disks.
 func TestReplicasThatRepairTheirStoresGoOnCountingBesideADeadOne(t *testing.T) {
 	t.Parallel()
-	u := newUser(t)
+	u := newWarmUser(t)
 	u.run("up --detach --groups 2 --replicas 3 --port 0")
 	u.run("deploy hoard --address mover --group 0")
 	u.run("deploy hoard --address resident --group 1")

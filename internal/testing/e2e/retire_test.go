@@ -21,7 +21,7 @@ func (u user) pipe(line, body string) string {
 
 func TestADeadGroupIsRetired(t *testing.T) {
 	t.Parallel()
-	u := newUser(t)
+	u := newWarmUser(t)
 	u.run("up --detach --groups 2 --replicas 3 --port 0")
 	u.run("deploy examples/bank --address east --group 0")
 	u.run("deploy examples/bank --address west,north --group 1")
@@ -81,7 +81,7 @@ func TestADeadGroupIsRetired(t *testing.T) {
 
 func TestEveryAddressOfACommandIsTried(t *testing.T) {
 	t.Parallel()
-	u := newUser(t)
+	u := newWarmUser(t)
 	u.run("up --detach --groups 2 --replicas 3 --port 0")
 	u.run("deploy examples/counter --address live,other --group 0")
 	u.run("deploy examples/counter --address a,b,c --group 1")

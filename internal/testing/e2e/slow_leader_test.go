@@ -9,7 +9,7 @@ import (
 )
 
 func TestAThrottledLeaderGivesWayAndStatusNamesIt(t *testing.T) {
-	u := newUser(t) // not in parallel: on a machine that starves all replicas, none is much worse
+	u := newWarmUser(t) // not in parallel: on a machine that starves all replicas, none is much worse
 	u.run("up --detach --groups 1 --replicas 3 --port 0")
 	g, err := localgrid.Open(u.gridDir())
 	u.must(err)

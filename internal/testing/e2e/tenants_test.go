@@ -109,7 +109,7 @@ func (p party) usage(u user) tenantUsage {
 
 func TestTenantsTryEveryDoorOnEachOther(t *testing.T) {
 	t.Parallel()
-	u := newUser(t)
+	u := newWarmUser(t)
 	u.must(os.CopyFS(filepath.Join(u.home, "notebook"), os.DirFS("testdata/notebook")))
 	u.run("up --detach --groups 2 --replicas 3 --port 0")
 	acme, zeta, old := party{tenant: "acme", address: "acme:ledger"}, party{tenant: "zeta", address: "zeta:vault"}, party{address: "cart:basket"}

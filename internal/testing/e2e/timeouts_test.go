@@ -12,7 +12,7 @@ import (
 // The first edition lacks the timeout's handler, so the call stays open until the upgrade, however long each step takes.
 func TestATimeoutGivesItsReplyAfterAMoveARestartAndAnUpgrade(t *testing.T) {
 	t.Parallel()
-	u := newUser(t)
+	u := newWarmUser(t)
 	source, err := os.ReadFile("testdata/poller/main.go")
 	u.must(err)
 	for name, code := range map[string][]byte{"whole": source, "lacking": bytes.Replace(source, []byte(`"give up":`), []byte(`"other":`), 1)} {

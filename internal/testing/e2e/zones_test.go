@@ -6,7 +6,7 @@ import (
 )
 
 func TestAnOperatorSeesWhichZonesTheGridCanLose(t *testing.T) {
-	u := newUser(t)
+	u := newWarmUser(t)
 	u.run("up --detach --groups 1 --replicas 3 --zones 3 --leader-zone B --port 0")
 	gateway := u.manifest().Gateways[0]
 	u.shows("status", "b: 2 ready replicas, 2 leaders; the grid can lose it")

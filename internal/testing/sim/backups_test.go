@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,13 +23,15 @@ func (b *backups) mustTake() {
 	b.s.expect(err == nil, "the backup has failed: %v", err)
 }
 
+var buildBank = sync.OnceValues(func() ([]byte, error) { return guestbuild.Dir(context.Background(), "../../../examples/bank") })
+
 // bankCode returns the example's bank, and an engine for it.
 func bankCode(t *testing.T) ([]byte, *sandbox.Engine) {
-	code, err := guestbuild.Dir(t.Context(), "../../../examples/bank")
+	code, err := buildBank()
 	if err != nil {
 		t.Fatal(err)
 	}
-	engine, err := sandbox.NewEngine("")
+	engine, err := sandbox.NewEngine(sharedCache)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,9 @@ import (
 	"testing"
 )
 
+// sharedCache is shared by the scenarios that run real modules.
+var sharedCache string
+
 func TestMain(m *testing.M) {
 	flag.Parse()
 	debug.SetGCPercent(400) // as in meridian sim: a grid is small, and makes much garbage
@@ -19,6 +22,11 @@ func TestMain(m *testing.M) {
 	if whole := flag.Lookup("test.run").Value.String() == ""; whole && runtime.GOMAXPROCS(0) >= 8 {
 		lowerPriority()
 	}
+	var err error
+	if sharedCache, err = os.MkdirTemp("", "meridian-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(sharedCache)
 	m.Run()
 }
 

@@ -64,11 +64,20 @@ func StartWarm(t testing.TB, o localgrid.Options) *localgrid.Grid {
 	if o.Dir == "" {
 		o.Dir = t.TempDir()
 	}
-	shared := filepath.Join(filepath.Dir(Binary(t)), "cache")
-	if err := errors.Join(os.MkdirAll(shared, 0o700), os.Symlink(shared, filepath.Join(o.Dir, "cache"))); err != nil {
+	ShareCache(t, o.Dir)
+	return Start(t, o)
+}
+
+// Cache returns the folder of that cache.
+func Cache(t testing.TB) string { return filepath.Join(filepath.Dir(Binary(t)), "cache") }
+
+// ShareCache gives it to a grid that is yet to be made in dir.
+func ShareCache(t testing.TB, dir string) {
+	t.Helper()
+	shared := Cache(t)
+	if err := errors.Join(os.MkdirAll(shared, 0o700), os.MkdirAll(dir, 0o700), os.Symlink(shared, filepath.Join(dir, "cache"))); err != nil {
 		t.Fatal(err)
 	}
-	return Start(t, o)
 }
 
 // Start starts a grid that lasts as long as the test, which fails if a node panics or diverges. If it fails, the nodes' complaints are shown.
