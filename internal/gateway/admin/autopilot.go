@@ -23,7 +23,7 @@ const (
 	lookEvery    = 200 * time.Millisecond // while it is on
 	lookWhileOff = time.Second
 	prepareEvery = 3 * time.Second
-	retryAfter   = 2 * time.Second  // when it could not relieve a group
+	longestRetry = 2 * time.Second  // the pause doubles up to this while it can't relieve a group
 	unstageAfter = 10 * time.Minute // that a copy has been needless
 	// maxAutopilotMoves keeps one misjudged overload from spending the whole budget.
 	maxAutopilotMoves = 250
@@ -46,6 +46,8 @@ type autopilot struct {
 	*Server
 	began      time.Time
 	preparedAt time.Time
+	failedAt   time.Time // to relieve a group
+	retryAfter time.Duration
 	watches    map[uint32]*balance.Watch
 	last       map[uint32]*control.Load // of the last look
 	baselines  map[uint32]*control.Load // with all services, from when a group was first suspected
@@ -72,6 +74,9 @@ func (a *autopilot) step(ctx context.Context) bool {
 		return false
 	}
 	overloaded, warm := a.look(ctx, survey)
+	if time.Since(a.failedAt) > 3*longestRetry {
+		a.retryAfter = 0
+	}
 	switch {
 	case !survey.AutopilotMayOrder: // what it sees while its moves run says nothing of the load afterwards
 		clear(a.watches)
@@ -79,7 +84,8 @@ func (a *autopilot) step(ctx context.Context) bool {
 	case len(overloaded) > 0:
 		if err := a.relieve(ctx, overloaded, survey.Autopilot.LastOrder); err != nil {
 			a.cfg.Log.Warn("the autopilot gave no order", "overloaded", overloaded, "reason", err)
-			process.Sleep(ctx, retryAfter)
+			process.Sleep(ctx, a.retryAfter) // at first none: the loads of a surge's first half second are rough
+			a.failedAt, a.retryAfter = time.Now(), min(2*a.retryAfter+lookEvery, longestRetry)
 		}
 		clear(a.watches)
 		clear(a.baselines)

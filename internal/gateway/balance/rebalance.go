@@ -30,8 +30,6 @@ const (
 	saturated      = 0.95
 	emergencySlack = 0.05
 	emergencyFill  = 0.9
-	// stagedFill is how far it may fill a group that has a service's copy ready. Its callers would suffer through any other copy.
-	stagedFill = 0.85
 )
 
 const (
@@ -141,9 +139,9 @@ func (r *rebalancing) cool(from *Group, target, ceiling, least float64) {
 	crumb := 0.0
 	for _, s := range services {
 		to, most := r.destination(from.ID, s, ceiling), ceiling
-		if from.Busy >= saturated && s.Staged != nil && s.Staged.Ready {
-			if ready := r.destination(from.ID, s, stagedFill); ready != nil && ready.ID == s.Staged.To {
-				to, most = ready, max(ceiling, stagedFill)
+		if from.Busy >= saturated && s.Staged != nil && s.Staged.Ready { // its callers would suffer through any other copy
+			if ready := r.destination(from.ID, s, emergencyFill); ready != nil && ready.ID == s.Staged.To {
+				to, most = ready, max(ceiling, emergencyFill)
 			}
 		}
 		switch {
