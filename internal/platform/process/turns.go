@@ -9,7 +9,7 @@ import (
 
 // Go has no priorities: it lets a goroutine keep its processor for 10 ms, and takes those that are ready in turn. On one or two
 // cores a copy, a checkpoint and a compaction would each take as much time as all calls together. So they work in short stints, and
-// begin one only while no entry is being applied. They keep a ninth of a core that is never idle, so that they end, and half of it
+// begin one only while no entry is being applied. They keep a ninth of a core that is never idle, so that they end, and a third
 // while callers are waiting for them (Hurry). See journal/background-turns.md.
 const (
 	// With more cores than this, a call finds a free one.
@@ -21,6 +21,8 @@ const (
 	// longestRest is how long background work waits for idle time. Its next stint is an eighth of its rest.
 	longestRest  = 8 * time.Millisecond
 	restPerStint = 8
+	// In a hurry it doesn't wait for that, and its stint is half of its rest.
+	hurriedRestPerStint = 2
 	// hurryTime outlasts the pause between two pages of a copy.
 	hurryTime = 200 * time.Millisecond
 )
@@ -42,7 +44,7 @@ var theTurns = sync.OnceValue(func() *turns { return &turns{born: time.Now(), fe
 // GiveTurn lets calls go first. Background work calls it every 100 µs or so, and must hold no lock that they need.
 func GiveTurn() { theTurns().give() }
 
-// Hurry says that for the next moment callers are waiting for background work, which then shares the cores evenly with their calls.
+// Hurry says that for the next moment callers are waiting for background work, which then no longer waits for idle time.
 func Hurry() { theTurns().hurry() }
 
 // Hurry serves world.Hurry.
@@ -61,7 +63,7 @@ func (t *turns) give() {
 		return
 	}
 	yield()()
-	divisor := time.Duration(1)
+	divisor := time.Duration(hurriedRestPerStint)
 	if began >= t.hurriedTo.Load() {
 		t.awaitIdle(longestRest - time.Duration(t.now()-began))
 		divisor = restPerStint

@@ -43,10 +43,12 @@ func (p *Puller) relieves(l *pull) bool {
 	return l.Urgent || !l.Copy.Staged && p.end(l.Source).strain == control.Strain_OVERLOADED
 }
 
-// urgent reports whether a copy does callers more harm by lasting than by taking its share of the cores at both ends.
-func (p *Puller) urgent(l *pull) bool {
-	return l.Copy.Move == 0 || l.needed || l.Until != 0 || p.relieves(l)
-}
+// urgent reports whether a copy does callers more harm by lasting than by taking a share of its senders' cores. It takes only
+// idle time of a receiver's few cores all the same: a destination that has none is no relief.
+func (p *Puller) urgent(l *pull) bool { return l.holdsUpGroup() || l.Until != 0 || p.relieves(l) }
+
+// holdsUpGroup reports whether the receiver's group is short of a replica until the copy is done.
+func (l *pull) holdsUpGroup() bool { return l.Copy.Move == 0 || l.needed }
 
 // paces yields each rate that a copy follows, with where the time is kept before which it asks for no more.
 func (p *Puller) paces(l *pull) iter.Seq2[*time.Duration, int64] {

@@ -380,7 +380,7 @@ func (p *Puller) take(l *pull, got page) {
 func (p *Puller) write(l *pull, got page) {
 	now := p.World.Elapsed()
 	l.heardAt, l.unknownTo, l.forgottenBy, l.turns = now, 0, 0, 0
-	if p.urgent(l) {
+	if l.holdsUpGroup() {
 		world.Hurry(p.World)
 	}
 	if l.refusals >= p.Replicas {
