@@ -71,12 +71,13 @@ func (c *Context) Delete(key string) { c.host.Delete(key) }
 // is no end. The loop may write to the store, and sees its own writes.
 func (c *Context) Scan(from, to string) func(yield func(key string, value []byte) bool) {
 	return func(yield func(string, []byte) bool) {
-		for at := from; ; {
+		var after []byte // the last key, and a zero
+		for at := from; ; at = text(after) {
 			key, value, ok := c.host.Next(at, to)
 			if !ok || !yield(key, value) {
 				return
 			}
-			at = key + "\x00"
+			after = append(append(after[:0], key...), 0)
 		}
 	}
 }

@@ -188,7 +188,7 @@ func (host) Next(from, to string) (key string, value []byte, ok bool) {
 	}
 	// Entries go to the heap, where a long scan's can be collected. If they used
 	// up the space, each later one would have to be sought twice.
-	entry := make([]byte, n)
+	entry := newEntry(int(n))
 	if uint32(n) <= room {
 		copy(entry, bytesAt(at, uint32(n)))
 		clear(bytesAt(at, uint32(n))) // free space is zero, which buffer relies on
@@ -197,6 +197,22 @@ func (host) Next(from, to string) (key string, value []byte, ok bool) {
 	}
 	keyEnd := 4 + *(*uint32)(data(entry))
 	return text(entry[4:keyEnd]), entry[keyEnd:], true
+}
+
+// entries is the rest of an allocation that a scan's small entries share.
+var entries []byte
+
+func newEntry(n int) []byte {
+	const sharedBytes = 2048
+	if n > sharedBytes/4 {
+		return make([]byte, n)
+	}
+	if n > len(entries) {
+		entries = make([]byte, sharedBytes)
+	}
+	entry := entries[:n:n]
+	entries = entries[n:]
+	return entry
 }
 
 func (host) Put(key string, value []byte) { hostPut(key, text(value)) }

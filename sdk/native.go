@@ -43,6 +43,8 @@ type message struct {
 func (m *message) selfAddress() string   { return m.self }
 func (m *message) callerAddress() string { return m.caller }
 
+func text(b []byte) string { return string(b) }
+
 func buffer(n int) []byte { return make([]byte, 0, n) }
 
 // NewContext returns the Context of one message, for a Host to run a handler in.

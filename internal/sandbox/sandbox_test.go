@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -24,6 +25,12 @@ func TestGoGuest(t *testing.T) {
 		{"reject", "no\xff", "", "no?"},
 		{"reject", large, "", large[:maxReason]},
 		{"missing", "", "", "unknown method missing"},
+		{"typical, too", "", "too", ""},
+		{"typical, two", "", "two", ""},
+		{"typical, ten", "", "", "unknown method typical, ten"},
+		{"ech", "o", "", "unknown method ech"},
+		{"echo\x00", "", "", "unknown method echo"},
+		{"", "echo", "", "unknown method"},
 		{"ring", "", "", "unknown method ring"},
 		{"panic", "oops", "", "trap: panic: oops"},
 		{"sleep", "", "", ""},
@@ -107,8 +114,8 @@ func TestCallsOutcomesAndTimers(t *testing.T) {
 func TestErrorsOfTheHost(t *testing.T) {
 	p, h := probe(t), newRecorder()
 	for _, h.refusal = range []error{ErrUnknownAddress, ErrNoRoom, ErrTooLarge, ErrNoTicket} {
-		// The guest is told, goes on, and rejects with the SDK's words.
-		if _, err := p.Run(h, callOf("relay", "far"), MaxFuel); err != Reject(h.refusal.Error()) {
+		// The guest is told, goes on, and rejects with the SDK's words, which may say more.
+		if _, err := p.Run(h, callOf("relay", "far"), MaxFuel); !errors.As(err, new(Reject)) || !strings.HasPrefix(err.Error(), h.refusal.Error()) {
 			t.Errorf("a call refused with %q gave %#v", h.refusal, err)
 		}
 	}
@@ -178,6 +185,18 @@ func TestWhatIsUnreachableIsFreed(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("the instance or its code is still there")
 		}
+	}
+}
+
+// Small entries share allocations.
+func TestAScansEntriesCanBeKeptAndGrown(t *testing.T) {
+	h, want := newRecorder(), ""
+	for i := range 150 {
+		key, value := fmt.Sprintf("%03d", i), strings.Repeat(fmt.Sprint(i%10), i*i%700)
+		h.store[key], want = []byte(value), want+key+value+";"
+	}
+	if got := runOn(probe(t), h, callOf("collect", "")); got.reply != want {
+		t.Errorf("got %.200q and the error %q", got.reply, got.err)
 	}
 }
 

@@ -18,22 +18,25 @@ type context = sdk.Context
 func init() {
 	sdk.Serve(sdk.Service{
 		Calls: sdk.Calls{
-			"empty":    func(*context, []byte) ([]byte, error) { return nil, nil },
-			"echo":     func(_ *context, body []byte) ([]byte, error) { return body, nil },
-			"reject":   func(_ *context, body []byte) ([]byte, error) { return nil, errors.New(string(body)) },
-			"panic":    func(_ *context, body []byte) ([]byte, error) { panic(string(body)) },
-			"sleep":    func(*context, []byte) ([]byte, error) { time.Sleep(time.Second); return nil, nil },
-			"recurse":  func(*context, []byte) ([]byte, error) { return []byte{recurse(1 << 30)}, nil },
-			"typical":  typical,
-			"allocate": allocate,
-			"churn":    churn,
-			"hoard":    hoard,
-			"compute":  compute,
-			"remember": remember,
-			"world":    world,
-			"store":    store,
-			"relay":    relay,
-			"buffer":   buffer,
+			"empty":        func(*context, []byte) ([]byte, error) { return nil, nil },
+			"echo":         func(_ *context, body []byte) ([]byte, error) { return body, nil },
+			"reject":       func(_ *context, body []byte) ([]byte, error) { return nil, errors.New(string(body)) },
+			"panic":        func(_ *context, body []byte) ([]byte, error) { panic(string(body)) },
+			"sleep":        func(*context, []byte) ([]byte, error) { time.Sleep(time.Second); return nil, nil },
+			"recurse":      func(*context, []byte) ([]byte, error) { return []byte{recurse(1 << 30)}, nil },
+			"typical":      typical,
+			"typical, too": func(*context, []byte) ([]byte, error) { return []byte("too"), nil },
+			"typical, two": func(*context, []byte) ([]byte, error) { return []byte("two"), nil },
+			"collect":      collect,
+			"allocate":     allocate,
+			"churn":        churn,
+			"hoard":        hoard,
+			"compute":      compute,
+			"remember":     remember,
+			"world":        world,
+			"store":        store,
+			"relay":        relay,
+			"buffer":       buffer,
 		},
 		Outcomes: sdk.Outcomes{"relayed": relayed, "refuse": func(_ *context, o sdk.Outcome) error { return errors.New(string(o.Body)) }},
 		Timers: sdk.Timers{"ring": func(c *context, body []byte) error {
@@ -134,6 +137,22 @@ func store(c *context, body []byte) (reply []byte, _ error) {
 	}
 	for key, value := range c.Scan("a", "d") {
 		reply = append(append(reply, key...), value...)
+	}
+	return reply, nil
+}
+
+// collect keeps all that a scan gives, and grows each value, before it replies with them.
+func collect(c *context, _ []byte) (reply []byte, _ error) {
+	var keys []string
+	var values [][]byte
+	for key, value := range c.Scan("", "") {
+		keys, values = append(keys, key), append(values, value)
+	}
+	for i := range values {
+		values[i] = append(values[i], ';')
+	}
+	for i, key := range keys {
+		reply = append(append(reply, key...), values[i]...)
 	}
 	return reply, nil
 }
