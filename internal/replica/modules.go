@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
@@ -17,7 +18,7 @@ import (
 type moduleHash = [sha256.Size]byte
 
 // A moduleLoader gets modules ready in the background, so that the machine lane, to which it belongs, need not. It takes
-// those that the group waits for first, and then all that the group had loaded when the machine was opened.
+// those that the group waits for, and beside them all that the group had loaded when the machine was opened.
 //
 // Each is first looked for in the machine's cache, which takes milliseconds. The compiler has lanes of its own, so a
 // module that needs it holds up none that doesn't.
@@ -25,6 +26,8 @@ type moduleLoader struct {
 	a                  *applier
 	stages             map[moduleHash]loadStage
 	openers, compilers loadQueue
+	sweepers           []world.Lane        // open those that the group had loaded
+	outdated           *atomic.Bool        // their present sweep is for an earlier host
 	lost               map[moduleHash]bool // the group had these loaded, and this machine has yet to find or compile them
 	reported           moduleReport
 }
@@ -51,15 +54,33 @@ type moduleReport struct{ compiled, uncompiled [][]byte }
 // begin starts over for a host that has just been opened, or for none.
 func (l *moduleLoader) begin(h *host.Host) {
 	l.stages, l.lost, l.openers.waiting, l.compilers.waiting = map[moduleHash]loadStage{}, map[moduleHash]bool{}, nil, nil
+	if l.outdated != nil {
+		l.outdated.Store(true)
+	}
 	if l.reported = (moduleReport{}); h == nil {
 		return
 	}
 	h.UseCache(l.a.r.cfg.Cached)
-	for _, hash := range h.LoadedModules() {
-		l.lost[hash] = true
-		l.add(hash)
+	l.sweep(h)
+}
+
+// sweep hands its lanes all their work at once. The machine lane, which could hand it out piece by piece, is about to replay
+// the log, and would have to open each module itself.
+func (l *moduleLoader) sweep(h *host.Host) {
+	r, outdated := l.a.r, new(atomic.Bool)
+	l.outdated = outdated
+	for i, hash := range h.LoadedModules() {
+		if i == len(l.sweepers) && !r.limits.ModuleLoaders.Reached(i) {
+			l.sweepers = append(l.sweepers, r.world.NewLane("open", world.Background))
+		}
+		l.stages[hash], l.lost[hash] = opening, true
+		l.sweepers[i%len(l.sweepers)].Do(func() {
+			if !outdated.Load() {
+				found, err := openModule(h, &r.cfg, hash, false)
+				l.stepped(h, hash, found, err, func() {})
+			}
+		})
 	}
-	l.dispatch()
 }
 
 func (l *moduleLoader) add(hash moduleHash) {
@@ -107,6 +128,9 @@ func (l *moduleLoader) dispatch() {
 // openModule gives the host a module from the cache. It makes an instance only if one is about to be needed: a hostile
 // module's may take a second.
 func openModule(h *host.Host, cfg *Config, hash moduleHash, needed bool) (found bool, err error) {
+	if h.Has(hash) {
+		return true, nil
+	}
 	var template sandbox.Template
 	if cfg.Cached != nil {
 		template = cfg.Cached(hash)
@@ -137,7 +161,7 @@ func (q *loadQueue) remove(hash moduleHash) {
 	q.waiting = slices.DeleteFunc(q.waiting, func(other moduleHash) bool { return other == hash })
 }
 
-// run does a module's step on one of the queue's lanes. A module that is not done after that must be compiled.
+// run does a module's step on one of the queue's lanes.
 func (l *moduleLoader) run(q *loadQueue, hash moduleHash, step func(*host.Host) (done bool, err error)) {
 	if len(q.idle) == 0 {
 		q.idle = append(q.idle, l.a.r.world.NewLane(q.name, world.Background))
@@ -147,22 +171,26 @@ func (l *moduleLoader) run(q *loadQueue, hash moduleHash, step func(*host.Host) 
 	q.remove(hash)
 	lane.Do(func() {
 		done, err := step(h)
-		if err != nil && !errors.Is(err, sandbox.ErrInvalidModule) {
-			l.a.r.fail(err)
-			return
+		l.stepped(h, hash, done, err, func() { q.idle, q.busy = append(q.idle, lane), q.busy-1 })
+	})
+}
+
+// stepped takes a step's result to the machine lane, and there calls release first. A module that is not done must be compiled.
+func (l *moduleLoader) stepped(h *host.Host, hash moduleHash, done bool, err error, release func()) {
+	if err != nil && !errors.Is(err, sandbox.ErrInvalidModule) {
+		l.a.r.fail(err)
+		return
+	}
+	l.a.lane.Do(func() {
+		switch release(); {
+		case l.a.host != h:
+		case !done:
+			l.stages[hash], l.compilers.waiting = compiling, append(l.compilers.waiting, hash)
+		default:
+			l.finish(hash)
 		}
-		l.a.lane.Do(func() {
-			q.idle, q.busy = append(q.idle, lane), q.busy-1
-			switch {
-			case l.a.host != h:
-			case !done:
-				l.stages[hash], l.compilers.waiting = compiling, append(l.compilers.waiting, hash)
-			default:
-				l.finish(hash)
-			}
-			l.dispatch()
-			l.report()
-		})
+		l.dispatch()
+		l.report()
 	})
 }
 

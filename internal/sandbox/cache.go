@@ -88,7 +88,9 @@ func (c cache) open(hash [sha256.Size]byte) *compiled {
 	if err != nil {
 		return nil
 	}
-	a := readArtifact(f)
+	buffer := readBuffers.Get().(*bytes.Buffer)
+	defer readBuffers.Put(buffer)
+	a := readArtifact(f, buffer)
 	if a == nil {
 		f.Close()
 		return nil
@@ -103,8 +105,11 @@ func (c cache) open(hash [sha256.Size]byte) *compiled {
 	return module
 }
 
-// readArtifact returns nil if the file is damaged.
-func readArtifact(f *os.File) *artifact {
+// readBuffers spare the collector: a restart opens hundreds of modules, and each has megabytes of image.
+var readBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// readArtifact returns nil if the file is damaged. The guest's memory in its snapshot aliases the buffer.
+func readArtifact(f *os.File, buffer *bytes.Buffer) *artifact {
 	info, err := f.Stat()
 	if err != nil {
 		return nil
@@ -116,7 +121,8 @@ func readArtifact(f *os.File) *artifact {
 	if err != nil || size > uint64(end) {
 		return nil
 	}
-	a, encoded := new(artifact), make([]byte, size)
+	buffer.Grow(int(size))
+	a, encoded := new(artifact), buffer.AvailableBuffer()[:size]
 	if _, err := f.ReadAt(encoded, end-int64(size)); err != nil || checksum(f.Name(), encoded) != sum {
 		return nil
 	}

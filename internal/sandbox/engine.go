@@ -20,9 +20,9 @@ import (
 //
 // Compiled code lives as long as a Program uses it.
 type Engine struct {
-	cache               cache
-	compiling, checking singleflight.Group
-	initialise          func(*compiled) (*instance, error) // a module's first instance
+	cache                        cache
+	opening, compiling, checking singleflight.Group
+	initialise                   func(*compiled) (*instance, error) // a module's first instance
 
 	mu       sync.Mutex
 	modules  map[[sha256.Size]byte]weak.Pointer[compiled] // nil once closed
@@ -65,7 +65,8 @@ func (e *Engine) Load(code []byte) (Program, error) {
 
 // Cached returns the module with this SHA-256, or nil if that would have to be compiled. It takes milliseconds.
 func (e *Engine) Cached(hash [sha256.Size]byte) Template {
-	if c, _ := e.find(hash); c != nil {
+	found, _, _ := e.opening.Do(string(hash[:]), func() (any, error) { return e.find(hash) })
+	if c := found.(*compiled); c != nil {
 		return c
 	}
 	return nil

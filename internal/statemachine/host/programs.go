@@ -99,6 +99,14 @@ func (h *Host) Keep(hash [sha256.Size]byte, t sandbox.Template) {
 	}
 }
 
+// Has reports whether a module is ready to run. Any lane may ask.
+func (h *Host) Has(hash [sha256.Size]byte) bool {
+	pool := &h.programs
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	return pool.modules[hash] != nil
+}
+
 func (pool *programs) lacks(hash moduleHash) bool {
 	_, wanted := pool.allowed[hash]
 	return wanted && pool.modules[hash] == nil
