@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -44,5 +45,36 @@ func TestTheSuccessorsRefusalIsNotPassedOnForACallThatMayHaveRun(t *testing.T) {
 	response, body := forwardWhileOpen(t, g, func() { g.mute = true }, "Meridian-Timeout", "1500")
 	if response.StatusCode != http.StatusGatewayTimeout {
 		t.Errorf("got %v %s", response.Status, body)
+	}
+}
+
+func TestABusyConnectionsNextCallIsForwarded(t *testing.T) {
+	g := newTestGrid(t)
+	old, successor, secret := g.open(0, Config{}), g.open(1, Config{}), g.token(token.Claims{Role: token.Call})
+	transport := &http.Transport{MaxConnsPerHost: 1}
+	defer transport.CloseIdleConnections()
+	call := func(want string) (last bool) {
+		request, _ := http.NewRequest(http.MethodPost, old.url+"/v1/call/s/add", strings.NewReader("body"))
+		request.Header.Set("Authorization", "Bearer "+secret)
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if body, _ := io.ReadAll(response.Body); string(body) != want {
+			t.Fatalf("got %v %q, not %q", response.Status, body, want)
+		}
+		return response.Close
+	}
+	if call("1") || call("2") || call("3") {
+		t.Fatal("the connection was not kept")
+	}
+	address, _ := net.ResolveTCPAddr("tcp", strings.TrimPrefix(successor.url, "http://"))
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { old.Forward(t.Context(), address) })
+	<-old.ctx.Done()
+	if !call("4") {
+		t.Error("the client is not told to connect again")
 	}
 }
