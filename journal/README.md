@@ -142,6 +142,7 @@ Older pages use [older words](#older-words).
 - [checking-the-holders](checking-the-holders.md): checking at every step, and in a model, that a group could lose a minority during a move.
 - [checking-changed-tests](checking-changed-tests.md): which tests two redesigns had weakened, and the bugs that this hid.
 - [which-runs-count](which-runs-count.md): false reports of refused calls that ran, and all the mutants after the redesign.
+- [seeds-that-lost-their-aim](seeds-that-lost-their-aim.md): which mutants seeds still catch, and the trials that reach the rest again.
 - [checking-upgrades](checking-upgrades.md): taking the real old build through a rollout, under load and faults.
 - [outside-check](outside-check.md): judging the promises from what clients saw.
 - [checking-progress](checking-progress.md): holding a real grid to time limits from outside, and what it took to make it stick.

@@ -32,7 +32,7 @@ All 65 were run at `1bb5ffc8`. Each seed and test that caught one passes without
 | a scenario that was there | 18 |
 | a new test | 2 |
 
-The 18 had survived at least 12 seeds, and there was no time for the hundreds that several of them used to take. So it is not known whether seeds still catch those.
+The 18 had survived at least 12 seeds, and there was no time for the hundreds that several of them used to take. So it was not known whether seeds still catch those ([most did](seeds-that-lost-their-aim.md)).
 The command now puts these 20 to their tests, and `-seeds-only` hunts them as before. In three of them the test fails only because the rule's event never comes:
 `tag-copies-by-epoch`, `take-over-with-a-wrong-copy` and `expire-calls-by-an-unsettled-clock`.
 

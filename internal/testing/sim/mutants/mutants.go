@@ -37,11 +37,6 @@ var mutants = []mutant{
 		"	return q.counted >= majority ||",
 		"	return disks >= majority ||",
 	}}},
-	{"rely-on-old-disks-without-a-power-cut", []edit{{
-		"internal/replica/consensus/trust.go",
-		" && q.restarted+q.blank >= majority",
-		"",
-	}}},
 	{"take-opening-again-for-a-restart", []edit{{
 		"internal/replica/consensus/trust.go",
 		"	if !n.trust.counts() {\n		return Memory{}",
@@ -237,6 +232,11 @@ var mutants = []mutant{
 
 // wideMutants each break a rule, or take out the fix of a bug, that ordinary seeds miss. Wide seeds hunt them.
 var wideMutants = []mutant{
+	{"rely-on-old-disks-without-a-power-cut", []edit{{
+		"internal/replica/consensus/trust.go",
+		" && q.restarted+q.blank >= majority",
+		"",
+	}}},
 	{"rebase-at-the-commit", []edit{{
 		"internal/replica/consensus/storage.go",
 		"min(s.Stable(), s.commit)",

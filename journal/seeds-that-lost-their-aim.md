@@ -1,0 +1,51 @@
+# Seeds that had lost their aim
+
+**The problem.** After the redesign, 20 mutants were [put to named tests](which-runs-count.md#the-mutants), and nobody knew whether seeds still caught them. A named test holds one course of events.
+If seeds no longer reach a state, they find no new bug in it either.
+
+**How it was measured.** One mutant takes hundreds of seeds of 2 to 4 s. So several were built into one program, which ran 250 to 300 seeds, and each seed that failed was then replayed with each mutant alone, and with none.
+That works for mutants that rarely strike. Each figure below is the first seed that was seen to fail, in one hunt, and any change to the core deals the seeds anew.
+
+| mutant | before | change | then |
+|---|---|---|---|
+| `release-before-the-takeover-is-stable` | not in 120. Nor in 120 at d62a20c | a new trial | wide 11, and all 7 of that trial's seeds |
+| `truncate-beyond-the-stable-index` | not in 120 | the same | wide 11, and 5 of 7 |
+| `rebase-at-the-commit` | not in 300 | a replica that returns in that trial | wide 50, and 8 of 30 |
+| `take-over-with-a-wrong-copy` | not in 300 | wrong pages from a sound replica | 7 |
+| `rows-undo-a-migration` | not in 300 | the registry hears late of a migration | 39 |
+| `rely-on-old-disks-without-a-power-cut` | not in 400 | hunted by wide seeds | wide 161 |
+| `a-full-window-is-never-polled`, `tag-copies-by-epoch`, `keep-the-code-of-a-failed-migration` | 12, 16, 64 | | |
+| `jump-on-the-replicas-word-alone`, `leader-needs-no-witnesses`, `judge-a-deadline-by-the-calendar` | 138, 138, 185 | | |
+| `wall-time-never-goes-back`, `expire-calls-by-an-unsettled-clock` | 385, 471 | | |
+| `delete-nothing-that-is-in-a-move`, `charge-arriving-writes-to-nothing`, `give-up-a-state-at-the-takeover` | wide 7, 30, 48 | | |
+| `lead-on-with-too-few-copiers`, `erase-on-the-stable-index-alone` | wide 183, 250 | | |
+
+`leader-ignores-its-followers-commit` was not hunted again: it has survived thousands of seeds since before the first release.
+
+## Why they had been missed
+
+- **The holders.** Ordinary seeds leave holders behind, and then mend everything. But a replica that lacks the copy now gets it from a peer within a second, and nothing leaves a group until a majority has run the takeover.
+  So an early release or an early cut of the log leaves a state that can still be rebuilt, as long as the source is up. The new trial takes the source and the leader away, and demands reads.
+- **The wrong copy** came from a replica that had diverged. Every replica now compares its hash with the log at once, so that one stopped serving before its first page. Seven times in ten its pages are now wrong while its state is sound.
+- **The migration.** Its new rows came within 100 ms of the order, mostly before the module had been compiled.
+
+A wrong guess: that `release-before-the-takeover-is-stable` was lost in the redesign. The journal's "seed 1" was from an earlier commit, before peers lent copies.
+
+## The surge
+
+It had been kept away from tenants, because a quota of CPU might take minutes to pay for it. Since its calls are sized by the seed's limits, that takes 18 s. It now strikes any service, and one without a quota for up to 2 s, not 0.5.
+100 seeds with tenants passed. Its calls stay sized by `Host.DefaultWork`: with a fixed size, a seed whose entries may run for a microsecond would need hours.
+
+## Revival
+
+A wide trial backs the grid up, destroys a group at some phase of a move, and revives its services while calls, moves, migrations and faults go on. It found no fault in the product. Two failures were its own:
+calls that overloaded a service for good under tiny limits, and pages larger than a drawn limit on a handler's writes.
+
+The witness numbers its calls from its own state, so a revived one uses numbers again. The audit allows each callee to see them go back once for each revival, and doesn't otherwise check those calls.
+
+## Two excuses that were added
+
+| | why |
+|---|---|
+| A move may be aborted if a majority of its source can write no checkpoint, and has put three quarters of its reserve into tables since its disks filled | A simulated disk never frees a table. In one seed three replicas of five wrote a checkpoint every 15 ms, and used up a reserve of 1 MiB with a state of 12 KiB. |
+| A deploy may be refused for want of room for its module, once the seed has lowered a budget for modules | That refusal is right. |
