@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian/internal/platform/admission"
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
@@ -75,8 +77,12 @@ func (t *tenant) queue(group grid.GroupID) *groupQueue {
 type ticket struct {
 	tenant *tenant
 	queue  *groupQueue
+	kind   uint8       // see kindOf
 	capped *groupQueue // to which it is expected to lead
 }
+
+// kindOf sorts calls by their method.
+func kindOf(method []byte) uint8 { return uint8(xxh3.Hash(method) % admission.Kinds) }
 
 // capBy counts a call under a queue's cap, or with nil under none.
 func (t *ticket) capBy(q *groupQueue) {
@@ -98,32 +104,38 @@ func (t *ticket) waitIn(q *groupQueue) {
 	}
 	if q.sample.Waiting++; t.tenant == nil {
 		t.tenant = q.tenant
-		t.tenant.traffic.Admitted++
+		t.tenant.traffic.Of[t.kind].Admitted++
 	}
 }
 
-func (t *ticket) end(ran bool) {
+// end takes whether the call has run, and whether it has waited in its queue as one that its handler had led there.
+func (t *ticket) end(ran, onward bool) {
+	if ran && t.capped != nil {
+		t.capped.cap.Served++
+	} else if ran && onward && t.queue.overloaded() {
+		t.queue.cap.Served++
+	}
 	t.capBy(nil)
 	switch t.waitIn(nil); {
 	case t.tenant == nil:
 	case ran:
-		t.tenant.traffic.Ended++
+		t.tenant.traffic.Of[t.kind].Ended++
 	default:
-		t.tenant.traffic.Admitted--
+		t.tenant.traffic.Of[t.kind].Admitted--
 	}
 }
 
 // noteDelay takes how long some call is expected to wait in a queue.
-func (a *admitter) noteDelay(q *groupQueue, delay time.Duration) {
+func (a *admitter) noteDelay(q *groupQueue, kind uint8, delay time.Duration) {
 	if a.limits.DelayTarget.Exceeded(delay) {
 		q.sample.Delay = max(q.sample.Delay, delay)
+		q.sample.Waits[kind] += min(delay, time.Hour)
 		a.watch(q)
 	}
 }
 
 func (a *admitter) noteRefusal(q *groupQueue) {
 	q.sample.Refused = true
-	q.tenant.traffic.Refused++
 	a.watch(q)
 }
 
@@ -155,6 +167,7 @@ func (a *admitter) sample(now time.Duration) (began []string) {
 	if !a.limits.SampleEvery.Reached(now - a.sampledAt) {
 		return nil
 	}
+	part := min(1, float64(a.limits.DelayTarget.Get())/float64(now-a.sampledAt))
 	a.sampledAt = now
 	for _, t := range a.tenants {
 		t.traffic.Measure(now)
@@ -173,7 +186,7 @@ func (a *admitter) sample(now time.Duration) (began []string) {
 			q.refusedAt = now
 		}
 		if q.controller.Observe(now, s, a.policy()); q.overloaded() {
-			q.cap.Adjust()
+			q.cap.Adjust(part)
 			if q.tenant.avoid.Add(q.group); !was {
 				q.overloads++
 				q.cap.Begin(s.Waiting)

@@ -113,9 +113,12 @@ func (t *tracker) accept(in *Call, done func(Outcome)) {
 		return
 	}
 	s.noteSubject(in.Session.Subject())
+	s.kind = kindOf(in.Method)
 	if c == nil {
 		if o, refused := t.turnAway(id, f, in); refused {
-			o.Tag, o.TurnedAway = in.Tag, true
+			if o.Tag, o.TurnedAway = in.Tag, true; o.Code == outcome.Overloaded {
+				s.groupQueue.tenant.traffic.Of[s.kind].Refused++
+			}
 			done(o)
 			return
 		}
@@ -165,6 +168,7 @@ func (t *tracker) newCall(f *flow, in *Call) *call {
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, t.limits.FirstResend.Get()
 	c.ack, c.eras, c.era = in.Received == in.Number, in.Eras, f.service.eraFor(in)
+	c.ticket.kind = f.service.kind
 	c.arrived, c.sentAt, c.late, c.avoidsNone = t.now, t.now, t.pastDeadline(c), in.InDoubt
 	return c
 }
@@ -334,8 +338,8 @@ func (t *tracker) takenWait(c *call) time.Duration {
 func (t *tracker) finish(c *call, o Outcome) {
 	t.history.record(&c.service.waits, t.now, t.now-c.arrived)
 	t.cfg.Timeline.Call(0, c.service.id, t.now-c.arrived)
+	c.ticket.end(o.Code.Ran(), c.state == taken)
 	c.service.remove(c)
-	c.ticket.end(o.Code.Ran())
 	c.service.flows.remove(c)
 	t.timers.stop(c)
 	for _, w := range c.waiters {

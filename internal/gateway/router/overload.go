@@ -53,7 +53,7 @@ func (t *tracker) overloaded(s *service, in *Call) (excess time.Duration, overlo
 		left = min(left, in.Deadline.Sub(now))
 	}
 	wait := t.expectedWait(s, s.backlog())
-	if t.admitter.noteDelay(s.groupQueue, wait); !in.InDoubt && (s.groupQueue.overloaded() || s.shedding) {
+	if t.admitter.noteDelay(s.groupQueue, s.kind, wait); !in.InDoubt && (s.groupQueue.overloaded() || s.shedding) {
 		held := t.expectedWait(s, len(s.held))
 		unmeasured := s.shedding && len(s.held) > 0 && t.now-s.queue.Since < t.limits.DelayTarget.Get()
 		if s.shedding = unmeasured || t.limits.DelayTarget.Exceeded(held); s.shedding {

@@ -35,6 +35,7 @@ type service struct {
 	lastRefusal Outcome
 
 	groupQueue     *groupQueue // its tenant's, at its owner
+	kind           uint8       // of its latest call
 	refusedByGroup Outcome     // the last as overloaded
 	overQuota      bool        // that was for its tenant's quota
 	lead           lead

@@ -43,7 +43,7 @@ func (t *tracker) pace(s *service, wait time.Duration, first bool) {
 	if first && s.window.Limited() {
 		s.queue.Serve(t.now)
 	}
-	t.admitter.noteDelay(s.groupQueue, wait)
+	t.admitter.noteDelay(s.groupQueue, s.kind, wait)
 	if t.limits.QueueTarget.Exceeded(wait) && s.calls.first != nil {
 		t.shrink(s, 1)
 	} else if first && (len(s.held) > 0 || !s.groupQueue.overloaded()) { // else only refusals have left it nothing to hold

@@ -8,12 +8,13 @@ package admission
 type Cap struct {
 	Open int
 	size int
-	calm int // intervals in a row in which it was reached, and no call was refused later
+	calm int // intervals in a row in which it was reached, and few calls were refused later
 
 	// Of the interval so far.
 	mostOpen     int
 	reached      bool
 	led, refused int
+	Served       int // calls that have been through the queue
 
 	// These fade.
 	hits, misses int // of expectations
@@ -24,9 +25,9 @@ const (
 	leastCap = 16
 	// A cap needs at least this many hits for each miss, and this many in all.
 	hitsPerMiss, leastHits = 8, 32
-	// In one interval a cap shrinks by at most one in shrinkPart. It grows by one in growPart, or in quickGrowPart if no call was refused later.
+	// In one interval a cap shrinks by at most one in shrinkPart. It grows by one in growPart, or in quickGrowPart if at most one call in fewRefused was refused later.
 	// That doubles with each such interval, so a cap is soon out of the way when its queue has been relieved.
-	shrinkPart, growPart, quickGrowPart = 4, 32, 16
+	shrinkPart, growPart, quickGrowPart, fewRefused = 4, 32, 16, 32
 )
 
 // Begin starts a cap for an overload in which so many calls wait.
@@ -57,10 +58,12 @@ func (c *Cap) Judge(led, refused bool) {
 	}
 }
 
-// Adjust ends an interval.
-func (c *Cap) Adjust() {
+// Adjust ends an interval. So many calls are served in some part of it, which is the wait that the queue is meant to have, that fewer
+// open ones would only leave it idle (Little's law). While an old backlog drains all calls are refused, and without that floor
+// the cap would be far too small afterwards.
+func (c *Cap) Adjust(part float64) {
 	switch {
-	case c.reached && c.refused == 0:
+	case c.reached && c.refused*fewRefused <= c.led:
 		c.size += c.size / max(1, quickGrowPart>>c.calm)
 		c.calm++
 	case c.reached:
@@ -74,6 +77,7 @@ func (c *Cap) Adjust() {
 		}
 		c.size = max(leastCap, c.size-c.size*c.refused/c.led/shrinkPart)
 	}
-	c.mostOpen, c.reached, c.led, c.refused = 0, false, 0, 0
+	c.size = max(c.size, int(part*float64(c.Served)))
+	c.mostOpen, c.reached, c.led, c.refused, c.Served = 0, false, 0, 0, 0
 	c.hits, c.misses, c.keptOut = c.hits*3/4, c.misses*3/4, c.keptOut*3/4
 }

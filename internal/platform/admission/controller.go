@@ -44,9 +44,10 @@ const (
 
 // A Sample describes a queue at the end of an interval.
 type Sample struct {
-	Delay   time.Duration // the longest that was expected for any item in the interval
-	Waiting int           // items that are known to be in the queue
-	Refused bool          // some work was, in the interval
+	Delay   time.Duration        // the longest that was expected for any item in the interval
+	Waits   [Kinds]time.Duration // the sum of the long delays that were expected for each kind
+	Waiting int                  // items that are known to be in the queue
+	Refused bool                 // some work was, in the interval
 	// Load is that of the same senders, in all queues. If Waiting rises and Open doesn't, then a backlog is only passing from
 	// one queue to another.
 	Load
@@ -111,13 +112,26 @@ func (c *Controller) keepsGrowing(now time.Duration, s Sample, p *Policy) bool {
 		return false
 	}
 	c.peak, c.peakAt, c.rises = s, now, c.rises+1
-	if elapsed := now - c.firstAt; elapsed < p.Patience && !s.floodsSince(c.first, elapsed) {
+	if elapsed := now - c.firstAt; elapsed < p.Patience && !c.flooded(s, elapsed) {
 		return false
 	}
 	if now < c.waryUntil {
 		return 2*c.rises >= p.Rises && 2*s.Delay > p.Tolerance
 	}
 	return c.rises >= p.Rises && s.Waiting >= 2*c.floor && s.Delay > p.Tolerance
+}
+
+// flooded reports whether the kinds that flood have most of the waits.
+func (c *Controller) flooded(s Sample, elapsed time.Duration) bool {
+	var balance time.Duration
+	for kind, waits := range s.Waits {
+		if s.Of[kind].floodsSince(c.first.Of[kind], elapsed) {
+			balance += waits
+		} else {
+			balance -= waits
+		}
+	}
+	return balance > 0
 }
 
 // stands reports whether a very long queue has failed to shrink since its peak.

@@ -19,8 +19,8 @@ func backlog(t, seconds float64) Sample {
 	const rate = 10_000
 	waiting, ended := int(max(0, seconds)*rate), int(t*rate)
 	return Sample{
-		Delay: time.Duration(waiting) * time.Second / rate, Waiting: waiting,
-		Load: Load{Offered: ended + waiting, Ended: ended, Open: waiting, Usual: rate / 2, Lately: rate},
+		Delay: time.Duration(waiting) * time.Second / rate, Waiting: waiting, Waits: [Kinds]time.Duration{1},
+		Load: Load{Open: waiting, Of: [Kinds]Flow{{Offered: ended + waiting, Ended: ended, Usual: rate / 2, Lately: rate}}},
 	}
 }
 
@@ -71,6 +71,7 @@ func TestOnlyAQueueThatWillNotDrainIsOverloaded(t *testing.T) {
 type spell struct {
 	offered, capacity int
 	length            time.Duration
+	others            int // items of another kind, which end at once
 }
 
 // after returns the samples of a queue that has had its usual load for some seconds, and then has the spell.
@@ -80,11 +81,14 @@ func (sp spell) after(calm time.Duration) func(float64) Sample {
 		now, offered, capacity := time.Duration(t*10+0.5)*interval, 8000, 10_000
 		if now > calm && now <= calm+sp.length {
 			offered, capacity = sp.offered, sp.capacity
+			traffic.Of[1].Admitted += sp.others / 10
+			traffic.Of[1].Ended += sp.others / 10
 		}
-		traffic.Admitted += offered / 10
-		traffic.Ended = min(traffic.Admitted, traffic.Ended+capacity/10)
+		c := &traffic.Of[0]
+		c.Admitted += offered / 10
+		c.Ended = min(c.Admitted, c.Ended+capacity/10)
 		traffic.Measure(now)
-		s := Sample{Load: traffic.Load()}
+		s := Sample{Load: traffic.Load(), Waits: [Kinds]time.Duration{1}}
 		if s.Waiting = s.Open; capacity > 0 { // a group that is down reports no wait
 			s.Delay = time.Duration(s.Open) * time.Second / time.Duration(capacity)
 		}
@@ -98,13 +102,14 @@ func TestAQueueMayGrowForAWhileIfItIsOnlyServedSlowly(t *testing.T) {
 		spell
 		want time.Duration
 	}{
-		"a pause of 2 s":                  {spell{8000, 0, 2 * time.Second}, never},
-		"a pause of 10 s":                 {spell{8000, 0, 10 * time.Second}, never},
-		"half as fast for 4 s":            {spell{8000, 5000, 4 * time.Second}, never},
-		"a tenth as fast for 2 s":         {spell{8000, 1000, 2 * time.Second}, never},
-		"half as fast for good":           {spell{8000, 5000, time.Hour}, 5600 * ms},
-		"a flood":                         {spell{20_000, 10_000, time.Hour}, 500 * ms},
-		"a flood that also makes it slow": {spell{20_000, 5000, time.Hour}, 400 * ms},
+		"a pause of 2 s":                      {spell{8000, 0, 2 * time.Second, 0}, never},
+		"a pause of 10 s":                     {spell{8000, 0, 10 * time.Second, 0}, never},
+		"half as fast for 4 s":                {spell{8000, 5000, 4 * time.Second, 0}, never},
+		"a tenth as fast for 2 s":             {spell{8000, 1000, 2 * time.Second, 0}, never},
+		"the same, with more of a cheap kind": {spell{8000, 1000, 2 * time.Second, 20_000}, never},
+		"half as fast for good":               {spell{8000, 5000, time.Hour, 0}, 5600 * ms},
+		"a flood":                             {spell{20_000, 10_000, time.Hour, 0}, 500 * ms},
+		"a flood that also makes it slow":     {spell{20_000, 5000, time.Hour, 0}, 400 * ms},
 	} {
 		if got := overloadedAfter(new(Controller), c.after(calm)) - calm; got != c.want {
 			t.Errorf("%s: overloaded after %v, want %v", name, got, c.want)
@@ -144,7 +149,7 @@ func TestACapShrinksWithLateRefusalsAndGrowsWithoutThem(t *testing.T) {
 		for c.Open = 0; c.Admits(); {
 			c.Open++
 		}
-		c.Adjust()
+		c.Adjust(0.5)
 		return c.Open
 	}
 	got := []int{interval(true), interval(true)}
@@ -153,5 +158,23 @@ func TestACapShrinksWithLateRefusalsAndGrowsWithoutThem(t *testing.T) {
 	}
 	if !slices.Equal(got, []int{1000, 774, 599, 636, 715, 893, 1339, 2678, 5356}) {
 		t.Errorf("the caps were %v", got)
+	}
+}
+
+func TestACapLeavesRoomForWhatItsQueueServes(t *testing.T) {
+	var c Cap
+	c.Begin(1000)
+	for range 30 { // an old backlog drains
+		for range leastHits {
+			c.Judge(true, true)
+		}
+		c.Served = 400
+		c.Adjust(0.5)
+	}
+	for c.Admits() {
+		c.Open++
+	}
+	if c.Open != 200 {
+		t.Errorf("the cap is %d", c.Open)
 	}
 }
