@@ -131,7 +131,7 @@ func (s *simulation) attemptThrough(g *gateway, c *call) {
 	g.router.Call([]router.Call{{
 		Address: []byte(from.service.address), Method: []byte(c.method), Body: body, Timeout: timeout,
 		Caller: from.service.caller(), Session: from.id, Number: c.number, Received: min(from.received(), c.number-1), FirstSent: c.firstSent,
-		Eras: from.eras, Era: c.era, Deadline: s.deadlines.of[callID{from.name, c.number}], InDoubt: attempt%2 == 0,
+		Eras: from.eras, Era: c.era, Deadline: s.deadlines.of[callID{from.name, c.number}], InDoubt: s.lively && attempt%2 == 0,
 	}}, func(o router.Outcome) {
 		s.checkNotStale(c, madeAt, o)
 		if hear(o); !s.take(c, s.takeEra(c, o)) {
