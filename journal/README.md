@@ -84,6 +84,7 @@ Older pages use [older words](#older-words).
 - [metering](metering.md): fuel and a stack limit that are the same on every replica.
 - [cheaper-metering](cheaper-metering.md): halving a handler's time without a second copy of its code, and laying machine code out anew.
 - [guest-reset](guest-reset.md): putting a guest's memory back after each message.
+- [own-back-end](own-back-end.md): a compiler of our own, which halves a handler and was not kept, and smaller ways to shorten one.
 - [many-modules](many-modules.md): hundreds of modules in a group: mapped code, a shared image, a budget, and what cold code costs.
 - [loaded-modules](loaded-modules.md): keeping more modules busy than fit in memory, with no neighbour waiting for a load.
 - [service-logs](service-logs.md): where a service's log lives, how it goes on after a move, and how a trap gets its stack.

@@ -1,0 +1,65 @@
+# A compiler of our own, and what else might make a handler cheaper
+
+**The problem.** Every replica runs both handlers of a call. `perf` on real processes (two groups of 3 on 4 cores, 50,000 calls/s) gave 3.1 to 3.3 µs of guest code
+on each replica, and about 1.6 for entering, imports and the reset. The roofline assumes 2.5 for all of that. Go's profiler sees none of the guest's code.
+
+wazero's machine code shows why. Each load, store, mark and tag has five instructions for its bounds. The fuel is in memory. Each of Go's blocks is a target of its
+dispatch, so the compiler moves all variables there and forgets what it has tested. Each import makes the processor mispredict the returns that follow.
+
+## What each change gained
+
+`BenchmarkHandlers` runs the two handlers with a host that does nothing. These are the best and the median of 60 short runs, side by side on a busy EPYC.
+Medians differ by a fifth between repeats, so the best is the steadier figure.
+
+| µs | one module | 100 modules | machine code, MB | |
+|---|---|---|---|---|
+| before | 1.98; 2.54 | 3.56; 5.06 | 8.4 | |
+| the SDK finds a handler by one word of its name, and rare messages leave its entry | 1.78; 2.16 | 3.45; 4.46 | 8.4 | **kept** |
+| and Go's functions have a direct form | 1.64; 1.97 | 3.09; 4.61 | 14.4 | branch `experiment/direct-functions` |
+| a compiler of our own, with the SDK as it was | 0.89; 1.30 | 2.27; 3.07 | 2.0 | branch `experiment/own-back-end` |
+
+**Scans** (kept). The SDK allocated twice for each key. Small entries now share an allocation, and the bound is reused. A scan of 100 values of 128 bytes
+took 89 to 94 µs in the sandbox, and takes 30 to 33.
+
+**Direct forms.** A call always begins at a function's first block, so a second form can do without the dispatch, and hand a resumed goroutine to the original.
+It gains under a tenth of a handler, which is about 1 µs of a call. Its code is 72% larger, and that is compiled at each deploy and hashed at each restart.
+
+**Rare blocks last** (branch `experiment/block-order`). `native.Compact` moved the growing of stacks, panics and the ways in from the dispatch to a function's end, and the rewriter
+tested for the first case before the table. The guess was that cold code suffers most from taken branches. In six pairs of runs the best times were 1.64 to 2.25 µs against 1.64 to 2.37, and with
+100 modules 2.76 to 3.36 against 2.75 to 3.37. No gain was shown.
+
+**Several messages for one entry** were only reasoned about. Memory must be put back between them, and the host must see each one's effects before the next.
+wazero's entry itself is about 0.3 µs of a call on each replica.
+
+## The compiler
+
+It takes the rewritten module, and emits amd64 for Linux in one pass.
+
+- Nothing tests bounds. Each instance reserves all that 32 bits can name, and a handler of SIGSEGV before Go's turns a fault there into the trap.
+- The fuel, the memory and the meters each have a register. The rewriter names its idioms, and each has code of its own.
+- The stack, marks and tags belong to a thread and not to an instance, so many modules share them in the processor's caches.
+- An import is an ordinary call of a Go function.
+
+Results, traps, fuel and stack traces were the same as wazero's for the specification's scripts, real Go, C and Rust, and the hostile modules. None of 60,000 generated
+calculations differed, of the 2,000,000 that a change of engine asks for.
+
+On real processes as above, one run each, guest code fell from 3.3 to 1.7 µs on each replica, and a call from 65.7 to 60.2 µs over all nodes. With 7 replicas that would be about 14 µs.
+
+`throughput` on 32 cores was offered 325,000 calls/s for 6 s, alternately. **The machine was denied about half of its CPU time,** and both builds were overloaded, which overstates a gain.
+Three runs with 101 modules were ended by a time limit.
+
+| | wazero | our own |
+|---|---|---|
+| one module: µs for each answered call | 307; 285; 245 | 186; 184; 177 |
+| calls/s | 47,000; 54,000; 67,000 | 80,000; 87,000; 85,000 |
+| 101 modules: µs | 348 | 226; 234 |
+| calls/s | 53,000 | 72,000; 73,000 |
+
+**It was not kept.** It gains about a tenth of a call. For that we would own 3,000 lines that compile hostile code, in which one wrong belief that a register's upper half is zero lets a guest out,
+and which nobody but their author has read. wazero would stay, to validate and for other systems, so two compilers would have to agree for ever, and each meter would be written twice.
+
+If it is taken up again, have it reviewed and fuzzed first. The routines for marks and look-ups are 40% of what is left of the guest's time, and in the benchmark the host's side now costs as much as the guest.
+Putting those routines inline made no difference.
+
+**Sharing code between modules** was not tried. The benchmark's modules differ by one function that nothing calls, so sharing equal code would make them one.
+Real Go modules have the same runtime, but with other addresses in its constants.
