@@ -31,6 +31,7 @@ type member struct {
 	tuning   replica.Tuning
 	backup   *simdisk.Image // an old copy of the disk
 	compiled moduleCache
+	onCached func(hash [32]byte) // for a scenario that watches what it opens
 
 	installed, backedUp installation   // on the disk, and on the backup
 	agent               *upgrade.Agent // of its last life

@@ -22,6 +22,9 @@ func (m *member) compile(code []byte) (sandbox.Program, error) {
 }
 
 func (m *member) cached(hash [sha256.Size]byte) sandbox.Template {
+	if m.onCached != nil {
+		m.onCached(hash)
+	}
 	if code := m.compiled[hash]; code != nil {
 		return template{m, code}
 	}

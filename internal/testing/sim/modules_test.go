@@ -40,6 +40,24 @@ func TestNoEntryWaitsForTheCompilerInAGroupThatHasLostItsCompiledCode(t *testing
 	})
 }
 
+// After a restart the machine lane is busy with the replay.
+func TestARestartedReplicaOpensAllItsModulesWithoutTheMachineLane(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		services, m := s.deployOn(0, 0, 0, 0, 0, 0), s.groups[0].members[0]
+		for i, c := range services {
+			s.upgradeTo(c, uint8(2+i))
+			s.await(waitLimit, s.operator.pending)
+		}
+		s.pass(time.Minute) // until the modules are in a checkpoint
+		m.kill()
+		opened := map[[32]byte]bool{}
+		m.onCached = func(hash [32]byte) { opened[hash], m.hardware.Hung = true, []string{"machine"} }
+		m.start()
+		s.await(waitLimit, func() string { return unless(len(opened) >= len(services), "some modules are not open") })
+		m.onCached, m.hardware.Hung = nil, nil
+	})
+}
+
 func TestAServiceDoesNotFreezeBeforeItsModuleIsLoadedAtTheDestination(t *testing.T) {
 	scenario(t, calm(2, 3), func(s *simulation) {
 		services, destination := s.deployOn(1, 1), s.groups[1]

@@ -161,8 +161,9 @@ func (s *simulation) deploy(n int) []*service {
 	return slices.Clone(s.services[before:])
 }
 
-func (s *simulation) upgrade(c *service) {
-	edition := uint8(2 + s.Rand.IntN(3))
+func (s *simulation) upgrade(c *service) { s.upgradeTo(c, uint8(2+s.Rand.IntN(3))) }
+
+func (s *simulation) upgradeTo(c *service, edition uint8) {
 	c.edition = unsureEdition
 	upgrade := &apiv1.UpgradeRequest{Address: c.address, Module: &apiv1.Module{Code: testservice.Module(edition)}}
 	s.command(&request.Command{Kind: &request.Command_Upgrade{Upgrade: upgrade}}, nil, func(err error) {
