@@ -29,7 +29,23 @@ On a quiet machine of 32 cores. `many-modules` has 300 Go modules on one group o
 
 A replay needs modules before the loaders have them, and opened each under the lock that all shards and loaders share. Shards now open them side by side.
 
+## A restart opened them one at a time
+
+A profile of seven restarted replicas showed that the shards opened 85% of the modules, on 0.7 of a core each, while the three loaders had nothing to do. A loader asked the machine lane for each next module,
+and that lane was busy with the replay. Now the loaders get all of their work at the start. They also skip a module that a shard has opened, whose 8 MB of code they used to hash again, and reuse their buffers. Those three changes were timed only together.
+
+One replica with 300 modules, on 4 busy cores that it shared with the registry, the gateway and the load. Alternate runs:
+
+| s | before | after |
+|---|---|---|
+| from the restart until all earlier calls were answered | 2.8; 2.8; 3.4 | 1.7; 1.6; 1.6 |
+| the longest wait, from before the kill | 3.5; 3.4; 4.2 | 2.3; 2.2; 2.2 |
+
+Opening a module takes 5 to 7 ms: a third for wazero to read the outline, a quarter to copy the image, and a sixth to hash the code.
+
 ## What cold code costs
+
+A class's modules and its groups are both dealt in turn. So on 4 groups `modules = 100` gives each group 25 of them, and `modules = 101` gives each all.
 
 The two handlers of a call took 6.6 µs with one module, and 25 with a hundred in turn. They now take 3.7 and 12.7. Seven replicas pay that difference, so the 80% is probably still missed.
 
