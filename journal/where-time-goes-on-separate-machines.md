@@ -19,3 +19,9 @@ One run of each, at 6d9f239c. The round trip was 3 ms, and hosts were denied up 
 | `draw haul 53101`, cut to 25 s | 418 MiB in 21.7 s; a stall of 136 ms, against 41; bystanders 2.83 |
 
 A first try at the two draws failed to start: hosts that had finished one folder began the next while the first host was still on the last. Play one folder in a command.
+
+## The second question
+
+On one machine, the mailbox wait was traced to [the budget of an entry](entry-budget.md), and the long mirrors to [checkpoints and waves](short-mirrors.md). Both are mended.
+Two settings can't be chosen there, since they trade waits against packets that cost nothing on one machine. How many bytes of small moves should run at once, 32 MiB or 12?
+How short should the gap between entries be, and should all followers get each entry at once? And does `four-groups` now hold?
