@@ -25,3 +25,14 @@ A first try at the two draws failed to start: hosts that had finished one folder
 On one machine, the mailbox wait was traced to [the budget of an entry](entry-budget.md), and the long mirrors to [checkpoints and waves](short-mirrors.md). Both are mended.
 Two settings can't be chosen there, since they trade waits against packets that cost nothing on one machine. How many bytes of small moves should run at once, 32 MiB or 12?
 How short should the gap between entries be, and should all followers get each entry at once? And does `four-groups` now hold?
+
+One run of each, at d09ecf01, with a round trip of 2 ms. **These machines were worse:** six or seven were denied a core or more on average for a whole run, so even the control had calls refused. Every promise held.
+
+| run | result |
+|---|---|
+| `four-groups`, cut to 36 s, with 32 MiB, under the profiler | 3.5% refused. Nine tenths of the moves took 9 s, and the last 25.7 s. The stall was 827 ms, and the longest mirror 6.4 s |
+| its control | 1.5% refused, and waits of up to 855 ms, of which 727 in a mailbox of a group that is not the hot one |
+| the same with 12 MiB | 1.0% refused. Nine tenths took 14 s, and the last 20.8 s. The stall was 963 ms, and the longest mirror 1.8 s |
+| `throughput` for 20 s, at 120,000 calls/s a group | 97,000 answered, at 97 µs a call. Three fifths of the refusals were in the first four seconds |
+
+So the series did not show the gain that one machine had. It showed that the worst waits are now those of a leader whose machine is denied CPU time.
