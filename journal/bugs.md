@@ -118,3 +118,4 @@ because what a seed does changes with the code.
 | a Go service that sold a seat twice, and generated functions | The engine compiled nine patterns of instructions wrongly, alike on every replica. | The rewriter emits other code for each: see [miscompiles](miscompiles.md). | `sandbox`: `TestASeatIsSoldOnce`; `rewrite`: `TestDetours` |
 | replaying a log on a corrected compiler | All replicas took themselves to have diverged, and could erase a sound state or checkpoint a wrong one. | See [a-wrong-build](a-wrong-build.md). | `sim`: `TestReplicasOnAWrongBuildDoNotVerifyEachOther` |
 | a wide seed | A service with no memory for an early call answered `gap`, though it had no record of the session. Its client went on resending. | It answers `unknown_session` if the client has had an outcome of that session. | `host`: `TestACallThatCannotWaitIsToldThatItsSessionIsUnknown` |
+| seed 33 | A replica that was about to compile a module ran an entry that dropped it. Its tasks change only with the commit, so it took the missing code for damage, and stopped. | The loader asks the state, and not the tasks. | `sim`: `TestAModuleMayBeDroppedByAnEntryThatIsNotYetCommitted` |

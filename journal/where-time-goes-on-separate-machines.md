@@ -22,7 +22,7 @@ A first try at the two draws failed to start: hosts that had finished one folder
 
 ## The second question
 
-On one machine, the mailbox wait was traced to [the budget of an entry](entry-budget.md), and the long mirrors to [checkpoints and waves](short-mirrors.md). Both are mended.
+On one machine, the mailbox wait was traced to the budget of an entry (entry-budget.md), and the long mirrors to checkpoints and waves (short-mirrors.md). Both are mended.
 Two settings can't be chosen there, since they trade waits against packets that cost nothing on one machine. How many bytes of small moves should run at once, 32 MiB or 12?
 How short should the gap between entries be, and should all followers get each entry at once? And does `four-groups` now hold?
 

@@ -113,12 +113,13 @@ func (l *moduleLoader) dispatch() {
 	// Anybody can send new modules, and each may take the compiler 1 GiB. So only lost ones are compiled side by side.
 	for q := &l.compilers; len(q.waiting) > 0 && (q.busy == 0 || l.lost[l.next(q)] && !most.Reached(q.busy)); {
 		hash := l.next(q)
-		code := l.a.host.Code(hash)
-		if len(code) == 0 && !l.awaited(hash) { // the group has dropped it meanwhile
+		if !l.a.host.WasGiven(hash) { // it has been dropped meanwhile, which the tasks show only once that is committed
 			q.remove(hash)
-			l.finish(hash)
+			delete(l.lost, hash)
+			delete(l.stages, hash)
 			continue
 		}
+		code := l.a.host.Code(hash)
 		l.run(q, hash, func(h *host.Host) (bool, error) {
 			return true, warm(h, hash, func() (sandbox.Program, error) { return host.Compile(hash, code, cfg.Load) })
 		})

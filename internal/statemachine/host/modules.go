@@ -92,6 +92,9 @@ func (h *Host) compilingInOrder() []moduleHash {
 	return slices.SortedFunc(maps.Keys(h.compiling), func(a, b moduleHash) int { return bytes.Compare(a[:], b[:]) })
 }
 
+// WasGiven reports whether the group has a module's code.
+func (h *Host) WasGiven(hash [sha256.Size]byte) bool { return h.residences.byHash[hash] != nil }
+
 // Code returns a module that the group has been given.
 func (h *Host) Code(hash [sha256.Size]byte) []byte {
 	var code bytes.Buffer

@@ -82,3 +82,26 @@ func TestAServiceDoesNotFreezeBeforeItsModuleIsLoadedAtTheDestination(t *testing
 		s.move(services[0], 1)
 	})
 }
+
+// Its tasks still ask for the module, since they change only with a commit. The missing code used to be taken for damage.
+func TestAModuleMayBeDroppedByAnEntryThatIsNotYetCommitted(t *testing.T) {
+	scenario(t, calm(2, 3), func(s *simulation) {
+		services, destination := s.deployOn(0, 1), s.groups[1]
+		s.upgrade(services[0])
+		s.await(waitLimit, s.operator.pending)
+		destination.hang("load")
+		move := s.startMove(services[0], 1)
+		s.pass(time.Second)
+		s.cancelMove(move)
+		s.pass(time.Second)
+		dropped := s.reached["event: module dropped"]
+		destination.hang("load", "log")
+		s.delete(services[1]) // so the registry takes back the modules that are not in use
+		s.pass(100 * time.Millisecond)
+		s.expect(s.reached["event: module dropped"] > dropped, "the scenario has missed its case")
+		destination.hang("log")
+		s.pass(100 * time.Millisecond)
+		destination.hang()
+		s.move(services[0], 1)
+	})
+}
