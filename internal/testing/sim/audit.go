@@ -221,7 +221,7 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(1, "%v was told that its outcome was lost, which isn't so", o)
 		}
 	default:
-		if !o.mayExpire {
+		if !o.mayExpire && (o.status != grid.Expired || o.callee.revivals == 0) { // that may be said before the operator hears of the revival
 			a.broken(1, "%v was told after only %v that its outcome can't be known (status %d)", o, o.waited, o.status)
 		}
 	}
