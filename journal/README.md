@@ -15,6 +15,7 @@ Older pages use [older words](#older-words).
 - [how-state-travels](how-state-travels.md): rounds of sorted files and a late mirror, against two other designs.
 - [verify-first](verify-first.md): knowing a copy's sum before its mirror starts, and what else keeps a mirror short.
 - [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
+- [slow-spells](slow-spells.md): telling a flood from a group that is slow for a while.
 - [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
 - [upgrades-across-formats](upgrades-across-formats.md): halting each group at one entry, and when a replica may leave for the next build.
 - [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.

@@ -33,6 +33,7 @@ type admitter struct {
 type tenant struct {
 	name    string
 	traffic admission.Traffic
+	refused int // calls, in this interval
 	queues  []*groupQueue
 	avoid   grid.GroupSet // the groups that are overloaded
 }
@@ -136,6 +137,7 @@ func (a *admitter) noteDelay(q *groupQueue, kind uint8, delay time.Duration) {
 
 func (a *admitter) noteRefusal(q *groupQueue) {
 	q.sample.Refused = true
+	q.tenant.refused++
 	a.watch(q)
 }
 
@@ -182,6 +184,7 @@ func (a *admitter) sample(now time.Duration) (began []string) {
 	a.watched = slices.DeleteFunc(a.watched, func(q *groupQueue) bool {
 		s, was := q.sample, q.overloaded()
 		s.Load = q.tenant.traffic.Load()
+		s.TurnedAway = q.tenant.refused
 		if q.sample = (admission.Sample{Waiting: s.Waiting}); s.Refused {
 			q.refusedAt = now
 		}
@@ -201,6 +204,9 @@ func (a *admitter) sample(now time.Duration) (began []string) {
 		q.watched = refuses || q.controller.State() != admission.Calm
 		return !q.watched
 	})
+	for _, t := range a.tenants {
+		t.refused = 0
+	}
 	a.overloaded.Store(&overloaded)
 	return began
 }

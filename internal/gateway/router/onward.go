@@ -36,6 +36,13 @@ func (t *tracker) noteOnward(c *call, a *grid.Answer) {
 		q.cap.Judge(a.Onward.Crowded.Has(q.group), a.Status == grid.Overloaded)
 	}
 	tenant := s.groupQueue.tenant
+	if led := a.Onward.Crowded & tenant.avoid; led != 0 && a.Status != grid.Overloaded {
+		for _, q := range tenant.queues {
+			if led.Has(q.group) {
+				q.sample.Passed++
+			}
+		}
+	}
 	if q := s.lead.expected(method); q != nil {
 		if a.Onward.Crowded.Has(q.group) {
 			return

@@ -16,13 +16,18 @@ import "time"
 // caches. That passes, and the queue then drains. So for a while its growth counts only if most of that would be there had it been
 // served all along at a rate that it has shown to be possible. No cause of slowness needs a rule of its own.
 //
-// The overload lasts until nothing has had to be refused for a while. The zero value is a calm queue.
+// The overload lasts until little or nothing has had to be refused for a while. A nearly full queue is long by chance now and then, so
+// it would otherwise go on refusing a load that it had carried before. The zero value is a calm queue.
 type Controller struct {
 	state State
 
 	longAt    time.Duration // when the delay was last above the target
 	refusedAt time.Duration
 	waryUntil time.Duration
+	warned    bool // since the last sample
+
+	talliedAt time.Duration // in an overload, when Tally was last 0
+	tally     Tally
 
 	first   Load // when it became long
 	firstAt time.Duration
@@ -48,9 +53,16 @@ type Sample struct {
 	Waits   [Kinds]time.Duration // the sum of the long delays that were expected for each kind
 	Waiting int                  // items that are known to be in the queue
 	Refused bool                 // some work was, in the interval
+	Tally
 	// Load is that of the same senders, in all queues. If Waiting rises and Open doesn't, then a backlog is only passing from
 	// one queue to another.
 	Load
+}
+
+// A Tally counts the items of an interval in an overload.
+type Tally struct {
+	Passed     int // that are known to have been let into the queue
+	TurnedAway int // of the same senders, from any queue: an item may lead to several
 }
 
 // A Policy holds a Controller's settings.
@@ -70,14 +82,16 @@ const (
 	riseShare = 8
 	// A very long queue must shrink by one in shrinkShare in each period.
 	shrinkShare = 16
+	// An overload ends if less than one item is refused for so many that pass.
+	passesPerRefusal = 8
 )
 
 // State returns the verdict of the last sample.
 func (c *Controller) State() State { return c.state }
 
 // Warn tells of an overload in a queue that shares this one's bottleneck. Refusals there would stop this one from growing, and
-// so leave it long for ever if it still needed all of its rises.
-func (c *Controller) Warn(now time.Duration, p *Policy) { c.waryUntil = now + p.Memory }
+// so leave it long for ever if it still needed all of its rises, or one more.
+func (c *Controller) Warn(now time.Duration, p *Policy) { c.waryUntil, c.warned = now+p.Memory, true }
 
 // Observe takes the next sample.
 func (c *Controller) Observe(now time.Duration, s Sample, p *Policy) {
@@ -90,7 +104,7 @@ func (c *Controller) Observe(now time.Duration, s Sample, p *Policy) {
 	}
 	switch {
 	case c.state == Overloaded:
-		if c.Warn(now, p); now-c.refusedAt >= p.Linger {
+		if c.Warn(now, p); c.refusesLittle(now, s, p) || now-c.refusedAt >= p.Linger {
 			c.state = Calm
 		}
 	case !long && (c.state == Calm || now-c.longAt >= p.Tolerance):
@@ -99,8 +113,18 @@ func (c *Controller) Observe(now time.Duration, s Sample, p *Policy) {
 		c.state, c.first, c.firstAt = Long, s.Load, now
 		c.countFrom(now, s)
 	case c.keepsGrowing(now, s, p) || c.stands(now, s, p):
-		c.state, c.refusedAt = Overloaded, now
+		c.state, c.refusedAt, c.talliedAt, c.tally = Overloaded, now, now, Tally{}
 	}
+	c.warned = false
+}
+
+func (c *Controller) refusesLittle(now time.Duration, s Sample, p *Policy) bool {
+	sum := Tally{c.tally.Passed + s.Passed, c.tally.TurnedAway + s.TurnedAway}
+	if c.tally = sum; now-c.talliedAt < p.Linger {
+		return false
+	}
+	c.talliedAt, c.tally = now, Tally{}
+	return sum.TurnedAway*passesPerRefusal < sum.Passed
 }
 
 func (c *Controller) countFrom(now time.Duration, s Sample) {
@@ -108,10 +132,11 @@ func (c *Controller) countFrom(now time.Duration, s Sample) {
 }
 
 func (c *Controller) keepsGrowing(now time.Duration, s Sample, p *Policy) bool {
-	if rise := c.peak.Waiting/riseShare + p.LeastRise; s.Waiting < c.peak.Waiting+rise || s.Open < c.peak.Open+rise {
+	if rise := c.peak.Waiting/riseShare + p.LeastRise; s.Waiting >= c.peak.Waiting+rise && s.Open >= c.peak.Open+rise {
+		c.peak, c.peakAt, c.rises = s, now, c.rises+1
+	} else if !c.warned {
 		return false
 	}
-	c.peak, c.peakAt, c.rises = s, now, c.rises+1
 	if elapsed := now - c.firstAt; elapsed < p.Patience && !c.flooded(s, elapsed) {
 		return false
 	}

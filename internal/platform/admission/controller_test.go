@@ -125,6 +125,19 @@ func TestAWarnedControllerDecidesSooner(t *testing.T) {
 	}
 }
 
+func TestAWarningIsHeededThoughRefusalsElsewhereHaveStoppedTheGrowth(t *testing.T) {
+	var c Controller
+	got := overloadedAfter(&c, func(t float64) Sample {
+		if t == 0.5 {
+			c.Warn(4*interval, policy)
+		}
+		return backlog(t, min(t, 0.3))
+	})
+	if got != 5*interval {
+		t.Errorf("overloaded after %v", got)
+	}
+}
+
 func TestAnOverloadLastsUntilNothingHasBeenRefusedForAWhile(t *testing.T) {
 	var c Controller
 	now := overloadedAfter(&c, twice)
@@ -136,6 +149,19 @@ func TestAnOverloadLastsUntilNothingHasBeenRefusedForAWhile(t *testing.T) {
 	}
 	if c.Observe(now+policy.Linger, Sample{}, policy); c.State() != Calm {
 		t.Error("it has not ended")
+	}
+}
+
+func TestAnOverloadEndsIfFewCallsAreRefused(t *testing.T) {
+	for turnedAway, want := range map[int]State{5: Calm, 20: Overloaded} {
+		var c Controller
+		began := overloadedAfter(&c, twice)
+		for now := began + interval; now <= began+policy.Linger; now += interval {
+			c.Observe(now, Sample{Refused: true, Tally: Tally{Passed: 100, TurnedAway: turnedAway}}, policy)
+		}
+		if c.State() != want {
+			t.Errorf("with %d refusals for 100 calls its state is %v", turnedAway, c.State())
+		}
 	}
 }
 

@@ -150,3 +150,28 @@ func TestAFloodIsRefusedAtItsClientsThoughTheOverloadedServiceIsThreeCallsAway(t
 		}
 	})
 }
+
+func TestRefusalsEndAsSoonAsAnOverloadedGroupIsRelieved(t *testing.T) {
+	scenario(t, fewEntries(3), func(s *simulation) {
+		services := s.deployOn(0, 1, 1)
+		door, stays, leaves := services[0], services[1], services[2]
+		s.Weather.Delay = 2 * time.Millisecond
+		offer := func(d time.Duration) (calls []*call) {
+			for end := s.Now() + d; s.Now() < end; s.pass(10 * time.Millisecond) {
+				for _, to := range []*service{stays, leaves} {
+					task := testservice.Task{Path: []string{to.address}, Fan: 8, CalleeWork: 4 * time.Millisecond, Ending: testservice.AfterCalls}
+					calls = append(calls, s.perform(s.newSession(door), task))
+				}
+			}
+			return calls
+		}
+		for began := s.Now(); s.reached["event: call toward an overloaded group"] < 20; offer(100 * time.Millisecond) {
+			s.expect(s.Now()-began < 5*time.Second, "hardly any call has been refused")
+		}
+		s.move(leaves, 2)
+		offer(time.Second) // in which its clients' resends drain too
+		for _, c := range offer(time.Second) {
+			s.expect(s.outcomeOf(c).status == grid.Replied && c.attempts == 1, "a call took %d attempts", c.attempts)
+		}
+	})
+}
