@@ -33,3 +33,30 @@ func TestAMoveThatARolloutAbortsIsOrderedAgainUnlessItWasPaused(t *testing.T) {
 		return json.Unmarshal(where, &at) == nil && at.Group == 1
 	})
 }
+
+func TestAStagedMoveIsStagedAgainAfterARolloutAndCanBeFinished(t *testing.T) {
+	l := startLocal(t, 2)
+	l.run("", l.old, "call", "latch", "fill")
+	l.run("", l.old, "move", "latch", "--to", "1", "--stage")
+	group := func(binary string) int {
+		where, _ := l.command(binary, "where", "latch").Output()
+		at := struct{ Group int }{-1}
+		_ = json.Unmarshal(where, &at)
+		return at.Group
+	}
+	for _, binary := range []string{l.sibling(l.old), l.next} { // with equal formats, and with new ones
+		l.run("of latch to group 1 was aborted: it starts afresh", binary, "rollout")
+		l.eventually("the copy is staged again", func() bool {
+			var listed struct{ Moves []struct{ Ready bool } }
+			moves, _ := l.command(binary, "moves").Output()
+			return json.Unmarshal(moves, &listed) == nil && len(listed.Moves) == 1 && listed.Moves[0].Ready
+		})
+		if at := group(binary); at != 0 {
+			t.Fatalf("a move that was only staged has left the service on group %d", at)
+		}
+	}
+	l.run("", l.next, "move", "latch", "--to", "1")
+	if at := group(l.next); at != 1 {
+		t.Errorf("the finished move has left the service on group %d", at)
+	}
+}
