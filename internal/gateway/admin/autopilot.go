@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -126,7 +125,9 @@ func (a *autopilot) look(ctx context.Context, survey *request.Survey) (overloade
 			warm = append(warm, id)
 		}
 	}
-	maps.Copy(a.baselines, a.loads(ctx, suspects, func(uint32) *control.LoadQuestion { return &control.LoadQuestion{All: true} }))
+	for i, load := range inParallel(suspects, func(group uint32) *control.Load { return a.loadOfAll(ctx, group, 2*glanceTimeout) }) {
+		a.baselines[suspects[i]] = load
+	}
 	return overloaded, warm
 }
 

@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"time"
 
+	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/control"
 )
 
@@ -16,6 +18,24 @@ func busySince(earlier, now *control.Load) (busy float64, ok bool) {
 		return now.GetBusy(), false
 	}
 	return min(1, float64(b.BusyNanos-a.BusyNanos)/float64(b.ElapsedNanos-a.ElapsedNanos)), true
+}
+
+// loadOfAll returns a reading of all of a group's services, or nil. Calls that gateways hold count as waiting.
+func (s *Server) loadOfAll(ctx context.Context, group uint32, timeout time.Duration) *control.Load {
+	load := s.load(ctx, group, &control.LoadQuestion{All: true}, timeout)
+	countHeld(load, s.backlogs(ctx), s.cfg.Router.Gateways())
+	return load
+}
+
+// countHeld takes each gateway to hold as many calls as this one. A group sees no more than 100 ms of a surge of clients' calls.
+func countHeld(load *control.Load, backlogs []router.Backlog, gateways int) {
+	held := map[uint32]int64{}
+	for _, b := range backlogs {
+		held[uint32(b.Service)] = int64(b.Held * max(1, gateways))
+	}
+	for _, s := range load.GetTop() {
+		s.Waiting += held[s.Service]
+	}
 }
 
 // since rewrites the loads in a reading of all services to those since an earlier one, which may be nil.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/control"
 )
 
@@ -29,5 +30,14 @@ func TestALoadCountsTheCallsThatWaitOrAreRefused(t *testing.T) {
 		if c[1] != c[2] {
 			t.Errorf("with %s the load is %s, want %s", c[0], c[1], c[2])
 		}
+	}
+}
+
+func TestALoadCountsTheCallsThatGatewaysHold(t *testing.T) {
+	earlier := &control.Load{Totals: new(control.ApplyTotals), Top: []*control.ServiceLoad{{Service: 1}}}
+	now := &control.Load{Totals: &control.ApplyTotals{ElapsedNanos: 1e9, BusyNanos: 1e9}, Top: []*control.ServiceLoad{{Service: 1, Fuel: 1e9, Calls: 1000, Waiting: 100}}}
+	countHeld(now, []router.Backlog{{Service: 1, Held: 200}, {Service: 2, Held: 9000}}, 2)
+	if got := fmt.Sprintf("%.1f", since(earlier, now).Top[0].Busy); got != "1.5" {
+		t.Errorf("the load is %s, want 1.5", got)
 	}
 }

@@ -74,7 +74,7 @@ func (s *Server) landscapeSince(ctx context.Context, earlier map[uint32]*control
 	}
 	loads := inParallel(survey.Groups, func(g *apiv1.Group) *control.Load {
 		if ofInterest(g.Group) {
-			return since(earlier[g.Group], s.load(ctx, g.Group, &control.LoadQuestion{All: true}, queryTimeout))
+			return since(earlier[g.Group], s.loadOfAll(ctx, g.Group, queryTimeout))
 		}
 		return s.load(ctx, g.Group, &control.LoadQuestion{All: giving[g.Group]}, glanceTimeout)
 	})

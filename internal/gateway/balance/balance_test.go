@@ -90,6 +90,7 @@ func TestSliversMoveOnlyIfTogetherTheyMakeADifference(t *testing.T) {
 	}{
 		{nil, 400, true},
 		{[]Service{{Busy: 0.9, Fixed: true}}, 15, false},
+		{[]Service{{Busy: 0.945, Fixed: true}}, 5, false},
 		{[]Service{{Busy: 0.9, Fixed: true}}, 40, true},  // it is no longer saturated
 		{[]Service{{Busy: 0.72, Fixed: true}}, 20, true}, // nor hot
 		{[]Service{{Busy: 0.55, Fixed: true}, {Address: "large", Busy: 0.4}}, 30, false},

@@ -38,9 +38,10 @@ const (
 	// minRelief is the least load for which a service is worth disturbing.
 	minRelief = 1e-4
 	// Services with less load than sliver are disturbed only if together they make a difference. They do if they take away
-	// sliverShare of what has to go, or leave the group in a better state.
-	sliver      = 0.005
-	sliverShare = 0.25
+	// sliverShare of what has to go, or sliverMargin and so leave the group in a better state.
+	sliver       = 0.005
+	sliverShare  = 0.25
+	sliverMargin = 0.03
 )
 
 // Rebalance first brings groups within their budgets for modules, disk and memory. Then it cools the hot groups, hottest first,
@@ -114,7 +115,7 @@ func (r *rebalancing) leastWorthMoving(from *Group, target, ceiling float64) flo
 		return group.Busy
 	}
 	with, without := after(minRelief), after(sliver)
-	better := func(bound float64) bool { return with <= bound && without > bound }
+	better := func(bound float64) bool { return with <= bound && without > bound && without-with >= sliverMargin }
 	if without-with >= sliverShare*(from.Busy-target) || better(saturated) || better(r.left.Hot) || better(r.left.Hot*filledTo) {
 		return minRelief
 	}

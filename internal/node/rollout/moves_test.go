@@ -39,7 +39,7 @@ func TestAStagedMoveIsStagedAgainAfterARolloutAndCanBeFinished(t *testing.T) {
 	l.run("", l.old, "call", "latch", "fill")
 	l.run("", l.old, "move", "latch", "--to", "1", "--stage")
 	group := func(binary string) int {
-		where, _ := l.command(binary, "where", "latch").Output()
+		where, _ := l.command(binary, "where", "latch", "--json").Output()
 		at := struct{ Group int }{-1}
 		_ = json.Unmarshal(where, &at)
 		return at.Group
@@ -48,7 +48,7 @@ func TestAStagedMoveIsStagedAgainAfterARolloutAndCanBeFinished(t *testing.T) {
 		l.run("of latch to group 1 was aborted: it starts afresh", binary, "rollout")
 		l.eventually("the copy is staged again", func() bool {
 			var listed struct{ Moves []struct{ Ready bool } }
-			moves, _ := l.command(binary, "moves").Output()
+			moves, _ := l.command(binary, "moves", "--active", "--json").Output()
 			return json.Unmarshal(moves, &listed) == nil && len(listed.Moves) == 1 && listed.Moves[0].Ready
 		})
 		if at := group(binary); at != 0 {

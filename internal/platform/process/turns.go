@@ -19,7 +19,7 @@ const (
 	// Go would take the processor away after this long anyway.
 	longestStint = 10 * time.Millisecond
 	// longestRest is how long background work waits for idle time. Its next stint is an eighth of its rest.
-	longestRest  = 8 * time.Millisecond
+	longestRest  = 32 * time.Millisecond
 	restPerStint = 8
 	// In a hurry it doesn't wait for that, and its stint is half of its rest.
 	hurriedRestPerStint = 2
@@ -42,7 +42,10 @@ type turns struct {
 var theTurns = sync.OnceValue(func() *turns { return &turns{born: time.Now(), few: runtime.GOMAXPROCS(0) <= fewCores} })
 
 // GiveTurn lets calls go first. Background work calls it every 100 µs or so, and must hold no lock that they need.
-func GiveTurn() { theTurns().give() }
+func GiveTurn() { theTurns().give(false) }
+
+// ShareTurn is GiveTurn for work that has a pace of its own, and must keep it even on a full core. It waits for no idle time.
+func ShareTurn() { theTurns().give(true) }
 
 // Hurry says that for the next moment callers are waiting for background work, which then no longer waits for idle time.
 func Hurry() { theTurns().hurry() }
@@ -54,25 +57,30 @@ func (t *turns) now() int64 { return int64(time.Since(t.born)) }
 
 func (t *turns) hurry() { t.hurriedTo.Store(t.now() + int64(hurryTime)) }
 
-func (t *turns) give() {
+func (t *turns) give(hurried bool) {
 	if !t.few {
 		return
 	}
-	began := t.now()
-	if began < t.stintEndsAt.Load() {
-		return
+	if began := t.now(); began >= t.stintEndsAt.Load() {
+		if yield()(); t.rest(began, hurried) {
+			yield()() // the entry's results leave first
+			t.stintEndsAt.Store(t.now() + int64(shortestStint))
+		}
 	}
-	yield()()
+}
+
+// rest ends a pause that began with a yield, and sets the next stint. It reports whether it has waited for the last entry to end.
+func (t *turns) rest(began int64, hurried bool) (idle bool) {
 	divisor := time.Duration(hurriedRestPerStint)
-	if began >= t.hurriedTo.Load() {
-		t.awaitIdle(longestRest - time.Duration(t.now()-began))
-		divisor = restPerStint
+	if !hurried && began >= t.hurriedTo.Load() {
+		idle, divisor = t.awaitIdle(longestRest-time.Duration(t.now()-began)), restPerStint
 	}
 	now := t.now()
 	t.stintEndsAt.Store(now + int64(min(max(time.Duration(now-began)/divisor, shortestStint), longestStint)))
+	return idle
 }
 
-func (t *turns) awaitIdle(limit time.Duration) {
+func (t *turns) awaitIdle(limit time.Duration) bool {
 	t.mu.Lock()
 	if t.computing > 0 && t.idle == nil {
 		t.idle = make(chan struct{})
@@ -80,14 +88,15 @@ func (t *turns) awaitIdle(limit time.Duration) {
 	idle := t.idle
 	t.mu.Unlock()
 	if idle == nil {
-		return
+		return false
 	}
 	timer := time.NewTimer(limit)
 	defer timer.Stop()
 	select {
 	case <-idle:
-		yield()() // the entry's results leave first
+		return true
 	case <-timer.C:
+		return false
 	}
 }
 

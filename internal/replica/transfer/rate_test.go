@@ -66,3 +66,17 @@ func TestOnlyACopyThatRelievesItsSourceGoesAheadOfItsCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOutrunsItsServicesWritesUnlessItIsStaged(t *testing.T) {
+	const writeRate = 100 << 20
+	for _, staged := range []bool{false, true} {
+		p := &Puller{World: stillWorld{}, Limits: defaultLimits()}
+		l := p.newPull(host.Copy{Move: 1, Source: 1, Staged: staged})
+		l.writeRate = writeRate
+		for _, rate := range p.paces(l) {
+			if rate >= outrun*writeRate == staged {
+				t.Errorf("staged: %v, and it goes at %d MiB/s", staged, rate>>20)
+			}
+		}
+	}
+}

@@ -138,7 +138,11 @@ func (t *table) Write(p []byte) (n int, _ error) {
 		time.Sleep(t.disk.pace(t.category, t.unpaced, now) - now.Sub(t.pacedAt))
 		t.pacedAt, t.unpaced = time.Now(), 0
 	}
-	process.GiveTurn()
+	if t.category == store.CategoryCompaction { // nothing slows the writers if it falls behind
+		process.ShareTurn()
+	} else {
+		process.GiveTurn()
+	}
 	t.unpaced += len(p)
 	// Only whole buffers go to the file. A half-filled page might be written back twice, and on btrfs the second time needs
 	// space that was never allocated.
