@@ -39,6 +39,7 @@ Older pages use [older words](#older-words).
 - [pages-in-flight](pages-in-flight.md): filling a long link, though only the sender knows where each page starts.
 - [two-senders](two-senders.md): filling two links with one copy, which is still written in order.
 - [reading-past-the-block-cache](reading-past-the-block-cache.md): why serving a copy made followers fall behind.
+- [background-turns](background-turns.md): why staging overloaded a group with one core, and what else kept a relieved group from cooling.
 - [background-threads](background-threads.md): why a copy slowed a leader that had idle cores.
 - [warming-the-destination](warming-the-destination.md): giving a service its cache without holding up calls.
 

@@ -22,6 +22,11 @@ A copy under a mirror now keeps 128 MiB/s. What that gains by itself was not mea
 rest twice a millisecond, as checkpoints do. For 384 MiB of 256 B values between groups of one replica, the p99 in the seconds of the copy fell from 129 to 590 ms to 27 to 70.
 The move took 3.3 to 3.8 s in place of 3.0 to 3.4 (three runs of each, alternately, on a busy machine). Twenty small moves off an overloaded core took 0.86 s in place of 0.84.
 
+Those rests have since become [turns](background-turns.md).
+
+**The least rate follows the service's writes.** On separate machines `draw haul 53101` was copied near the least rate, while it was rewritten at 24 to 36 MiB/s. Its rounds didn't shrink, the move took 21.7 s, and the worst waits
+came in a mirror of 8.9 s. A copy now goes at four times the writes or more. What that gains was not measured.
+
 ## What a wave shares
 
 Mirrors start eight times as many to an entry as before, so a follower writes one or two checkpoints for a wave. A small copy cost five flushes. Those that end together now share three of them, and one of a single page
