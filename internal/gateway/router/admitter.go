@@ -130,7 +130,7 @@ func (t *ticket) end(ran, onward bool) {
 func (a *admitter) noteDelay(q *groupQueue, kind uint8, delay time.Duration) {
 	if a.limits.DelayTarget.Exceeded(delay) {
 		q.sample.Delay = max(q.sample.Delay, delay)
-		q.sample.Waits[kind] += min(delay, time.Hour)
+		q.sample.Waits[kind] += delay.Seconds()
 		a.watch(q)
 	}
 }

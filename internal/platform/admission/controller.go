@@ -49,10 +49,10 @@ const (
 
 // A Sample describes a queue at the end of an interval.
 type Sample struct {
-	Delay   time.Duration        // the longest that was expected for any item in the interval
-	Waits   [Kinds]time.Duration // the sum of the long delays that were expected for each kind
-	Waiting int                  // items that are known to be in the queue
-	Refused bool                 // some work was, in the interval
+	Delay   time.Duration  // the longest that was expected for any item in the interval
+	Waits   [Kinds]float64 // the sum of the long delays that were expected for each kind, in seconds
+	Waiting int            // items that are known to be in the queue
+	Refused bool           // some work was, in the interval
 	Tally
 	// Load is that of the same senders, in all queues. If Waiting rises and Open doesn't, then a backlog is only passing from
 	// one queue to another.
@@ -148,7 +148,7 @@ func (c *Controller) keepsGrowing(now time.Duration, s Sample, p *Policy) bool {
 
 // flooded reports whether the kinds that flood have most of the waits.
 func (c *Controller) flooded(s Sample, elapsed time.Duration) bool {
-	var balance time.Duration
+	var balance float64
 	for kind, waits := range s.Waits {
 		if s.Of[kind].floodsSince(c.first.Of[kind], elapsed) {
 			balance += waits

@@ -19,7 +19,7 @@ func backlog(t, seconds float64) Sample {
 	const rate = 10_000
 	waiting, ended := int(max(0, seconds)*rate), int(t*rate)
 	return Sample{
-		Delay: time.Duration(waiting) * time.Second / rate, Waiting: waiting, Waits: [Kinds]time.Duration{1},
+		Delay: time.Duration(waiting) * time.Second / rate, Waiting: waiting, Waits: [Kinds]float64{1},
 		Load: Load{Open: waiting, Of: [Kinds]Flow{{Offered: ended + waiting, Ended: ended, Usual: rate / 2, Lately: rate}}},
 	}
 }
@@ -88,7 +88,7 @@ func (sp spell) after(calm time.Duration) func(float64) Sample {
 		c.Admitted += offered / 10
 		c.Ended = min(c.Admitted, c.Ended+capacity/10)
 		traffic.Measure(now)
-		s := Sample{Load: traffic.Load(), Waits: [Kinds]time.Duration{1}}
+		s := Sample{Load: traffic.Load(), Waits: [Kinds]float64{1}}
 		if s.Waiting = s.Open; capacity > 0 { // a group that is down reports no wait
 			s.Delay = time.Duration(s.Open) * time.Second / time.Duration(capacity)
 		}
