@@ -58,6 +58,11 @@ Older pages use [older words](#older-words).
 - [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
 - [transcripts](transcripts.md): running a handler on some replicas, not all seven. Since replaced.
 - [crews](crews.md): running a group's services side by side, with the same result in any order.
+- [entry-budget](entry-budget.md): why a hot group queued calls on one core of four.
+- [spreading](spreading.md): what running shards side by side costs on a machine that is full.
+- [queued-writes](queued-writes.md): handlers' writes reach the store in batches.
+- [new-keys](new-keys.md): knowing that the disk lacks a key, without reading it.
+- [distance-to-the-roofline](distance-to-the-roofline.md): a call's CPU time item by item, and a replica's memory.
 - [short-hot-path](short-hot-path.md): the host in parts, cheap copies of outcomes, and what is left of a call's bookkeeping.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.

@@ -51,4 +51,4 @@ largest are first touches of memory: the address table, a service's row, the rin
 | Huge pages for Go's heap, by `MADV_COLLAPSE` | 5.2 and 5.4 µs became 4.9 and 4.9. Not built: it brings back memory that the collector has released, and may stall the process while the kernel compacts |
 | Prefetching | Expected to gain a fifth, it gained about 6%. The key that a handler writes can't be foreseen, and that search is the longest wait |
 | Timing a turn and not each step | About 2% of a replica. Not built: a service's rest depends on its longest single step |
-| Writes that are made later, in a batch | Not built: a handler's fuel and limits depend on the size of the value that it replaces |
+| Writes that are made later, in a batch | Not built then: a handler's fuel and limits depend on the size of the value that it replaces. [Later](queued-writes.md) it was |

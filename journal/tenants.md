@@ -81,3 +81,19 @@ Both differences are within the spread. A workload can't name a tenant, so the c
 
 So a tenant costs no more than none. The follower's rise is not explained: if it were real, seven replicas would add 2.7% to a client's call, which the first table doesn't show.
 A profile finds 0.1 µs in the new functions, half of it in reading and checking the caller, and as much again in the benchmark's own encoding of the longer call.
+
+## Counted in instructions
+
+Times can't show 2% on a shared machine, so `BenchmarkThroughput` in `host` ran under `valgrind --tool=callgrind`, with `GOGC=off`, `GOMAXPROCS=1` and `GODEBUG=asyncpreemptoff=1`. A figure is the difference of two
+runs, of 40,000 and 200,000 calls, without the benchmark's own functions. It is one replica's instructions for a call between services, with both its handlers. The first row is a build without the checks of callers, the
+quotas, the usage, the tenants' accounts and the logs; it still has one ring for each shard. Tenants have quotas of bytes and CPU, and their services call each other's.
+
+| | the host and the store, at first | after mending | of all 45,500 that a call takes with its Go guest |
+|---|---|---|---|
+| that code taken out | 16,681 | 16,568 | |
+| no tenant | +0.8% | +1.0% | +0.4% |
+| one tenant | +1.3% | +1.2% | +0.5% |
+| ten tenants, at 256 calls an entry | +3.9% | +2.3% | **+0.9%** |
+
+So the target of 2% for a call is met, before the log, the network and the gateway are even counted. The last column divides the same differences by a run of the first row with the real guest.
+What was mended: tenants were compared by name in each round, and the room in a quota was worked out for each write. Runs differ by about 0.3%.
