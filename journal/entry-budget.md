@@ -16,7 +16,7 @@ Calls need 390 ms of fuel a second. The moves made entries long, and so few, and
 The leader raised the budget only while the lane was under 80% busy and entries were shorter than two commits. So it never did when that was needed, and a longer entry only lowered it.
 Three ms over seven shards is also too little to spread. On the separate machines a helper began 0.25 ms after it was woken at the median, and 0.8 ms on one that was denied half of its CPU time.
 
-**The choice** is in `replica/budget.go`. Handlers get a span of the lane's time: 3 ms, the gap, the cost of a commit, or twice what the rest of an entry takes, whichever is longest. The budget
+**The choice** is in `replica/budget.go`. Handlers get a span of the lane's time: 3 ms, the gap, the cost of a commit, or twice what the rest of an entry takes, whichever is longest. In a backlog it is also as long as the entry has had to wait for a commit. The budget
 is the fuel that they have lately spent in so long. So it is four times as large when four cores share the work, and 3 ms when one service hogs one core.
 
 | not chosen | |

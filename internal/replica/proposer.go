@@ -20,6 +20,7 @@ type proposer struct {
 	wake          grid.Time // when the machine wants an entry
 	backlogged    bool      // the machine has calls waiting
 	urgent        bool      // some input is a request, or a move's message, and gets no gap
+	heldByCommit  bool      // the next entry has had to wait for a commit
 	pacer         pacing.Pacer
 	proposedBytes int
 	timerAt       time.Duration
@@ -42,7 +43,9 @@ func (p *proposer) propose() bool {
 	p.pacer.Committed(now, commit)
 	p.l.recordProgress(last, commit)
 	batch := p.l.queue.next()
-	if !p.l.knowsTime() || p.obstacle(last, commit) != 0 || r.logFull(len(batch)) || p.l.wouldBlock(len(batch)) || p.l.observations.creditInDoubt {
+	obstacle := p.obstacle(last, commit)
+	p.heldByCommit = p.heldByCommit || obstacle == timeline.AwaitCommit
+	if !p.l.knowsTime() || obstacle != 0 || r.logFull(len(batch)) || p.l.wouldBlock(len(batch)) || p.l.observations.creditInDoubt {
 		return false
 	}
 	at, due := p.due(now, last)
@@ -58,6 +61,9 @@ func (p *proposer) propose() bool {
 	if at > now {
 		p.wakeAt(at)
 		return false
+	}
+	if p.heldByCommit && p.backlogged { // commits have been slower than usual, and the handlers have that time to make up
+		gap = max(gap, now-p.pacer.ProposedAt())
 	}
 	stamp, observations := p.l.stamp(p.gatherObservations(gap))
 	if !r.node.Propose(r.build.Entry(stamp, observations, p.l.streamSender.acks(), batch)) {
@@ -76,7 +82,7 @@ func (p *proposer) propose() bool {
 	p.l.queue.pop(r.limits.EntryBytes.Get())
 	p.l.streamSender.askForMissed()
 	p.pacer.Proposed(now, last+1)
-	p.proposedBytes, p.urgent = len(batch), false
+	p.proposedBytes, p.urgent, p.heldByCommit = len(batch), false, false
 	return true
 }
 
