@@ -23,11 +23,11 @@ One run at 225,000 calls/s cost 124 µs. `perf` sampled its 28 replicas, and eac
 |---|---|---|---|
 | the guest's own code | 29 | 10 | two handlers and a share of the drive call, in Go, with metering |
 | entering the sandbox, its imports, and resetting its memory | 18 | in that | |
-| turns, and carrying out effects | 15 | 4 for all the host | no line is above 1% |
+| turns, and carrying out effects | 15 | 4 for all the host | no function is above 1% of a call |
 | records of calls, callers, tickets and sessions | 7 | | |
 | the executor, its rules, and its queue of writes | 10 | | |
-| the store's cache and digests | 6 | | it was twice that share |
-| asking for memory ahead | 3 | | mostly walks of the page tables |
+| the store's cache and digests | 6 | |  |
+| asking for memory ahead | 3 | | probably walks of the page tables |
 | routing, merging and streams | 6 | | on one thread |
 | timing the steps | 1.5 | | |
 | checkpoints and compactions | 3 | 0 | 7% of a replica in `four-groups`, whose values are larger |
@@ -36,12 +36,12 @@ One run at 225,000 calls/s cost 124 µs. `perf` sampled its 28 replicas, and eac
 | TLS and sockets; Raft and the replica; the log | 5; 1.5; 1 | 7 | at the roofline |
 | followers that don't execute | 0 | 3 | |
 
-Running the entries is 95 µs, against 17. That factor of 5.6 is three factors:
+Running the entries is 95 µs, against 14. That factor of 6.8 is three factors:
 
 1. **Seven replicas execute, not four: 1.75.** That was [chosen](who-executes.md), for the slowest calls. It costs a replica's own machine nothing that the leader doesn't pay too.
 2. **A full machine runs the same code more slowly: about 2.** One replica takes 13.6 µs there. `BenchmarkThroughput` counts 45,500 instructions for a call, and its host and store take 2.0 to 2.8 µs
    alone on a quiet machine, 4.4 to 6 beside other work, and 6.7 here. The 28 replicas share the processor's last cache, and probably each core is two of the virtual ones. [Spreading](spreading.md) is about 13% of it.
-3. **The rest, about 1.6, is instructions:** 29,000 in the guest and the sandbox, and 16,500 in the host and the store.
+3. **The rest, about 2, is instructions:** 29,000 in the guest and the sandbox, and 16,500 in the host and the store.
 
 So 50 µs on one such machine needs fewer replicas to execute, or half the instructions and no slowing down. No cheaper bookkeeping gets there: with no host and no store at all, a call would take 75 µs.
 
@@ -59,3 +59,4 @@ So 50 µs on one such machine needs fewer replicas to execute, or half the instr
 
 With a full cache of 512 MiB, 50,000 scattered writes a second and 300 moves, the larger of two replicas peaked at 812 MiB. On separate machines one had reached 954 MiB. That build had no cgo, so Pebble's 64 MiB of blocks were in Go's heap,
 as was the cache's index of 65 MiB, and the heap could double. The index is now in the cache's own pages, and a heap may double only by the part of it that has pointers.
+In two later runs of `four-groups` on separate machines the largest replica took **782 and 767 MiB**.

@@ -35,3 +35,7 @@ is the fuel that they have lately spent in so long. So it is four times as large
 
 **Wrong guesses.** The service with 20,000 calls/s takes a tenth of a core, so it was not the limit. No overtime was logged. The median before the order is not the host's at all: `light` had nearly the same.
 The leader whose lane was 94% busy in a trace ran on a virtual machine that was denied 1.6 cores while it used 1.4.
+
+**What is left.** In the next series on separate machines, whose hosts lost up to 2.2 cores, `four-groups` still refused 3.5% and 1.0% of its calls, and its control 1.5%. The longest waits were still in mailboxes.
+In one run of `throughput` a group that had just changed its leader kept calls there for a second, while its replicas used half a core. Two causes fit, and neither is proven. A new leader knows no cost of a commit, so slow commits
+would starve its handlers: hence the last clause of the rule. Or a pause of the machine was taken for a service's overtime, and that service rested: the leader now logs that.

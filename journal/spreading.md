@@ -13,6 +13,10 @@ their 112 threads interrupt each other, and each shard's records and guest move 
 **The choice** is in `process/crowd.go`: every 200 ms a replica reads how idle the CPUs are that it may use. While other processes take three quarters of them it runs its shards in turn,
 unless it then can't keep up and some CPU is still idle. A replica on its own machine always spreads.
 
+**It has not brought that gain.** In [later runs](distance-to-the-roofline.md) at this rate a call took 122 to 126 µs, and all processes together used about three quarters of the CPUs, so the rule was at its threshold.
+What it gains by itself was not measured. Half of the CPUs may be the better threshold, if each core is two of them. But never spreading also had twice the median wait, 61 ms against about 30, so that needs a comparison on
+every workload.
+
 | signal not chosen | |
 |---|---|
 | the CPU time that the helpers get, over the time that they take | Waiting for a disk, or stolen time, looks the same, and that is when spreading helps most |
