@@ -1865,7 +1865,6 @@ func (x *ModuleGone) GetRefused() bool {
 	return false
 }
 
-// Moves that begin in one entry of their source are a wave: they share its checkpoints.
 type Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
