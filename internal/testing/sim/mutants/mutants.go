@@ -149,6 +149,11 @@ var mutants = []mutant{
 		"	m.open = store.AppendChange(m.open, key, value, present)\n",
 		"	if present {\n		m.open = store.AppendChange(m.open, key, value, present)\n	}\n",
 	}}},
+	{"set-aside-nothing-of-a-running-checkpoint", []edit{{
+		"internal/storage/store/unwritten.go",
+		"{c.frozen, c.dirty}",
+		"{c.dirty}",
+	}}},
 	{"rounds-miss-short-lived-keys", []edit{{
 		"internal/storage/store/cache.go",
 		"	isNew = isNew && !(absent && tracks(c.tracked, sp))\n",
