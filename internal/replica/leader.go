@@ -22,6 +22,7 @@ type leader struct {
 	times        proposalTimes
 	reads        reads
 	seals        seals
+	slowdown     slowdown
 	waits        transfer.Waits
 
 	succession succession
@@ -84,6 +85,7 @@ func (l *leader) tick() {
 	l.streamSender.tick()
 	l.observations.review()
 	l.reviewSeals()
+	l.slowdown.step(&r.cfg.Limits.Transfer, r.world.Elapsed(), l.waits.Strain(), r.state.tasks.Moving)
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
 	l.observations.askAround()

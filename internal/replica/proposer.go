@@ -161,6 +161,9 @@ func (p *proposer) gatherObservations(gap time.Duration) *control.Observations {
 	if tasks := &p.r.state.tasks; len(tasks.Offers)+len(tasks.Copies) > 0 || tasks.Moving {
 		f.Strain = p.l.waits.Strain()
 	}
+	if s := &p.l.slowdown; s.due {
+		f.Slowdown, s.due = new(s.percent), false
+	}
 	if p.storeBehind {
 		f.StoreBehind = true
 	}

@@ -457,6 +457,7 @@ type Message struct {
 	//	*Message_QuotaUse
 	//	*Message_Migrate
 	//	*Message_Migrated
+	//	*Message_Slowdown
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -769,6 +770,15 @@ func (x *Message) GetMigrated() *Migrated {
 	return nil
 }
 
+func (x *Message) GetSlowdown() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Slowdown); ok {
+			return x.Slowdown
+		}
+	}
+	return 0
+}
+
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -893,6 +903,10 @@ type Message_Migrated struct {
 	Migrated *Migrated `protobuf:"bytes,421,opt,name=migrated,proto3,oneof"`
 }
 
+type Message_Slowdown struct {
+	Slowdown uint32 `protobuf:"varint,490,opt,name=slowdown,proto3,oneof"` // to the registry: see Observations
+}
+
 func (*Message_Rows) isMessage_Kind() {}
 
 func (*Message_Module) isMessage_Kind() {}
@@ -952,6 +966,8 @@ func (*Message_QuotaUse) isMessage_Kind() {}
 func (*Message_Migrate) isMessage_Kind() {}
 
 func (*Message_Migrated) isMessage_Kind() {}
+
+func (*Message_Slowdown) isMessage_Kind() {}
 
 // Rows are changes to the table. The owner acts on each: it creates a service whose row is new to it,
 // switches to the row's module, deletes, or takes over from a move. The stream's acknowledgement says
@@ -3052,7 +3068,9 @@ type Observations struct {
 	VerifiedIndex uint64 `protobuf:"varint,15,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
 	VerifiedHash  uint64 `protobuf:"fixed64,16,opt,name=verified_hash,json=verifiedHash,proto3" json:"verified_hash,omitempty"`
 	// The leader has lately heard from no gateway, so no client can call.
-	NoGateway     bool `protobuf:"varint,71,opt,name=no_gateway,json=noGateway,proto3" json:"no_gateway,omitempty"`
+	NoGateway bool `protobuf:"varint,71,opt,name=no_gateway,json=noGateway,proto3" json:"no_gateway,omitempty"`
+	// By how many percent small moves to and from this group should take longer, for the sake of its callers.
+	Slowdown      *uint32 `protobuf:"varint,490,opt,name=slowdown,proto3,oneof" json:"slowdown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3260,6 +3278,13 @@ func (x *Observations) GetNoGateway() bool {
 		return x.NoGateway
 	}
 	return false
+}
+
+func (x *Observations) GetSlowdown() uint32 {
+	if x != nil && x.Slowdown != nil {
+		return *x.Slowdown
+	}
+	return 0
 }
 
 // Overtime is time that a service has taken beyond what it was charged.
@@ -6784,7 +6809,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\"\x83\f\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\"\xa2\f\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -6819,7 +6844,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05quota\x18F \x01(\v2\x17.meridian.control.QuotaH\x00R\x05quota\x129\n" +
 	"\tquota_use\x18G \x01(\v2\x1a.meridian.control.QuotaUseH\x00R\bquotaUse\x126\n" +
 	"\amigrate\x18\xa4\x03 \x01(\v2\x19.meridian.control.MigrateH\x00R\amigrate\x129\n" +
-	"\bmigrated\x18\xa5\x03 \x01(\v2\x1a.meridian.control.MigratedH\x00R\bmigratedB\x06\n" +
+	"\bmigrated\x18\xa5\x03 \x01(\v2\x1a.meridian.control.MigratedH\x00R\bmigrated\x12\x1d\n" +
+	"\bslowdown\x18\xea\x03 \x01(\rH\x00R\bslowdownB\x06\n" +
 	"\x04kind\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
@@ -6984,7 +7010,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\xfd\x06\n" +
+	"\x06STAGED\x10\xac\x02\"\xac\a\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -7015,8 +7041,10 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x0everified_index\x18\x0f \x01(\x04R\rverifiedIndex\x12#\n" +
 	"\rverified_hash\x18\x10 \x01(\x06R\fverifiedHash\x12\x1d\n" +
 	"\n" +
-	"no_gateway\x18G \x01(\bR\tnoGatewayB\a\n" +
-	"\x05_wallJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"no_gateway\x18G \x01(\bR\tnoGateway\x12 \n" +
+	"\bslowdown\x18\xea\x03 \x01(\rH\x01R\bslowdown\x88\x01\x01B\a\n" +
+	"\x05_wallB\v\n" +
+	"\t_slowdownJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"\"u\n" +
 	"\bOvertime\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
@@ -7614,6 +7642,7 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Message_QuotaUse)(nil),
 		(*Message_Migrate)(nil),
 		(*Message_Migrated)(nil),
+		(*Message_Slowdown)(nil),
 	}
 	file_internal_protocol_control_control_proto_msgTypes[11].OneofWrappers = []any{}
 	file_internal_protocol_control_control_proto_msgTypes[32].OneofWrappers = []any{}

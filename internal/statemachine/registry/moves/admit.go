@@ -1,6 +1,8 @@
 package moves
 
 import (
+	"slices"
+
 	apiv1 "meridian/api/v1"
 	"meridian/internal/statemachine/registry/moves/schedule"
 	"meridian/internal/statemachine/registry/record"
@@ -14,7 +16,7 @@ func (c *Coordinator) admit() {
 		v := m.View
 		job := schedule.Job{
 			Index: i, Order: v.Order, Source: v.Source, Destination: v.Destination, Bytes: v.Bytes, Load: m.Load,
-			Staged: v.Staged, Precopied: m.Precopied, Throttled: v.RateLimit != 0,
+			Staged: v.Staged, Precopied: m.Precopied, Urgent: m.Urgent, Throttled: v.RateLimit != 0,
 			Halting: m.Admitted && c.limits.HaltingAfter.Reached(c.since(m.Heard)),
 		}
 		queue, ok := schedule.QueueOf(c.limits, &job), false
@@ -27,7 +29,7 @@ func (c *Coordinator) admit() {
 			}
 		}
 	}
-	hold, start := schedule.Decide(c.limits, jobs)
+	hold, start := schedule.Decide(c.limits, jobs, c.slowdowns())
 	for _, i := range hold {
 		c.env.Note("copy held for a better one")
 		moves[i].Admitted = false
@@ -37,6 +39,22 @@ func (c *Coordinator) admit() {
 		c.start(moves[i])
 	}
 	c.jobs = jobs
+}
+
+// slowDown takes a group's word of how its callers fare.
+func (c *Coordinator) slowDown(group, percent uint32) {
+	c.state.Slowdowns = slices.DeleteFunc(c.state.Slowdowns, func(s *record.Slowdown) bool { return s.Group == group })
+	c.state.Slowdowns = append(c.state.Slowdowns, &record.Slowdown{Group: group, Percent: percent, Heard: c.state.Clock})
+}
+
+// slowdowns returns the percentages by group, and forgets those that have not been repeated.
+func (c *Coordinator) slowdowns() map[uint32]uint32 {
+	c.state.Slowdowns = slices.DeleteFunc(c.state.Slowdowns, func(s *record.Slowdown) bool { return c.limits.HaltingAfter.Reached(c.since(s.Heard)) })
+	percents := map[uint32]uint32{}
+	for _, s := range c.state.Slowdowns {
+		percents[s.Group] = s.Percent
+	}
+	return percents
 }
 
 // nearlyCopied is the share of its bytes from which a copy is not held any more. Its mirror may have begun.

@@ -119,6 +119,8 @@ func (c *Coordinator) Hear(from uint32, m *control.Message) {
 		c.settled(from, kind.Settled)
 	case *control.Message_Failed:
 		c.failed(from, kind.Failed)
+	case *control.Message_Slowdown:
+		c.slowDown(from, kind.Slowdown)
 	}
 }
 

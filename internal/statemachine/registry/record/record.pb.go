@@ -37,6 +37,7 @@ type State struct {
 	Rollout          *request.RolloutState  `protobuf:"bytes,100,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Backups          *v1.BackupStatus       `protobuf:"bytes,340,opt,name=backups,proto3" json:"backups,omitempty"`
 	OrderedAsOf      uint64                 `protobuf:"varint,60,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"` // of the latest order that has spoken for every service: see overtaking.go
+	Slowdowns        []*Slowdown            `protobuf:"bytes,490,rep,name=slowdowns,proto3" json:"slowdowns,omitempty"`
 	LastMove         uint64                 `protobuf:"varint,9,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
 	LastOrder        uint64                 `protobuf:"varint,10,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	LastAudit        uint64                 `protobuf:"varint,11,opt,name=last_audit,json=lastAudit,proto3" json:"last_audit,omitempty"`
@@ -167,6 +168,13 @@ func (x *State) GetOrderedAsOf() uint64 {
 	return 0
 }
 
+func (x *State) GetSlowdowns() []*Slowdown {
+	if x != nil {
+		return x.Slowdowns
+	}
+	return nil
+}
+
 func (x *State) GetLastMove() uint64 {
 	if x != nil {
 		return x.LastMove
@@ -286,6 +294,67 @@ func (x *State) GetDiskCompaction() int64 {
 	return 0
 }
 
+// A Slowdown is a group's last word of how much its small moves are to be slowed: see control.Observations.
+type Slowdown struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Percent       uint32                 `protobuf:"varint,2,opt,name=percent,proto3" json:"percent,omitempty"`
+	Heard         int64                  `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"` // on State.clock
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slowdown) Reset() {
+	*x = Slowdown{}
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slowdown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slowdown) ProtoMessage() {}
+
+func (x *Slowdown) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
+func (*Slowdown) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Slowdown) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Slowdown) GetPercent() uint32 {
+	if x != nil {
+		return x.Percent
+	}
+	return 0
+}
+
+func (x *Slowdown) GetHeard() int64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
+}
+
 type Group struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Backup           string                 `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"`       // see v1.Group
@@ -311,7 +380,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[1]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +392,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[1]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +405,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{1}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Group) GetBackup() string {
@@ -470,7 +539,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[2]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +551,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[2]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +564,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Delivery) GetHash() []byte {
@@ -533,7 +602,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[3]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +614,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[3]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +627,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Module) GetNumber() uint64 {
@@ -625,7 +694,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[4]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +706,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[4]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +719,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Service) GetRevivals() uint32 {
@@ -814,7 +883,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[5]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +895,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[5]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +908,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tenant) GetView() *v1.Tenant {
@@ -907,7 +976,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[6]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +988,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[6]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1001,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{6}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Move) GetView() *v1.Move {
@@ -1058,7 +1127,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[7]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1139,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[7]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1152,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1175,7 +1244,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[8]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1256,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[8]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1269,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{8}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pending) GetNumber() uint64 {
@@ -1311,7 +1380,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[9]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1392,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[9]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1405,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Asker) GetGateway() uint32 {
@@ -1364,7 +1433,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[10]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1445,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[10]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1458,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{10}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mark) GetGroup() uint32 {
@@ -1425,7 +1494,7 @@ type MemoQueue struct {
 
 func (x *MemoQueue) Reset() {
 	*x = MemoQueue{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[11]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1506,7 @@ func (x *MemoQueue) String() string {
 func (*MemoQueue) ProtoMessage() {}
 
 func (x *MemoQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[11]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1519,7 @@ func (x *MemoQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemoQueue.ProtoReflect.Descriptor instead.
 func (*MemoQueue) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{11}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MemoQueue) GetLast() uint64 {
@@ -1486,7 +1555,7 @@ type Memo struct {
 
 func (x *Memo) Reset() {
 	*x = Memo{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[12]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1567,7 @@ func (x *Memo) String() string {
 func (*Memo) ProtoMessage() {}
 
 func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[12]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1580,7 @@ func (x *Memo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memo.ProtoReflect.Descriptor instead.
 func (*Memo) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{12}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Memo) GetResponse() *request.Response {
@@ -1548,7 +1617,7 @@ type Autopilot struct {
 
 func (x *Autopilot) Reset() {
 	*x = Autopilot{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[13]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1629,7 @@ func (x *Autopilot) String() string {
 func (*Autopilot) ProtoMessage() {}
 
 func (x *Autopilot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[13]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1642,7 @@ func (x *Autopilot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Autopilot.ProtoReflect.Descriptor instead.
 func (*Autopilot) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{13}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Autopilot) GetView() *v1.Autopilot {
@@ -1622,7 +1691,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1703,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1716,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{14}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Spending) GetAt() int64 {
@@ -1675,7 +1744,7 @@ var File_internal_statemachine_registry_record_record_proto protoreflect.FileDes
 
 const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xa9\b\n" +
+	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xe3\b\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1687,7 +1756,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\tautopilot\x18\b \x01(\v2\x1a.meridian.record.AutopilotR\tautopilot\x128\n" +
 	"\arollout\x18d \x01(\v2\x1e.meridian.request.RolloutStateR\arollout\x124\n" +
 	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12\"\n" +
-	"\rordered_as_of\x18< \x01(\x04R\vorderedAsOf\x12\x1b\n" +
+	"\rordered_as_of\x18< \x01(\x04R\vorderedAsOf\x128\n" +
+	"\tslowdowns\x18\xea\x03 \x03(\v2\x19.meridian.record.SlowdownR\tslowdowns\x12\x1b\n" +
 	"\tlast_move\x18\t \x01(\x04R\blastMove\x12\x1d\n" +
 	"\n" +
 	"last_order\x18\n" +
@@ -1711,7 +1781,11 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +
 	"\fdisk_reserve\x18+ \x01(\x03R\vdiskReserve\x12'\n" +
-	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\xa2\x04\n" +
+	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"P\n" +
+	"\bSlowdown\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\apercent\x18\x02 \x01(\rR\apercent\x12\x14\n" +
+	"\x05heard\x18\x03 \x01(\x03R\x05heard\"\xa2\x04\n" +
 	"\x05Group\x12\x17\n" +
 	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
 	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\x12\x0e\n" +
@@ -1866,65 +1940,67 @@ func file_internal_statemachine_registry_record_record_proto_rawDescGZIP() []byt
 	return file_internal_statemachine_registry_record_record_proto_rawDescData
 }
 
-var file_internal_statemachine_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_statemachine_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_statemachine_registry_record_record_proto_goTypes = []any{
 	(*State)(nil),                // 0: meridian.record.State
-	(*Group)(nil),                // 1: meridian.record.Group
-	(*Delivery)(nil),             // 2: meridian.record.Delivery
-	(*Module)(nil),               // 3: meridian.record.Module
-	(*Service)(nil),              // 4: meridian.record.Service
-	(*Tenant)(nil),               // 5: meridian.record.Tenant
-	(*Move)(nil),                 // 6: meridian.record.Move
-	(*Order)(nil),                // 7: meridian.record.Order
-	(*Pending)(nil),              // 8: meridian.record.Pending
-	(*Asker)(nil),                // 9: meridian.record.Asker
-	(*Mark)(nil),                 // 10: meridian.record.Mark
-	(*MemoQueue)(nil),            // 11: meridian.record.MemoQueue
-	(*Memo)(nil),                 // 12: meridian.record.Memo
-	(*Autopilot)(nil),            // 13: meridian.record.Autopilot
-	(*Spending)(nil),             // 14: meridian.record.Spending
-	nil,                          // 15: meridian.record.Tenant.BytesEntry
-	(*v1.Replica)(nil),           // 16: meridian.v1.Replica
-	(*request.RolloutState)(nil), // 17: meridian.request.RolloutState
-	(*v1.BackupStatus)(nil),      // 18: meridian.v1.BackupStatus
-	(*v1.Audience)(nil),          // 19: meridian.v1.Audience
-	(*v1.Tenant)(nil),            // 20: meridian.v1.Tenant
-	(*v1.Move)(nil),              // 21: meridian.v1.Move
-	(*v1.Explanation)(nil),       // 22: meridian.v1.Explanation
-	(*v1.Refusal)(nil),           // 23: meridian.v1.Refusal
-	(*request.Command)(nil),      // 24: meridian.request.Command
-	(*request.Response)(nil),     // 25: meridian.request.Response
-	(*v1.Autopilot)(nil),         // 26: meridian.v1.Autopilot
+	(*Slowdown)(nil),             // 1: meridian.record.Slowdown
+	(*Group)(nil),                // 2: meridian.record.Group
+	(*Delivery)(nil),             // 3: meridian.record.Delivery
+	(*Module)(nil),               // 4: meridian.record.Module
+	(*Service)(nil),              // 5: meridian.record.Service
+	(*Tenant)(nil),               // 6: meridian.record.Tenant
+	(*Move)(nil),                 // 7: meridian.record.Move
+	(*Order)(nil),                // 8: meridian.record.Order
+	(*Pending)(nil),              // 9: meridian.record.Pending
+	(*Asker)(nil),                // 10: meridian.record.Asker
+	(*Mark)(nil),                 // 11: meridian.record.Mark
+	(*MemoQueue)(nil),            // 12: meridian.record.MemoQueue
+	(*Memo)(nil),                 // 13: meridian.record.Memo
+	(*Autopilot)(nil),            // 14: meridian.record.Autopilot
+	(*Spending)(nil),             // 15: meridian.record.Spending
+	nil,                          // 16: meridian.record.Tenant.BytesEntry
+	(*v1.Replica)(nil),           // 17: meridian.v1.Replica
+	(*request.RolloutState)(nil), // 18: meridian.request.RolloutState
+	(*v1.BackupStatus)(nil),      // 19: meridian.v1.BackupStatus
+	(*v1.Audience)(nil),          // 20: meridian.v1.Audience
+	(*v1.Tenant)(nil),            // 21: meridian.v1.Tenant
+	(*v1.Move)(nil),              // 22: meridian.v1.Move
+	(*v1.Explanation)(nil),       // 23: meridian.v1.Explanation
+	(*v1.Refusal)(nil),           // 24: meridian.v1.Refusal
+	(*request.Command)(nil),      // 25: meridian.request.Command
+	(*request.Response)(nil),     // 26: meridian.request.Response
+	(*v1.Autopilot)(nil),         // 27: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_record_record_proto_depIdxs = []int32{
-	1,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
-	16, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
-	13, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
-	17, // 3: meridian.record.State.rollout:type_name -> meridian.request.RolloutState
-	18, // 4: meridian.record.State.backups:type_name -> meridian.v1.BackupStatus
-	11, // 5: meridian.record.State.request_memos:type_name -> meridian.record.MemoQueue
-	11, // 6: meridian.record.State.key_memos:type_name -> meridian.record.MemoQueue
-	2,  // 7: meridian.record.Group.modules:type_name -> meridian.record.Delivery
-	19, // 8: meridian.record.Service.audience:type_name -> meridian.v1.Audience
-	20, // 9: meridian.record.Tenant.view:type_name -> meridian.v1.Tenant
-	15, // 10: meridian.record.Tenant.bytes:type_name -> meridian.record.Tenant.BytesEntry
-	21, // 11: meridian.record.Move.view:type_name -> meridian.v1.Move
-	22, // 12: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
-	23, // 13: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
-	9,  // 14: meridian.record.Pending.askers:type_name -> meridian.record.Asker
-	24, // 15: meridian.record.Pending.command:type_name -> meridian.request.Command
-	24, // 16: meridian.record.Pending.migration:type_name -> meridian.request.Command
-	25, // 17: meridian.record.Pending.response:type_name -> meridian.request.Response
-	10, // 18: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	25, // 19: meridian.record.Memo.response:type_name -> meridian.request.Response
-	8,  // 20: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
-	26, // 21: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	14, // 22: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	2,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
+	17, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
+	14, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
+	18, // 3: meridian.record.State.rollout:type_name -> meridian.request.RolloutState
+	19, // 4: meridian.record.State.backups:type_name -> meridian.v1.BackupStatus
+	1,  // 5: meridian.record.State.slowdowns:type_name -> meridian.record.Slowdown
+	12, // 6: meridian.record.State.request_memos:type_name -> meridian.record.MemoQueue
+	12, // 7: meridian.record.State.key_memos:type_name -> meridian.record.MemoQueue
+	3,  // 8: meridian.record.Group.modules:type_name -> meridian.record.Delivery
+	20, // 9: meridian.record.Service.audience:type_name -> meridian.v1.Audience
+	21, // 10: meridian.record.Tenant.view:type_name -> meridian.v1.Tenant
+	16, // 11: meridian.record.Tenant.bytes:type_name -> meridian.record.Tenant.BytesEntry
+	22, // 12: meridian.record.Move.view:type_name -> meridian.v1.Move
+	23, // 13: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
+	24, // 14: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
+	10, // 15: meridian.record.Pending.askers:type_name -> meridian.record.Asker
+	25, // 16: meridian.record.Pending.command:type_name -> meridian.request.Command
+	25, // 17: meridian.record.Pending.migration:type_name -> meridian.request.Command
+	26, // 18: meridian.record.Pending.response:type_name -> meridian.request.Response
+	11, // 19: meridian.record.Pending.marks:type_name -> meridian.record.Mark
+	26, // 20: meridian.record.Memo.response:type_name -> meridian.request.Response
+	9,  // 21: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
+	27, // 22: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	15, // 23: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_record_record_proto_init() }
@@ -1938,7 +2014,7 @@ func file_internal_statemachine_registry_record_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_statemachine_registry_record_record_proto_rawDesc), len(file_internal_statemachine_registry_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,7 +16,7 @@ func decide(l *limits.Registry, jobs []Job) (hold, start []int) {
 	for i := range jobs {
 		jobs[i].Index = i
 	}
-	return Decide(l, jobs)
+	return Decide(l, jobs, map[uint32]uint32{3: 700})
 }
 
 func TestRules(t *testing.T) {
@@ -41,6 +41,9 @@ func TestRules(t *testing.T) {
 		"relief has a room of its own":        {[]Job{copying, copying, copying, copying, waiting, job(Waiting, 1, mib, 0.1)}, "[] [5]"},
 		"the best relief goes first":          {[]Job{job(Waiting, 1, 30*mib, 0.2), job(Waiting, 2, 3*mib, 0.1)}, "[] [1]"},
 		"but not that of a later order":       {[]Job{job(Waiting, 1, 30*mib, 0.2), {Order: 1, Destination: 2, Bytes: 3 * mib, Load: 0.1}}, "[] [0]"},
+		"a delayed group takes fewer":         {[]Job{job(Copying, 3, 3*mib, 0), job(Waiting, 3, 3*mib, 0)}, "[] []"},
+		"but one at least":                    {[]Job{job(Waiting, 3, 30*mib, 0)}, "[] [0]"},
+		"and all that are urgent":             {[]Job{job(Copying, 3, 3*mib, 0), {Destination: 3, Bytes: 3 * mib, Urgent: true}}, "[] [1]"},
 		"a destination sets the pace":         {[]Job{settling, settling, settling, waiting, waiting, job(Waiting, 2, mib, 0)}, "[] [3 5]"},
 		"a hot move holds a cool one":         {[]Job{giant, hot}, "[0] [1]"},
 		"but not at its end":                  {[]Job{job(Finishing, 2, 4000*mib, 0), hot}, "[] []"},
