@@ -48,7 +48,9 @@ func (w *Waits) Add(now, wait time.Duration, backlogged, copying bool) {
 	default:
 		w.strain = control.Strain_CALM
 	}
-	if copying {
+	if mean < w.usual/2 { // a spell of long waits, such as an import, must not hide the next delay for many seconds
+		memory = 2
+	} else if copying {
 		memory = usualIntervalsWhileCopying
 	}
 	w.usual += (mean - w.usual) / memory
