@@ -85,7 +85,7 @@ func (l *leader) tick() {
 	l.streamSender.tick()
 	l.observations.review()
 	l.reviewSeals()
-	l.slowdown.step(&r.cfg.Limits.Transfer, r.world.Elapsed(), l.waits.Strain(), r.state.tasks.Moving)
+	l.slowdown.step(r.cfg.Limits, r.world.Elapsed(), l.waits.Strain(), r.state.tasks.Moving)
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
 	l.observations.askAround()

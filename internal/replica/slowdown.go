@@ -8,34 +8,54 @@ import (
 )
 
 // A small move's copy can't be slowed for the sake of calls, since its mirror runs meanwhile. So it is their number that follows the
-// callers' waits: a leader tells the registry, through its log, by how much to divide its group's room for them. See journal/short-mirrors.md.
+// callers' waits: a leader tells the registry, through its log, by how much to divide its group's room for them. An order starts
+// at the slowest, because a first burst builds a backlog that outlasts it by seconds. See journal/short-mirrors.md.
 
 // A slowdown belongs to a leader.
 type slowdown struct {
 	percent    uint32 // of the time that moves would take at full speed, beyond that
 	steppedAt  time.Duration
-	overloaded bool // before the moves began, so they are not the cause, and may be the cure
-	due        bool // for the next entry
+	movingAt   time.Duration
+	running    bool // there have lately been moves
+	wary       bool // calls have been delayed since those began
+	overloaded bool // it has been since before they did, so they are not the cause, and may be the cure
+	due        bool // the registry has yet to be told, with the next entry
 }
 
-// slowdownStep is the part of itself by which the moves' speed falls in an interval. It rises half as fast.
-const slowdownStep = 4
+const (
+	// slowdownStep is the part of itself by which the moves' speed falls in an interval, and at first rises. After a fall it rises half as fast.
+	slowdownStep = 4
+	// slowdownMemory is after how many intervals without a move the next starts afresh.
+	slowdownMemory = 10
+)
 
 // step is called at each tick.
-func (s *slowdown) step(l *limits.Transfer, now time.Duration, strain control.Strain, moving bool) {
-	if !moving {
-		*s = slowdown{steppedAt: now, overloaded: strain == control.Strain_OVERLOADED}
+func (s *slowdown) step(l *limits.Set, now time.Duration, strain control.Strain, moving bool) {
+	interval, slowest := &l.Transfer.RateInterval, 100*l.Registry.MaxSlowdown.Get()
+	if moving {
+		s.movingAt = now
+	}
+	if !moving && (!s.running || interval.Reached((now-s.movingAt)/slowdownMemory)) {
+		*s = slowdown{overloaded: strain == control.Strain_OVERLOADED}
 		return
 	}
-	if !l.RateInterval.Reached(now - s.steppedAt) {
+	if !s.running {
+		s.running, s.percent, s.steppedAt, s.due = true, uint32(slowest-100), now, true
+	}
+	if !moving || !interval.Reached(now-s.steppedAt) {
 		return
 	}
-	before, whole := s.percent, int(100+s.percent)
-	if s.overloaded = s.overloaded && strain != control.Strain_CALM; strain == control.Strain_CALM || s.overloaded {
-		whole = max(100, whole*2*slowdownStep/(2*slowdownStep+1))
-	} else {
-		whole = min(whole*slowdownStep/(slowdownStep-1), 100*l.MaxSlowdown.Use())
+	whole := int(100 + s.percent)
+	switch s.overloaded = s.overloaded && strain != control.Strain_CALM; {
+	case s.overloaded:
+		whole = 100
+	case strain != control.Strain_CALM:
+		whole, s.wary = whole*slowdownStep/(slowdownStep-1), true
+	case s.wary:
+		whole = whole * 2 * slowdownStep / (2*slowdownStep + 1)
+	default:
+		whole = whole * slowdownStep / (slowdownStep + 1)
 	}
-	s.percent, s.steppedAt = uint32(whole-100), now
-	s.due = s.due || before != 0 || s.percent != 0 // the registry forgets what isn't repeated
+	percent := uint32(min(max(whole, 100), slowest) - 100)
+	s.percent, s.steppedAt, s.due = percent, now, s.due || percent != s.percent
 }

@@ -64,8 +64,6 @@ type Transfer struct {
 	UnnoticedWait Duration `default:"4ms" draw:"1us.."`
 	// MinBytesPerSecond is the rate below which a replica's copies are never slowed for the sake of calls.
 	MinBytesPerSecond DiskBytes `default:"32MiB" draw:"256KiB.."`
-	// MaxSlowdown is by how much at most a group divides Registry.RunningBytes for the sake of calls.
-	MaxSlowdown Count `default:"8" draw:"1..64"`
 	// MirrorLead is how long the rest of a copy may be expected to take when its mirror starts.
 	MirrorLead Duration `default:"100ms" draw:"1ms.."`
 	// UnwrittenBytes is how much of its state a replica may have unwritten, before a round makes it write a checkpoint.

@@ -72,6 +72,8 @@ type Registry struct {
 	RoomBytes DiskBytes `default:"256MiB" draw:"1B.."`
 	// RunningBytes is the same for the small moves that are being copied. A mirror lasts about as long as this takes to copy.
 	RunningBytes DiskBytes `default:"32MiB" draw:"1B.."`
+	// MaxSlowdown is by how much that is divided at first, and at most while a group's callers are delayed.
+	MaxSlowdown Count `default:"8" draw:"1..64"`
 	// HaltingAfter is how long a move may make no progress before it is no longer among those, and holds no large copy back.
 	HaltingAfter Duration `default:"1s" draw:"1ms.."`
 	// StagedBytes is how much may be staged on one group.

@@ -27,6 +27,9 @@ func TestAMalformedCommandIsRefusedInTheSameWordsByEveryBuild(t *testing.T) {
 
 // runWaves orders moves, and then again and again finishes all that have begun. It returns how often.
 func (h *harness) runWaves(o *request.Order) (waves int) {
+	for g := range uint32(8) { // the clock stands still, so this lasts
+		h.apply(h.slice(nil, g, &control.Message{Kind: &control.Message_Slowdown{}}))
+	}
 	h.told = nil
 	must(0, h.do(orderOf(o), nil))(h.t)
 	for ; ; waves++ {

@@ -2,6 +2,7 @@ package moves
 
 import (
 	"slices"
+	"time"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/statemachine/registry/moves/schedule"
@@ -29,7 +30,7 @@ func (c *Coordinator) admit() {
 			}
 		}
 	}
-	hold, start := schedule.Decide(c.limits, jobs, c.slowdowns())
+	hold, start := schedule.Decide(c.limits, jobs, c.slowdowns(jobs))
 	for _, i := range hold {
 		c.env.Note("copy held for a better one")
 		moves[i].Admitted = false
@@ -44,15 +45,19 @@ func (c *Coordinator) admit() {
 // slowDown takes a group's word of how its callers fare.
 func (c *Coordinator) slowDown(group, percent uint32) {
 	c.state.Slowdowns = slices.DeleteFunc(c.state.Slowdowns, func(s *record.Slowdown) bool { return s.Group == group })
-	c.state.Slowdowns = append(c.state.Slowdowns, &record.Slowdown{Group: group, Percent: percent, Heard: c.state.Clock})
+	c.state.Slowdowns = append(c.state.Slowdowns, &record.Slowdown{Group: group, Percent: percent, Needed: c.state.Stamp})
 }
 
-// slowdowns returns the percentages by group, and forgets those that have not been repeated.
-func (c *Coordinator) slowdowns() map[uint32]uint32 {
-	c.state.Slowdowns = slices.DeleteFunc(c.state.Slowdowns, func(s *record.Slowdown) bool { return c.limits.HaltingAfter.Reached(c.since(s.Heard)) })
+// slowdowns returns the percentages by group. It forgets that of a group which has had no moves for a while, as its leader has.
+func (c *Coordinator) slowdowns(jobs []schedule.Job) map[uint32]uint32 {
+	c.state.Slowdowns = slices.DeleteFunc(c.state.Slowdowns, func(s *record.Slowdown) bool {
+		return c.limits.SilentAfter.Reached(time.Duration(c.state.Stamp - s.Needed))
+	})
 	percents := map[uint32]uint32{}
 	for _, s := range c.state.Slowdowns {
-		percents[s.Group] = s.Percent
+		if percents[s.Group] = s.Percent; slices.ContainsFunc(jobs, func(j schedule.Job) bool { return j.Source == s.Group || j.Destination == s.Group }) {
+			s.Needed = c.state.Stamp
+		}
 	}
 	return percents
 }

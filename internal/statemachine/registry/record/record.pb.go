@@ -299,7 +299,7 @@ type Slowdown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Percent       uint32                 `protobuf:"varint,2,opt,name=percent,proto3" json:"percent,omitempty"`
-	Heard         int64                  `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"` // on State.clock
+	Needed        int64                  `protobuf:"varint,3,opt,name=needed,proto3" json:"needed,omitempty"` // the stamp at which the group last had a move; an idle registry's clock stands still
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,9 +348,9 @@ func (x *Slowdown) GetPercent() uint32 {
 	return 0
 }
 
-func (x *Slowdown) GetHeard() int64 {
+func (x *Slowdown) GetNeeded() int64 {
 	if x != nil {
-		return x.Heard
+		return x.Needed
 	}
 	return 0
 }
@@ -1781,11 +1781,11 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +
 	"\fdisk_reserve\x18+ \x01(\x03R\vdiskReserve\x12'\n" +
-	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"P\n" +
+	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"R\n" +
 	"\bSlowdown\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
-	"\apercent\x18\x02 \x01(\rR\apercent\x12\x14\n" +
-	"\x05heard\x18\x03 \x01(\x03R\x05heard\"\xa2\x04\n" +
+	"\apercent\x18\x02 \x01(\rR\apercent\x12\x16\n" +
+	"\x06needed\x18\x03 \x01(\x03R\x06needed\"\xa2\x04\n" +
 	"\x05Group\x12\x17\n" +
 	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
 	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\x12\x0e\n" +

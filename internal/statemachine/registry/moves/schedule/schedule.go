@@ -4,7 +4,7 @@
 // waiting for large ones, and those that bring relief from waiting for either. The rules:
 //
 //   - A small move is mirrored for as long as it runs, so only as many run as take a moment to copy. Each that ends lets another start.
-//     A group whose callers are delayed asks for fewer still.
+//     There are fewer still at first, and for as long as a group's callers are delayed.
 //   - One that has been copied, or has stopped getting on, no longer counts among those. It keeps its part of a larger room, so moves arrive
 //     no faster than their destination checks them, and few begin toward a group that is in trouble.
 //   - Of one order's busy services, those go first that bring the most relief for each byte.
@@ -18,7 +18,6 @@ package schedule
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"meridian/internal/platform/limits"
@@ -112,12 +111,12 @@ type room struct {
 	reserved       bool
 }
 
-func (r *room) fits(l *limits.Registry, j *Job, slowdown uint32) bool {
+func (r *room) fits(l *limits.Registry, j *Job, slowdown int64) bool {
 	if j.Urgent {
 		slowdown = 0
 	}
 	return !l.RoomMoves.Reached(r.moves) && (r.moves == 0 || !l.RoomBytes.Exceeded(r.bytes+j.toCopy())) &&
-		(r.running == 0 || j.Precopied || !l.RunningBytes.Exceeded((r.running+j.toCopy())*(100+int64(min(slowdown, math.MaxUint16)))/100))
+		(r.running == 0 || j.Precopied || !l.RunningBytes.Exceeded((r.running+j.toCopy())*(100+slowdown)/100))
 }
 
 func (r *room) take(l *limits.Registry, j *Job) {
@@ -140,11 +139,19 @@ func (g *group) outranks(j *Job) bool {
 	return g.relief > muchBetter*j.relief()
 }
 
-// Decide is given the jobs, oldest first, and the groups' slowdowns in percent. It returns the indexes of those to hold, and of those to start.
+// Decide is given the jobs, oldest first, and the slowdowns in percent of those groups that have named one.
+// It returns the indexes of those to hold, and of those to start.
 func Decide(l *limits.Registry, jobs []Job, slowdowns map[uint32]uint32) (hold, start []int) {
 	groups := claims(l, jobs)
 	outranked := func(j *Job) bool {
 		return classOf(l, j) == large && (groups[j.Source].outranks(j) || groups[j.Destination].outranks(j))
+	}
+	slowdown := func(group uint32) int64 {
+		most := 100 * int64(l.MaxSlowdown.Use()-1)
+		if percent, named := slowdowns[group]; named {
+			return min(int64(percent), most)
+		}
+		return most
 	}
 	rooms := func(j *Job) (source, destination *room) {
 		c := classOf(l, j)
@@ -166,7 +173,7 @@ func Decide(l *limits.Registry, jobs []Job, slowdowns map[uint32]uint32) (hold, 
 	for _, j := range inTurn(l, jobs) {
 		switch source, destination := rooms(j); {
 		case outranked(j):
-		case source.fits(l, j, slowdowns[j.Source]) && destination.fits(l, j, slowdowns[j.Destination]):
+		case source.fits(l, j, slowdown(j.Source)) && destination.fits(l, j, slowdown(j.Destination)):
 			source.take(l, j)
 			destination.take(l, j)
 			start = append(start, j.Index)

@@ -16,7 +16,7 @@ func decide(l *limits.Registry, jobs []Job) (hold, start []int) {
 	for i := range jobs {
 		jobs[i].Index = i
 	}
-	return Decide(l, jobs, map[uint32]uint32{3: 700})
+	return Decide(l, jobs, map[uint32]uint32{0: 0, 1: 0, 2: 0, 3: 700})
 }
 
 func TestRules(t *testing.T) {
@@ -42,6 +42,7 @@ func TestRules(t *testing.T) {
 		"the best relief goes first":          {[]Job{job(Waiting, 1, 30*mib, 0.2), job(Waiting, 2, 3*mib, 0.1)}, "[] [1]"},
 		"but not that of a later order":       {[]Job{job(Waiting, 1, 30*mib, 0.2), {Order: 1, Destination: 2, Bytes: 3 * mib, Load: 0.1}}, "[] [0]"},
 		"a delayed group takes fewer":         {[]Job{job(Copying, 3, 3*mib, 0), job(Waiting, 3, 3*mib, 0)}, "[] []"},
+		"as does one that has said nothing":   {[]Job{job(Copying, 4, 3*mib, 0), job(Waiting, 4, 3*mib, 0)}, "[] []"},
 		"but one at least":                    {[]Job{job(Waiting, 3, 30*mib, 0)}, "[] [0]"},
 		"and all that are urgent":             {[]Job{job(Copying, 3, 3*mib, 0), {Destination: 3, Bytes: 3 * mib, Urgent: true}}, "[] [1]"},
 		"a destination sets the pace":         {[]Job{settling, settling, settling, waiting, waiting, job(Waiting, 2, mib, 0)}, "[] [3 5]"},
