@@ -47,8 +47,6 @@ type Move struct {
 	FollowTime Duration `default:"2m" draw:"10ms.."`
 	// LingerTime is how long an old copy is kept for replicas that missed it.
 	LingerTime Duration `default:"35s" draw:"1ms.."`
-	// LingerBytes is how much of a service makes that time as long again.
-	LingerBytes DiskBytes `default:"1GiB" draw:"64MiB.."`
 }
 
 // Transfer holds the limits of copies between replicas.

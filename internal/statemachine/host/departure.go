@@ -533,7 +533,7 @@ func (e *sourceEnd) onRelease(m *control.Release) {
 	if old := e.oldCopies[grid.MoveID(m.Move)]; old != nil {
 		old.freeAt = e.env.Now
 		if !m.AtOnce {
-			old.freeAt = e.env.Now.Add(e.limits.LingerTime.Use() * time.Duration(1+old.offer.Bytes/e.limits.LingerBytes.Use()))
+			old.freeAt = e.env.Now.Add(e.limits.LingerTime.Use())
 		}
 	}
 }
