@@ -67,6 +67,7 @@ Older pages use [older words](#older-words).
 - [short-hot-path](short-hot-path.md): the host in parts, cheap copies of outcomes, and what is left of a call's bookkeeping.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
+- [many-groups](many-groups.md): 140 groups and 300,000 services, what an idle replica costs, and a soak.
 - [pacing-streams](pacing-streams.md): how often and how much a leader sends to other groups, and how round trips are measured.
 - [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
 - [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.

@@ -9,17 +9,17 @@ import (
 type ModuleUse struct {
 	CodeBytes map[string]int64          // of each stored module, by hash
 	users     map[uint32]map[string]int // by group and hash
-	counted   map[uint32]moduleOnGroup  // by service
+	counted   []moduleOnGroup           // by service; the zero value for one that is not
 }
 
 type moduleOnGroup struct {
-	hash  string
+	hash  []byte // shared with the service's record
 	group uint32
 }
 
 // LoadModuleUse counts the stored modules and the services.
 func LoadModuleUse(records record.Store, services []*record.Service) *ModuleUse {
-	u := &ModuleUse{map[string]int64{}, map[uint32]map[string]int{}, map[uint32]moduleOnGroup{}}
+	u := &ModuleUse{map[string]int64{}, map[uint32]map[string]int{}, nil}
 	for m := range record.Each[record.Module](records, record.Key(record.ModuleQueueKeys), nil) {
 		u.CodeBytes[string(m.Hash)] = m.Bytes
 	}
@@ -31,11 +31,13 @@ func LoadModuleUse(records record.Store, services []*record.Service) *ModuleUse 
 
 // Update counts a service as it is now.
 func (u *ModuleUse) Update(s *record.Service) {
-	if was, ok := u.counted[s.Id]; ok {
-		if u.users[was.group][was.hash]--; u.users[was.group][was.hash] == 0 {
-			delete(u.users[was.group], was.hash)
+	u.counted = append(u.counted, make([]moduleOnGroup, max(0, int(s.Id)+1-len(u.counted)))...)
+	if was := u.counted[s.Id]; was.hash != nil {
+		users, hash := u.users[was.group], string(was.hash)
+		if users[hash]--; users[hash] == 0 {
+			delete(users, hash)
 		}
-		delete(u.counted, s.Id)
+		u.counted[s.Id] = moduleOnGroup{}
 	}
 	if s.Deleted {
 		return
@@ -44,7 +46,7 @@ func (u *ModuleUse) Update(s *record.Service) {
 		u.users[s.Owner] = map[string]int{}
 	}
 	u.users[s.Owner][string(s.Module)]++
-	u.counted[s.Id] = moduleOnGroup{string(s.Module), s.Owner}
+	u.counted[s.Id] = moduleOnGroup{s.Module, s.Owner}
 }
 
 func (u *ModuleUse) memory(hash string) int64 {
