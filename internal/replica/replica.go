@@ -49,6 +49,7 @@ type Replica struct {
 	verifier *transfer.Verifier
 	stop     sync.Once
 	stopped  atomic.Bool
+	nudges   nudges
 	health   atomic.Pointer[control.Health]
 	hashes   recentHashes
 	stable   stableIndex
@@ -218,7 +219,12 @@ func (r *Replica) receive(from sender, frame []byte) {
 	case kind == grid.FramePage:
 		r.puller.Lane.Do(func() { r.puller.Receive(from.NodeID, content) })
 	default:
+		taken, admitted := r.nudges.admit(from.NodeID, kind, content)
+		if !admitted {
+			return
+		}
 		r.control.Do(func() {
+			taken()
 			r.dispatch(from, kind, content)
 			r.settle()
 		})

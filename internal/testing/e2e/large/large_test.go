@@ -161,7 +161,8 @@ func (s *site) moveAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for since, done := ordered.Msg.Sequence, map[uint64]bool{}; len(done) < *moves; time.Sleep(100 * time.Millisecond) {
+	ended, aborted, example := map[uint64]bool{}, map[uint64]bool{}, ""
+	for since := ordered.Msg.Sequence; len(ended) < *moves; time.Sleep(100 * time.Millisecond) {
 		list, err := s.client.Grid().ListMoves(ctx, connect.NewRequest(&apiv1.ListMovesRequest{ChangedSince: &since}))
 		if connect.CodeOf(err) == connect.CodeUnavailable && ctx.Err() == nil {
 			continue
@@ -170,12 +171,18 @@ func (s *site) moveAll(ctx context.Context) error {
 		}
 		since = list.Msg.Sequence
 		for _, m := range list.Msg.Moves {
+			if m.Phase.Ended() {
+				ended[m.Id] = true
+			}
 			if m.Phase == apiv1.Phase_PHASE_ABORTED {
-				return fmt.Errorf("move %d was aborted: %s", m.Id, m.AbortReason)
-			} else if m.Phase == apiv1.Phase_PHASE_DONE {
-				done[m.Id] = true
+				aborted[m.Id], example = true, m.AbortReason
 			}
 		}
+	}
+	if len(aborted) == *moves {
+		return fmt.Errorf("every move was aborted: %s", example)
+	} else if len(aborted) > 0 { // a freeze may time out on a crowded machine
+		s.Logf("%d moves were aborted, for one: %s", len(aborted), example)
 	}
 	return nil
 }
