@@ -9,12 +9,12 @@
 |---|---|---|
 | The registry encoded each row once for each group. Its leader then decoded them all again, on the lane that sends heartbeats, to look for a move's steps | encoding a row once, and looking only at a message's first tag | those were 57% of the registry's CPU in a deploy. With the watchdog's change, 300,000 services took 111 and 141 s, where 190,000 had taken about 200 s |
 | A leader polled and probed every late peer at every tick. When all are late, that keeps them late | eight peers a tick, in turn; pings before a freeze at the same rate | not enough by itself: see below |
-| `top --by bytes` fetched every service's load, as the console does every 1.5 s | groups rank by any measure but refusals | 1.12 s on three cores before; 0.18 s on 32 after, where the plain `top` took 0.17 |
+| `top --by bytes` fetched every service's load, as the console does every 1.5 s | groups rank by any measure but refusals | 1.12 s, then 0.16 |
 | An idle replica kept the heap that its last load had needed | giving it back after some minutes | 122 to 132 MiB, then 76 to 78, with the table and no service of its own |
 | Each gateway's lease makes an entry in the registry every 2 s, and any entry set the watchdog to 200 wake-ups a second | only an entry with input does | the registry's idle leader: 14.1 to 9.0 ms of CPU a second |
 | The watchdog had its own timer beside the replica's tick | timing the tick instead | an idle follower: 8.1, 6.6, 6.4 ms a second, then 6.1, 6.2, 5.6 |
 
-A deploy now costs the registry some 20 µs for a service, and **every replica about 4 µs**, mostly in waits for its two hash tables. On one machine that is multiplied by the replicas.
+A deploy now costs the registry some 20 to 40 µs for a service, and **every replica about 4 µs**, mostly in waits for its two hash tables. On one machine that is multiplied by the replicas.
 
 ## An order of 5,000 moves
 
@@ -23,7 +23,10 @@ In the simulation, where CPU is free, 140 groups of 7 ended them in 0.64 s, with
 The first guess was the shared disk, which was indeed full of flushes; but it was the same in memory. The second was the polls between groups. The cause was the registry: it is one process among 141, and so had 2% of a core,
 while every leader with a move pings it 13 times a second, and polls it 20 times more once it is late. Its control lane was 25 s behind. Given priority, it ended the order within 15 s.
 
-RESULT
+So a replica now [drops a probe or an empty poll](../internal/replica/nudges.go) while the same node's last one still waits. With that alone, and no priority, the order ended in 90 s, with 15 moves aborted for a freeze of 3 s.
+Having senders back off was weighed, and not built: a late peer's old answers keep coming, so it can't be told from a quick one, and a cut link would heal later.
+
+On 32 cores and one disk, before that change, 140 groups of 3 had not ended the order when a time limit came, about a minute after it. The host was denying that machine a fifth of its CPU time.
 
 ## What an idle replica still costs
 
@@ -52,4 +55,5 @@ Then all 354 hosts were played on one machine of 32 cores, with little state and
 
 ## The soak
 
-SOAK
+Three groups of 3 ran for an hour on one core, with caches of 2 MiB and 1 MiB, checkpoints at 1 MiB, 300 calls/s and a swap every 4 s. A replica's open files went up and down between 44 and about 70, so [that leak](cache-without-garbage.md#open-files) is gone.
+Goroutines, mappings and the disk were level too. Its memory rose from 43 MiB to 65: that is the timeline, which is allocated as it fills, up to 21 MiB, and Go's room for as much garbage.
