@@ -55,5 +55,5 @@ Then all 354 hosts were played on one machine of 32 cores, with little state and
 
 ## The soak
 
-Three groups of 3 ran for an hour on one core, with caches of 2 MiB and 1 MiB, checkpoints at 1 MiB, 300 calls/s and a swap every 4 s. A replica's open files went up and down between 44 and about 70, so [that leak](cache-without-garbage.md#open-files) is gone.
+Three groups of 3 ran for an hour on one core, with caches of 2 MiB and 1 MiB, checkpoints at 1 MiB, 300 calls/s and a swap every 4 s. A replica's open files went up and down between 42 and 73, so [that leak](cache-without-garbage.md#open-files) is gone.
 Goroutines, mappings and the disk were level too. Its memory rose from 43 MiB to 65: that is the timeline, which is allocated as it fills, up to 21 MiB, and Go's room for as much garbage.
