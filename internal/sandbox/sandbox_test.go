@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 	"weak"
+
+	"meridian/sdk"
 )
 
 func TestGoGuest(t *testing.T) {
@@ -113,9 +115,10 @@ func TestCallsOutcomesAndTimers(t *testing.T) {
 
 func TestErrorsOfTheHost(t *testing.T) {
 	p, h := probe(t), newRecorder()
-	for _, h.refusal = range []error{ErrUnknownAddress, ErrNoRoom, ErrTooLarge, ErrNoTicket} {
-		// The guest is told, goes on, and rejects with the SDK's words, which may say more.
-		if _, err := p.Run(h, callOf("relay", "far"), MaxFuel); !errors.As(err, new(Reject)) || !strings.HasPrefix(err.Error(), h.refusal.Error()) {
+	told := map[error]error{ErrUnknownAddress: sdk.ErrUnknownAddress, ErrNoRoom: sdk.ErrNoRoom, ErrTooLarge: sdk.ErrTooLarge, ErrNoTicket: sdk.ErrNoTicket}
+	for h.refusal = range told {
+		// The guest is told, goes on, and rejects with the SDK's words.
+		if _, err := p.Run(h, callOf("relay", "far"), MaxFuel); err != Reject(told[h.refusal].Error()) {
 			t.Errorf("a call refused with %q gave %#v", h.refusal, err)
 		}
 	}

@@ -50,6 +50,8 @@ type outcome struct {
 	route  grid.Route // only clients are told
 	// mayExpire says that a client's call was truly older than its outcome is kept.
 	mayExpire bool
+	// amidRevival says that a revival had been ordered, and the operator had yet to hear which services it covers.
+	amidRevival bool
 	// longTimer says that a client had asked for the reply to be put off for about as long as it may be, or longer.
 	longTimer bool
 	waited    time.Duration
@@ -86,14 +88,18 @@ func (a *audit) broken(promise int, format string, args ...any) {
 	}
 }
 
-// check returns what is wrong with a history, given the outcomes that clients got.
-func (a *audit) check(services []*service, clients []*outcome) error {
+func (a *audit) begin(services []*service) {
 	a.services = map[string]*service{}
 	a.ran, a.answered = map[*service]map[callID]testservice.Mark{}, map[*service]map[callID]bool{}
-	a.outcomes = append(a.outcomes, clients...)
 	for _, s := range services {
 		a.services[s.address] = s
 	}
+}
+
+// check returns what is wrong with a history, given the outcomes that clients got.
+func (a *audit) check(services []*service, clients []*outcome) error {
+	a.begin(services)
+	a.outcomes = append(a.outcomes, clients...)
 	for _, s := range services {
 		a.readRuns(s)
 		a.readCalls(s)
@@ -118,6 +124,10 @@ func (a *audit) readRuns(s *service) {
 	a.ran[s], a.answered[s] = map[callID]testservice.Mark{}, map[callID]bool{}
 	last, edition, restarts := map[string]uint64{}, uint8(0), map[string]int{}
 	for _, line := range s.diary {
+		if line.Edition < edition {
+			a.broken(3, "%s went back to older code at line %d", s.address, line.Mark.Line)
+		}
+		edition = line.Edition
 		id := callID{line.Peer, line.Number}
 		if caller := a.services[line.Peer]; caller != nil && caller.revivals > 0 { // its numbers go back once with each revival
 			if line.Deed == testservice.Ran && id.number <= last[id.caller] {
@@ -130,10 +140,6 @@ func (a *audit) readRuns(s *service) {
 			}
 			continue
 		}
-		if line.Edition < edition {
-			a.broken(3, "%s went back to older code at line %d", s.address, line.Mark.Line)
-		}
-		edition = line.Edition
 		switch _, again := a.ran[s][id]; {
 		case line.Deed == testservice.Answered:
 			if a.answered[s][id] {
@@ -221,7 +227,7 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(1, "%v was told that its outcome was lost, which isn't so", o)
 		}
 	default:
-		if !o.mayExpire && (o.status != grid.Expired || o.callee.revivals == 0) { // that may be said before the operator hears of the revival
+		if !o.mayExpire && !(o.status == grid.Expired && o.amidRevival && o.callee.revivals > 0) {
 			a.broken(1, "%v was told after only %v that its outcome can't be known (status %d)", o, o.waited, o.status)
 		}
 	}
@@ -254,10 +260,12 @@ func (a *audit) checkOwners(clients []*outcome) {
 	owners, firstLine := map[reign]grid.GroupID{}, map[reign]uint64{}
 	var plain []*outcome
 	for _, o := range clients {
-		if o.status != grid.Replied || o.ending != testservice.Reply || o.callee.revivals > 0 {
+		if o.status != grid.Replied || o.ending != testservice.Reply {
 			continue
 		}
-		plain = append(plain, o)
+		if o.callee.revivals == 0 { // a revival takes a service's lines back
+			plain = append(plain, o)
+		}
 		r := reign{o.callee, o.route.Epoch}
 		mark, _ := testservice.DecodeMark(o.body)
 		if owner, ok := owners[r]; !ok || owner == o.route.Owner && mark.Line < firstLine[r] {

@@ -150,6 +150,7 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 	o := &outcome{
 		callID: callID{from.name, c.number}, callee: from.service, body: said.Body, route: said.Route,
 		mayExpire: s.TrueTime().Sub(c.firstSent) >= s.shared.Client.OutcomeTTL.Get(), waited: s.Now() - c.sentAt,
+		amidRevival: s.operator.reviving,
 	}
 	o.mayExpire = o.mayExpire || said.Code == code.Expired && (s.wrongTimeMayHaveSettled() || s.lostWithGroup(from.service))
 	s.count("gateway said " + said.Code.String())

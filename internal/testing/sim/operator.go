@@ -29,6 +29,7 @@ type operator struct {
 	meddling  bool     // it gives commands that may be refused
 	attending bool     // see simulation.attend
 	expiring  bool     // see simulation.expireRecords
+	reviving  bool     // see outcome.amidRevival
 	impaired  bool     // some replicas will not be ready for long, so that doesn't wait for them
 	// amend, if set, changes each order that bustle has drawn.
 	amend func(*apiv1.OrderRequest)

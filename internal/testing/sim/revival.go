@@ -55,6 +55,7 @@ func (s *simulation) revival() {
 	s.pass(s.Between(200*time.Millisecond, 2*time.Second))
 
 	retire := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: uint32(g.id), Dead: true, Backup: b.last.ID}}}
+	s.operator.reviving = true
 	s.await(s.timeoutWithDeadGroup(), func() string {
 		s.cancelMovesFrom(g)
 		if err := s.obey(retire); err != nil {
@@ -75,6 +76,7 @@ func (s *simulation) revival() {
 			s.forgetLines(s.services[i])
 		}
 	}
+	s.operator.reviving = false
 	for _, c := range revived {
 		if s.Chance(0.3) { // as if a script had not heard of the loss
 			s.later(s.Between(time.Millisecond, 200*time.Millisecond), func() { s.changeCode(c) })
@@ -185,6 +187,11 @@ func (s *simulation) checkRevived(c *service, beforeBackup []*outcome) {
 		if o.callee == c && c.revivals == 1 && o.status == grid.Replied && err == nil && (mark.Line > uint64(len(c.diary)) || c.diary[mark.Line-1].Mark != mark) {
 			s.fail("promise 4: %v was answered before the backup, and is not in the revived state", o)
 		}
+	}
+	a := new(audit)
+	a.begin(s.services)
+	if a.readRuns(c); len(a.problems) > 0 {
+		s.fail("after its revival, %v", a.problems[0])
 	}
 	c.diary = nil
 	s.count("revived service checked")
