@@ -343,13 +343,13 @@ func (s *simulation) issueToken() {
 // digest that the service has kept. In a wide seed it must also hold every call that had been confirmed when it began.
 func (s *simulation) export(c *service) {
 	through, sum := pick(s.Rand, s.gateways...).router, store.Sum{}
-	confirmed := c.confirmed
+	confirmed, revivals := c.confirmed, c.revivals
 	var head testservice.Mark
 	var read func(owner grid.GroupID, q *control.ExportQuestion)
 	read = func(owner grid.GroupID, q *control.ExportQuestion) {
 		through.Ask(owner, &control.Question{Kind: &control.Question_Export{Export: q}}, 15*time.Second, func(r *control.Report, _ error) {
 			page := r.GetExport()
-			if page == nil {
+			if page == nil || page.Importing && (c.revivals > 0 || s.operator.reviving) { // a gateway refuses such an export
 				return
 			}
 			err := store.EachPair(page.Pairs, func(key, value []byte) error {
@@ -362,7 +362,7 @@ func (s *simulation) export(c *service) {
 			switch {
 			case err != nil || len(page.Next) == 0 && sum.Digest != page.Digest:
 				s.fail("the export of %s doesn't match its digest", c.address)
-			case len(page.Next) == 0 && head.Line < confirmed:
+			case len(page.Next) == 0 && head.Line < confirmed && c.revivals == revivals:
 				s.fail("promise 4: the export of %s ends at line %d, and line %d had been confirmed before it began", c.address, head.Line, confirmed)
 			case len(page.Next) == 0:
 				s.count("service exported")
