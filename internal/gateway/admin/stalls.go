@@ -253,7 +253,7 @@ func (x *explainer) explainSlowCall(span timeline.Span, others []timeline.Span, 
 		door, callees = caller, []grid.ServiceID{span.Service}
 	}
 	for _, o := range others {
-		if caller == 0 && grid.ServiceID(o.Number) == door && o.Start >= span.Start && o.End <= span.End && len(callees) < maxSlowCalls {
+		if caller == 0 && grid.ServiceID(o.Number) == door && liesWithin(o, span) && len(callees) < maxSlowCalls {
 			callees = append(callees, o.Service)
 		}
 	}
@@ -278,6 +278,13 @@ func (x *explainer) explainSlowCall(span timeline.Span, others []timeline.Span, 
 	}
 	explanation.Caller, explanation.Address = rows[caller].GetAddress(), rows[span.Service].GetAddress()
 	return explanation
+}
+
+// liesWithin allows for the two being on different nodes' clocks. A call that waited for another is hardly longer than that,
+// and on a busy machine the clocks are compared less exactly.
+func liesWithin(inner, outer timeline.Span) bool {
+	slack := inner.Length() / 10
+	return inner.Start.Add(slack) >= outer.Start && inner.End.Add(-slack) <= outer.End
 }
 
 func (x *explainer) explain(call stall.Call) *apiv1.Explanation {
