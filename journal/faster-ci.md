@@ -67,3 +67,28 @@ They share one idea, a chained ledger, whose format belongs to each one's checke
 ## The whole run
 
 The first took 771 s on 32 cores with a cold build cache, beside other work, against 1,787 s at d62a20c. `go test ./...` took 383 s of that, and the slow tests 384.
+
+## On 2 cores
+
+`go test -count=1 ./...` at 6f67fbe1 took **25 min 11 s** on 2 cores of a busy machine, with the dependencies compiled, and passed. That is one run. It took 2,453 s of CPU, without the nodes of detached grids.
+Ten minutes are 1,200, so **the aim is missed**, and not for waiting. There is no whole run from after the changes below: the one that was begun lost its build cache.
+
+| package | s, with two at a time |
+|---|---|
+| `e2e`, of which the runbook's page takes 143 | 455 |
+| `sim`, `model` | 288, 278 |
+| `fulldisk`, `hostile`, `blackbox` | 267, 197, 163 |
+| `deploy`, `rollout`, `client`, `bench` | 118, 117, 102, 100 |
+
+A profile of all tests but those of `sim` and `model` had nothing large. Compiling modules was the most, with 134 s. An idle node takes 0.9% of a core, and starting one 0.1 s.
+
+| change | by itself, in single runs |
+|---|---|
+| A model's worker remembers the last 32,768 keys, and so asks the shared table less often | `model`: from 163 s of CPU to 149 |
+| The model of a switch allocates less for steps that it can't take | from 149 to 119. The counts of states are the same |
+| More tests share compiled modules: most of `e2e`, `rollout`, `bench`, `admin`, `console`, `localgrid`, and the simulation's banks | `localgrid`: from 38 s to 30; `console`: 47 to 41; `admin` and `rollout`: no clear change. At most those 134 s |
+
+In `e2e` the README's page, the operator's day, the counter, the Rust example and the tests of many modules still begin with an empty cache.
+
+**Not done: the tag `slow` for every test of over a minute.** Those have about 700 s of CPU, by estimate. The command would still take about 15 minutes, and would lose the check from outside, the seeds and the largest models.
+The floods use all the CPU that there is for a fixed time, so a cheaper product doesn't shorten them either.
