@@ -72,7 +72,8 @@ Older pages use [older words](#older-words).
 - [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
 - [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.
 - [gateway-cost](gateway-cost.md): the CPU of each protocol, by the size of the body.
-- [plain-http](plain-http.md): a plainer loop than that of `net/http`, for the connections that make many small calls.
+- [plain-http](plain-http.md): why plain HTTP misses its target, and a loop of our own that was not kept.
+- [where-a-call-waits](where-a-call-waits.md): the parts of an ordinary call, on one machine and on several, and what shortens them.
 - [kinds-of-call](kinds-of-call.md): what large bodies, gRPC, reads, scans and timers cost on a real grid.
 - [router-resends](router-resends.md): when a gateway sends a call again.
 - [unknown-addresses](unknown-addresses.md): how a deploy can go on without a group, and that group still never denies the new address.
