@@ -56,11 +56,7 @@ func (w *shard) onClientCall(s *service, message []byte) int64 {
 	case action == sessions.RefuseForEra:
 		w.refuseForEra(s, &c, o.Status)
 	case c.Avoid != 0 || !w.mayHold(s, message):
-		status := grid.Gap
-		if c.Avoid == 0 && c.Received > 0 { // so no record of its session is still to come
-			status = s.sessions.GapStatus(id.Session)
-		}
-		w.refuse(message, status)
+		w.refuse(message, grid.Gap)
 	default:
 		w.env.Note("early client call")
 		w.ledger.Charge(budgets.RecordWork, len(message)*budgets.ReadByteWork)
