@@ -32,8 +32,8 @@ func TestSmallMovesNeedNoCheckpointAndFewAreMirroredAtOnce(t *testing.T) {
 		checkpoints := s.reached["event: checkpoint"]
 		moves := s.give(order).Moves
 		s.await(waitLimit, func() string {
-			copying := (s.reached["event: source mirroring"] - s.reached["event: source following"]) / 3 // about, since followers lag
-			s.expect(copying <= 2*running, "%d mirrors wait for their copies at once", copying)
+			copying := (s.reached["event: source mirroring"] - s.reached["event: source following"]) / 3
+			s.expect(copying <= running+1, "%d mirrors wait for their copies at once", copying)
 			return unless(s.reached["event: source left"] == 3*services, "some services have yet to leave")
 		})
 		s.expect(s.reached["event: checkpoint"]-checkpoints <= 3, "%d checkpoints were written, and only the registry's may be", s.reached["event: checkpoint"]-checkpoints)

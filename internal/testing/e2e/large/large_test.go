@@ -32,6 +32,7 @@ var (
 	replicas = flag.Int("replicas", 3, "replicas in each")
 	services = flag.Int("services", 12_000, "services in all")
 	moves    = flag.Int("moves", 200, "services that one order moves")
+	mayAbort = flag.Int("may-abort", 0, "moves that may be aborted, as when a freeze times out on a machine that the grid overfills")
 )
 
 const (
@@ -179,9 +180,9 @@ func (s *site) moveAll(ctx context.Context) error {
 			}
 		}
 	}
-	if len(aborted) == *moves {
-		return fmt.Errorf("every move was aborted: %s", example)
-	} else if len(aborted) > 0 { // a freeze may time out on a crowded machine
+	if len(aborted) > *mayAbort {
+		return fmt.Errorf("%d moves were aborted, for one: %s", len(aborted), example)
+	} else if len(aborted) > 0 {
 		s.Logf("%d moves were aborted, for one: %s", len(aborted), example)
 	}
 	return nil
