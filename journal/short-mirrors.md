@@ -49,6 +49,8 @@ One run each on 32 cores, shortened:
 
 I had expected the order to take longer. It took less, because a host that is not overloaded answers each of a move's fourteen messages sooner.
 What was left of both stalls came in the first 0.4 s, before any leader had spoken. `storm` without its faults still stalled for 2.9 s at a fixed room. So an order now starts with an eighth of the room.
+On four cores of a busy machine, 300 moves among three groups of three stalled for 411 ms with a fixed room, 316 with one that follows the waits, and 161 with the slow start too.
+The order took 7.5, 10.9 and 8.5 s (one run each).
 
 The leaders at first saw no delay at all in a short run: the usual wait had been learnt while the services were loaded. It now falls quickly.
 
@@ -68,3 +70,9 @@ What each gains by itself was not measured, unless a figure is given.
 
 - Starting the mirror at `Begin`, and sending its writes before the copy is made. That would save four of the fourteen messages, but a replica that lacks a copy would be the usual case, which the rules of holders take for trouble.
 - Letting the machine run on while an entry's tasks wait for its commit. A group that is behind has the commit already.
+
+## What is left
+
+- A replica that is [left behind](leaving-replicas-behind.md) knows only of the moves before the takeover at which it waits. So it makes one after another the copies that its peers made side by side, and can lose ground for as long as moves keep coming.
+  One wide seed, whose copies took seconds to verify, showed that for a minute. It catches up when they stop, or takes a peer's state once a source has freed a copy. Moves should probably wait for a replica that has been behind for seconds.
+- An order that can't learn its services' sizes in 150 ms is not known to be urgent, so its destinations start slowly.
