@@ -353,3 +353,24 @@ Each was read by somebody who had not written it, and some were run against plan
 
 Someone who wrote none of these read all eight, and broke the code in eight ways. Six were caught, as their author says. Two changes around a move's burial passed the old test and the new alike.
 `TestRetiringAnEmptyGroupLosesNoOutcomeThatIsBeingForwarded` no longer guards the doubts, but two others do. The rest are as strict, though those in `host` count keys and not the bytes that are freed, which hid [S281](S281-a-stripped-service-freed-nothing.md).
+
+## Revival, admission and small moves
+
+Every changed test since `6f67fbe1` was read against the one that it replaced.
+
+| change | as strict? |
+|---|---|
+| `TestErrorsOfTheHost` takes a prefix, since the SDK's `ErrNoRoom` says more | **No.** It now demands the SDK's exact words. |
+| The audit spares revived services | **No.** It skipped a survivor's code at each line about a revived caller, a revived service's owners and its own order of calls, and excused its `expired` at any time. All four are checked now, and `expired` only while the revival is being ordered. The calls that a revived service makes are still checked only for their order. |
+| `TestALargeGrid` passes unless every move is aborted | **No.** None may be, unless `-may-abort` says so. |
+| `TestSmallMovesNeedNoCheckpointAndFewAreMirroredAtOnce` allows 8 mirrors, not 5, "since followers lag" | **No.** A mean over replicas is never above the highest that one has had. It allows 5 again, and passes. |
+| `TestACallThatCannotWaitIsToldThatItsSessionIsUnknown` has other limits | Yes. But it passed without the fix that it came with: the sessions' table refuses that call first, and the test fails without that rule. The fix was dead code, and is gone. |
+| No move is demanded of a source whose simulated disks are clogged by tables | Weaker, and left. It needs a majority that can write no checkpoint, and the real store would have compacted. A simulated disk that frees tables would need no excuse. |
+| A deploy may be refused after a seed has lowered the budget for modules | Yes. The documents say so. |
+| `TestWaves` expects 3, 4, 5 and 32 rounds, not 1, 1, 1 and 4; the schedule's rules | Yes. They are exact, and follow the [new rule](short-mirrors.md). |
+| The controller's and the pacer's tests | Yes. They are exact, and floods must be found sooner. |
+| `bench` resends refused calls while it loads and reads back, and connects its groups first | Yes. Only calls that had no effect are sent again. But a first second's waits no longer include new connections, unlike those of an older build's `bench`. |
+| Twelve mutants are hunted by seeds, not by named tests | Stricter for the seeds. The tests remain, but nothing shows any more that they fail with those mutants. |
+
+Of 130 wide seeds with a revival, two failed. One was the check's own mistake: it took the refusal of an export for an empty export.
+In the other, 1260 at `96ea9d81`, a follower that had been left behind was still not ready after a minute in which moves kept arriving.
