@@ -22,7 +22,7 @@ A first try at the two draws failed to start: hosts that had finished one folder
 
 ## The second question
 
-On one machine, the mailbox wait was traced to the budget of an entry (entry-budget.md), and the long mirrors to checkpoints and waves (short-mirrors.md). Both are mended.
+On one machine, the mailbox wait was traced to the budget of an entry, and the long mirrors to checkpoints and waves. Both are mended.
 Two settings can't be chosen there, since they trade waits against packets that cost nothing on one machine. How many bytes of small moves should run at once, 32 MiB or 12?
 How short should the gap between entries be, and should all followers get each entry at once? And does `four-groups` now hold?
 
@@ -36,3 +36,8 @@ One run of each, at d09ecf01, with a round trip of 2 ms. **These machines were w
 | `throughput` for 20 s, at 120,000 calls/s a group | 97,000 answered, at 97 µs a call. Three fifths of the refusals were in the first four seconds |
 
 So the series did not show the gain that one machine had. It showed that the worst waits are now those of a leader whose machine is denied CPU time.
+
+## The third question
+
+Since then admission, the seal, the choice of a leader and the pace of copies have changed, each judged on one machine. Do the targets for separate machines hold now, and if not, by how much are they missed?
+That takes `four-groups` at full length with its control, `throughput`, `light`, and one new seed each of `draw crowd` and `draw haul`.
