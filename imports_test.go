@@ -33,7 +33,7 @@ var pure = strings.Fields("admission consensus handover pacing transfer replica 
 var impure = strings.Fields("os net/http syscall math/rand math/rand/v2 crypto/rand")
 
 func TestImportsPointDown(t *testing.T) {
-	out, err := exec.Command("go", "list", "-pgo=off", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...").Output()
+	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...").Output()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,7 +33,7 @@ func (u user) buildEdited(name, file, pattern, replacement string) string {
 	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{file: path + ".go"}})
 	u.must(os.WriteFile(path+".go", edited, 0o600))
 	u.must(os.WriteFile(path+".json", overlay, 0o600))
-	build := exec.Command("go", "build", "-pgo=off", "-buildvcs=false", "-overlay", path+".json", "-o", path, "meridian/cmd/meridian")
+	build := exec.Command("go", "build", "-buildvcs=false", "-overlay", path+".json", "-o", path, "meridian/cmd/meridian")
 	if output, err := build.CombinedOutput(); err != nil {
 		u.Fatalf("%v\n%s", err, output)
 	}

@@ -26,7 +26,7 @@ var buildSuccessor = sync.OnceValues(func() (string, error) {
 	if err := errors.Join(err, os.WriteFile(raised, source, 0o600), os.WriteFile(overlay, replacement, 0o600)); err != nil {
 		return "", err
 	}
-	if output, err := exec.Command("go", "build", "-pgo=off", "-buildvcs=false", "-overlay", overlay, "-o", path, "meridian/cmd/meridian").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", path, "meridian/cmd/meridian").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building a successor: %w\n%s", err, output)
 	}
 	return path, nil

@@ -85,7 +85,7 @@ func (m mutant) hunt(ctx context.Context, seeds, workers int) (failure, error) {
 		return failure{Violation: s.test}, s.catch(ctx, m, dir)
 	}
 	binary := filepath.Join(dir, "meridian")
-	if err := m.runGo(ctx, dir, "build", "-pgo=off", "-o", binary, "./cmd/meridian"); err != nil {
+	if err := m.runGo(ctx, dir, "build", "-o", binary, "./cmd/meridian"); err != nil {
 		return failure{}, err
 	}
 	out, runErr := exec.CommandContext(ctx, binary, "sim", "--json", "--max-failures=1", "--wide="+strconv.FormatBool(m.wide()),

@@ -52,7 +52,7 @@ type program struct {
 }
 
 func loadProgram(t *testing.T) *program {
-	listed, err := exec.CommandContext(t.Context(), "go", "list", "-pgo=off", "-deps", "-export", "-json=ImportPath,GoFiles,Export", "./cmd/meridian", "./internal/testing/sim/mutants").Output()
+	listed, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-export", "-json=ImportPath,GoFiles,Export", "./cmd/meridian", "./internal/testing/sim/mutants").Output()
 	p, compiled := &program{positions: token.NewFileSet(), files: map[string][]string{}}, map[string]string{}
 	for in := json.NewDecoder(bytes.NewReader(listed)); err == nil && in.More(); {
 		var one struct {
