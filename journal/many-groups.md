@@ -23,10 +23,24 @@ In the simulation, where CPU is free, 140 groups of 7 ended them in 0.64 s, with
 The first guess was the shared disk, which was indeed full of flushes; but it was the same in memory. The second was the polls between groups. The cause was the registry: it is one process among 141, and so had 2% of a core,
 while every leader with a move pings it 13 times a second, and polls it 20 times more once it is late. Its control lane was 25 s behind. Given priority, it ended the order within 15 s.
 
-So a replica now [drops a probe or an empty poll](../internal/replica/nudges.go) while the same node's last one still waits. With that alone, and no priority, the order ended in 90 s, with 15 moves aborted for a freeze of 3 s.
+So a replica now [drops a probe or an empty poll](../internal/replica/nudges.go) while the same node's last one still waits. With that alone, and no priority, the order ended in 90 s, with 15 moves aborted because their source could not reach the registry; a second run took 51 s, with 2.
 Having senders back off was weighed, and not built: a late peer's old answers keep coming, so it can't be told from a quick one, and a cut link would heal later.
 
 On 32 cores and one disk, before that change, 140 groups of 3 had not ended the order when a time limit came, about a minute after it. The host was denying that machine a fifth of its CPU time.
+
+## The day, in seconds
+
+Each column has 300,000 services. The first and the last had their disks in memory. Calls are 5,000, each to another service.
+
+| | 140 groups of 1, on 3 cores | 140 of 3, on 32 | 16 of 3, on 4 |
+|---|---|---|---|
+| start; deploy | 5.8; 103 | 21; 90 | 1.6; 22 |
+| `status`; `top`; metrics | 0.16; 0.17; 0.15 | 0.34; 0.17; 0.22 | 0.06; 0.06; 0.00 |
+| `rebalance` | 0.63, and 0.90 and 0.99 in earlier runs | 0.80 | 0.31 |
+| 5,000 moves | 51 | not ended | 3.4 |
+| add a group, and move a service to it | 4.8 | | 2.2 |
+| restart the gateway, or a group, and make the calls | 6.9; 6.5, where the calls alone take 5.1 | | 0.73; 1.85 |
+| lose the registry's leader, and pin a service | 1.9, with its restart | | 0.17 |
 
 ## What an idle replica still costs
 
@@ -55,5 +69,5 @@ Then all 354 hosts were played on one machine of 32 cores, with little state and
 
 ## The soak
 
-Three groups of 3 ran for an hour on one core, with caches of 2 MiB and 1 MiB, checkpoints at 1 MiB, 300 calls/s and a swap every 4 s. A replica's open files went up and down between 42 and 73, so [that leak](cache-without-garbage.md#open-files) is gone.
-Goroutines, mappings and the disk were level too. Its memory rose from 43 MiB to 65: that is the timeline, which is allocated as it fills, up to 21 MiB, and Go's room for as much garbage.
+Three groups of 3 ran for an hour on one core, with caches of 2 MiB and 1 MiB, checkpoints at 1 MiB, 300 calls/s and a swap every 4 s. Its disks were in memory. All 1,798 moves were done, and every answer was right. A replica's open files went up and down between 42 and 73, so [that leak](cache-without-garbage.md#open-files) is gone.
+Goroutines, mappings and the disk were level too. Its memory rose from 43 MiB to 67: that is the timeline, which is allocated as it fills, up to 21 MiB, and Go's room for as much garbage.
