@@ -8,8 +8,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"meridian/internal/platform/process"
 	"meridian/internal/storage/store"
 )
+
+func TestMain(m *testing.M) {
+	process.GiveTurn() // on few cores the first turn starts a goroutine, which would keep a bubble's time from passing
+	m.Run()
+}
 
 func TestATableIsWholeOnceSyncedAndGoneSoonAfterItsRemoval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
