@@ -35,16 +35,17 @@ func TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway(t *testing.T) {
 	}))
 	must(t, err)
 
-	// Callers are added until status names the service, so the speed of the machine doesn't matter.
+	// Callers are added until status names the service, so the speed of the machine doesn't matter. Most come at first, before the flood is refused.
 	var callers sync.WaitGroup
 	ctx, stop := context.WithCancel(t.Context())
 	defer callers.Wait()
 	defer stop()
 	named := regexp.MustCompile(`group 0: slow has \d+ calls waiting at gateway 1, the first for \d+s`)
-	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		for range 100 {
+	for began, burst := time.Now(), 5000; ; time.Sleep(100 * time.Millisecond) {
+		for range burst {
 			callers.Go(func() { caller.Call(ctx, "slow", "unrolled", []byte("3000000")) })
 		}
+		burst = 100
 		status, err := operator.Grid().Status(ctx, connect.NewRequest(new(apiv1.StatusRequest)))
 		must(t, err)
 		lines := strings.Join(status.Msg.Stuck, "\n")
