@@ -106,10 +106,14 @@ func (s *simulation) changeCode(c *service) {
 	}
 }
 
-func (s *simulation) revivedFrom(g *group) []*apiv1.Service {
-	list := new(apiv1.ListServicesResponse)
-	s.query(&request.Query{Kind: &request.Query_Services{Services: &apiv1.ListServicesRequest{RevivedFrom: new(uint32(g.id))}}}, list)
-	return list.Services
+func (s *simulation) revivedFrom(g *group) (rows []*apiv1.Service) {
+	for filter := (&apiv1.ListServicesRequest{RevivedFrom: new(uint32(g.id))}); ; {
+		page := new(apiv1.ListServicesResponse)
+		s.query(&request.Query{Kind: &request.Query_Services{Services: filter}}, page)
+		if rows, filter.After = append(rows, page.Services...), page.Next; page.Next == "" {
+			return rows
+		}
+	}
 }
 
 // forgetLines tells the checks that a service has lost the end of its diary.
