@@ -68,7 +68,13 @@ On 32 cores with groups of 7, shortened, three runs of each. `surge` had 9 to 11
 |---|---|---|
 | turns alone, with half a core for urgent copies | never; 581, 629, 826; 98, 115, 2 | 2, 2, 2; 709, 550, 645 |
 | and all up to the 4 entries, while the host denied the runs 20 to 53 s of CPU time | 4, 3, 2; 444, 505, 421; 2 each | none within 4 s; 643, 922, 555 |
+| all of this page but the last paragraph, while the host denied the runs 144 to 200 s | none within 4 s; 493, 632, 533; 2 each | none within 4 s; 737, 400, 599 |
 
-In the first of the later runs the warm group read 76% before its surge, and a service was moved then. The order after the surge came 3.3 s late, which is what the pause of 2 s after a failed plan would cost.
+The last row says little: in two of its runs of `surge` the p99 was over 100 ms before the surge, and `demo` on 2 cores ended at 121 ms against a peak of 518. **The final build has not run on a quiet machine.**
+
+In the first run of the second row the warm group read 76% before its surge, and a service was moved then. The order after the surge came 3.3 s late, which is what the pause of 2 s after a failed plan would cost.
 
 Locally, `draw squeeze 88101` at 1.3 times its rates cooled 4 s after the order, with 537 MiB copied unstaged. `hot-group --autopilot`, cut down to three groups, cooled 2 s after its surge.
+
+On the starved machine, `draw squeeze 88311` at 1.15 times its rates didn't cool in 20 s, and its large service, of about 256 MiB, took 10.7 s. In one `surge`, one of the two moves took 7.8 s, apparently for a whole copy. Why it was not finished from a
+staged one is not known. Both are near the least rate. A destination's waits rise with the services that have just arrived, and its rate takes that for the copy's doing. So a copy that relieves a group now keeps 128 MiB/s. That is a guess from those two speeds, and its gain was not measured.

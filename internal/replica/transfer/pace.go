@@ -61,7 +61,7 @@ func (p *Puller) paces(l *pull) iter.Seq2[*time.Duration, int64] {
 		if !l.Copy.Staged {
 			least = outrun * l.writeRate
 		}
-		if l.Until != 0 { // its mirror costs the source's calls for as long as it lasts
+		if p.urgent(l) { // the destination's waits also rise with each service that arrives, which a slower copy doesn't mend
 			least = max(least, firstRate*p.Limits.MinBytesPerSecond.Get())
 		}
 		follow := func(e *end) bool {
