@@ -370,6 +370,7 @@ Every changed test since `6f67fbe1` was read against the one that it replaced.
 | `TestWaves` expects 3, 4, 5 and 32 rounds, not 1, 1, 1 and 4; the schedule's rules | Yes. They are exact, and follow the [new rule](short-mirrors.md). |
 | The controller's and the pacer's tests | Yes. They are exact, and floods must be found sooner. |
 | `bench` resends refused calls while it loads and reads back, and connects its groups first | Yes. Only calls that had no effect are sent again. But a first second's waits no longer include new connections, unlike those of an older build's `bench`. |
+| `TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway` begins with 5,000 calls, not 100 | Yes. Its load only brings about the state, which a growing flood no longer does, since that is refused sooner. It demands the same of `status`. |
 | Twelve mutants are hunted by seeds, not by named tests | Stricter for the seeds. The tests remain, but nothing shows any more that they fail with those mutants. |
 
 Of 130 wide seeds with a revival, two failed. One was the check's own mistake: it took the refusal of an export for an empty export.
