@@ -54,6 +54,13 @@ The order took 7.5, 10.9 and 8.5 s (one run each).
 
 The leaders at first saw no delay at all in a short run: the usual wait had been learnt while the services were loaded. It now falls quickly.
 
+On separate machines, one run each, with all of this and with other changes to calls and copies:
+
+| | the order | refused | stall; control | bystanders' p99 | longest mirror |
+|---|---|---|---|---|---|
+| `four-groups` | 17.1 s, **missing 10**; the 499 small moves took 11.9 | none | 145; 145 ms | 2.0×, **missing 1.5** | 1.0 s; 1.9 for the large service |
+| `draw crowd` | 4.2 s | none | 89; 98 ms | 1.16× | 0.7 s |
+
 ## Smaller causes
 
 What each gains by itself was not measured, unless a figure is given.
