@@ -41,3 +41,21 @@ So the series did not show the gain that one machine had. It showed that the wor
 
 Since then admission, the seal, the choice of a leader and the pace of copies have changed, each judged on one machine. Do the targets for separate machines hold now, and if not, by how much are they missed?
 That takes `four-groups` at full length with its control, `throughput`, `light`, and one new seed each of `draw crowd` and `draw haul`.
+
+One run of each, at 0b5281fd, built with the profile, and with a round trip of 2 ms. At most five hosts in a run were denied over 0.75 cores on average. These machines were better than the last, so part of the gain is theirs. Every promise held.
+
+| run | result | target |
+|---|---|---|
+| `four-groups` | none refused; p50 20 ms, p99 101 | none: met |
+| | a stall of 145 ms, and 145 in the control. The longest freeze was 128 ms, and the longest mirror 1.9 s. Bystanders' p99 doubled | within 25 ms: met |
+| | 470 of the moves were done in 10 s, and the last after 17.1 s | 10 s: **missed** |
+| `throughput` for 20 s, at 120,000 calls/s a group | 1.9% refused, all in the first two seconds. p99 190 ms; 72 µs a call | 120,000: met only from the third second |
+| `light` | p50 18.6 ms between groups, and 6.3 from a client; p99 59 | 20 ms: met |
+| `draw crowd 53103`, cut to 30 s | a stall of 89 ms, and 98 in the control; bystanders 1.16 | within 15 ms, at the median of six seeds: met by this one |
+| `draw haul 53102`, cut to 30 s | 126 MiB in 3.8 s; a stall of 127 ms, and 43 in the control; bystanders 0.86 | the same: **missed** by this one |
+
+The stall of `haul` came 2 s after the move had ended, and its largest part was a leader that waited for CPU time. A stall and its control are each one worst wait, on machines whose neighbours come and go,
+so one pair can't resolve 15 or 25 ms. In `four-groups` the median wait rose from 20 ms to between 29 and 40 while the moves ran: callers can still measure an order, though no single wait stands out.
+The first seed that was drawn for `crowd`, 53102, has five groups and did not fit the machines.
+
+The three series took 59 core-hours together.
