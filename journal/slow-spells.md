@@ -28,7 +28,7 @@ The test for a flood protects against chance, so three rises now do where it too
 - I brought the cap down at once to what was open. While a flood's first backlog drains, every call is refused, so the cap fell to its least, and the group was then half idle for two seconds:
   101,000 and 151,000 calls/s where it does 190,000. The cap now stays above what the queue serves in 50 ms.
 - I blamed the holding of clients' calls for the long waits after a pause. A pool of unanswered calls that was sixteen times as large changed nothing: 4.0 and 4.6 s against 4.1 and 3.2, on a noisy machine.
-  The oldest calls wait at the most called services until the whole backlog has drained.
+  The oldest calls then wait at the most called services until the whole backlog has drained. But `lost-zone` charges half of its longest wait to that holding, and was not tried with the larger pool.
 - `storm`'s reports charge seconds to a gateway that is "busy". Its profile had a tenth of a core. That is how the time of a call that was sent again is divided.
 
 ## The rest
@@ -43,6 +43,22 @@ stood still. It now marks such resends, and they are let in. With a pause of 1.5
 **A revived service** has lost the sessions that a gateway lends to calls with no identity. The next call waited 5 s for a number that it had itself acknowledged. It is now refused at once, and the gateway makes it again in a new session.
 
 **Several calls away.** An outcome says whether its call led on to a backlog ([`beyond.go`](../internal/statemachine/host/beyond.go)). Services that call each other would pass that round for ever, so it counts its hops, as a routing protocol does.
+
+## On 32 cores
+
+Single runs of shortened workloads, before (6d9f239c) and after. The later ones lost up to 4.4 cores to their host, and their build has many other changes.
+
+| | before | after |
+|---|---|---|
+| `storm`: refused; stall | 8% and 12%; 3.7 and 12.5 s | none; 2.8 s |
+| `lost-zone`: refused; longest wait | 6%; 0.9 s, with outages of 4 s | 4.5%; **6.1 s**, with outages of 8 s |
+| `blip` at 136,500 calls/s | none; 4.6 s | none; 5.3 s |
+| `throughput` at 212,500 | | 7% refused, all in the first three seconds; then a p99 under 90 ms |
+| at 500,000, from the third second | | 161,000 to 196,000 answered; p99 117 to 215 ms |
+| at 1,000,000 | | the first calls wait 2.8 s; then 190,000 to 215,000 |
+
+**`lost-zone` has got worse in its waits.** When the zone returns, the grid answers a third of its load for two seconds. Refusals used to shed that backlog, and it now drains at a fifth above the load,
+so the next fault found it still there. On one machine a replica that catches up should leave the CPUs to those that serve. That has not been built.
 
 ## Leaders
 
