@@ -208,7 +208,7 @@ func (a *applier) cut() {
 	checkpoint := m.Cut()
 	a.hasTurn, a.tidying, a.writing, a.sharing, a.imageDue = false, false, true, a.imageDue, false
 	a.schedule()
-	hash, identical := m.Trace(), []store.SpaceID(nil)
+	hash, identical := m.StateHash(), []store.SpaceID(nil)
 	if a.sharing && a.host != nil {
 		hash, identical = hash^a.host.LateCopies(), a.host.IdenticalSpaces()
 	}

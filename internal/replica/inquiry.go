@@ -29,7 +29,7 @@ func (t *recentHashes) begin(m *machine.Machine) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.first, t.last = m.Index(), m.Index()
-	t.ring[t.last%uint64(len(t.ring))] = m.Trace()
+	t.ring[t.last%uint64(len(t.ring))] = m.StateHash()
 }
 
 func (t *recentHashes) add(index, hash uint64) {

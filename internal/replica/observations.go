@@ -38,7 +38,7 @@ func (r *Replica) sendOwnStatus() {
 	}
 	r.disk.reported = r.disk.credit
 	s := &control.ReplicaStatus{
-		Applied: r.state.applied, Trace: r.state.hash, Sound: r.node.Trusted() && !r.state.restoring,
+		Applied: r.state.applied, StateHash: r.state.hash, Sound: r.node.Trusted() && !r.state.restoring,
 		Compiled: r.state.modules.compiled, Uncompiled: r.state.modules.uncompiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.recovery.chasing,
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
 		ImageRequest: r.state.imageRequest, Durable: r.durable(),
@@ -443,7 +443,7 @@ func (f *observations) checkedBytes(s *control.ReplicaStatus) int64 {
 
 // audit compares the hashes that replicas had at one index, and tells any that is outvoted.
 func (f *observations) audit(from int, s *control.ReplicaStatus) {
-	if s.Trace == 0 {
+	if s.StateHash == 0 {
 		return
 	}
 	hashes := f.hashes[s.Applied]
@@ -454,7 +454,7 @@ func (f *observations) audit(from int, s *control.ReplicaStatus) {
 		hashes = make([]uint64, len(f.statuses))
 		f.hashes[s.Applied] = hashes
 	}
-	hashes[from] = s.Trace
+	hashes[from] = s.StateHash
 	for i, own := range hashes {
 		outvoted := slices.ContainsFunc(hashes, func(other uint64) bool {
 			return own != 0 && other != 0 && other != own && count(hashes, other) >= grid.Majority(len(hashes))

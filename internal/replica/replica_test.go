@@ -96,7 +96,7 @@ func FuzzSlices(f *testing.F) {
 
 func FuzzStatus(f *testing.F) {
 	fuzzFrames(f, grid.FrameStatus, 0,
-		control.Append(nil, &control.ReplicaStatus{Applied: 2, Trace: 7, Sound: true, Clock: -1, Copied: []uint64{1}, Copying: []*control.Progress{{}}}),
+		control.Append(nil, &control.ReplicaStatus{Applied: 2, StateHash: 7, Sound: true, Clock: -1, Copied: []uint64{1}, Copying: []*control.Progress{{}}}),
 		control.Append(nil, &control.ReplicaStatus{Applied: 2, Diverged: true}))
 }
 

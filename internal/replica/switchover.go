@@ -39,7 +39,7 @@ func haltOf(m *machine.Machine) *halted {
 	if m == nil || m.Halted() == nil {
 		return nil
 	}
-	return &halted{entryHash{m.Index(), m.Trace()}, m.Term, m.Halted()}
+	return &halted{entryHash{m.Index(), m.StateHash()}, m.Term, m.Halted()}
 }
 
 // review takes the steps that have become possible.

@@ -51,9 +51,9 @@ type World struct {
 	lanes []*lane
 
 	// These belong to the lane that spreads its work.
-	spreads chan *spread
-	hands   int
-	crowd   crowd
+	spreads     chan *spread
+	parallelism int
+	crowd       crowd
 }
 
 var _ world.World = (*World)(nil)

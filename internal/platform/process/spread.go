@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 )
 
-// maxHands is the most goroutines that share a spread, its caller among them.
-const maxHands = 4
+// maxParallelism is the most goroutines that share a spread, its caller among them.
+const maxParallelism = 4
 
 // A spread is a set of jobs, each taken by whichever goroutine is free first. So nobody waits for one that
 // is slow to wake: by then there may be nothing left for it.
@@ -29,8 +29,8 @@ func (s *spread) help() {
 func (w *World) Spread(n int, job func(i int)) {
 	if w.spreads == nil {
 		w.spreads = make(chan *spread)
-		w.hands = min(runtime.GOMAXPROCS(0), maxHands)
-		for range w.hands - 1 {
+		w.parallelism = min(runtime.GOMAXPROCS(0), maxParallelism)
+		for range w.parallelism - 1 {
 			go func(spreads <-chan *spread) { // they stay, because growing a stack costs more than a job
 				for s := range spreads {
 					s.help()
@@ -38,7 +38,7 @@ func (w *World) Spread(n int, job func(i int)) {
 			}(w.spreads)
 		}
 	}
-	if w.hands == 1 {
+	if w.parallelism == 1 {
 		for i := range n {
 			job(i)
 		}
@@ -46,13 +46,13 @@ func (w *World) Spread(n int, job func(i int)) {
 	}
 	began := w.Elapsed()
 	defer func() { w.crowd.worked += w.Elapsed() - began }()
-	hands := min(n, w.hands)
+	parallelism := min(n, w.parallelism)
 	if w.crowd.look(began, readCPUTimes); w.crowd.alone {
-		hands = 1
+		parallelism = 1
 	}
 	s := &spread{job: job, n: int32(n)}
 	s.left.Add(n)
-	for range hands - 1 {
+	for range parallelism - 1 {
 		select {
 		case w.spreads <- s:
 		default:

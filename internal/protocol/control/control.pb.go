@@ -3064,7 +3064,7 @@ type Observations struct {
 	Overtime []*Overtime `protobuf:"bytes,13,rep,name=overtime,proto3" json:"overtime,omitempty"`
 	// The leader's checkpoints are falling behind what is written.
 	StoreBehind bool `protobuf:"varint,14,opt,name=store_behind,json=storeBehind,proto3" json:"store_behind,omitempty"`
-	// The last index at which a majority is known to have had the same trace, and that trace.
+	// The last index at which a majority is known to have had the same state hash, and that state hash.
 	VerifiedIndex uint64 `protobuf:"varint,15,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
 	VerifiedHash  uint64 `protobuf:"fixed64,16,opt,name=verified_hash,json=verifiedHash,proto3" json:"verified_hash,omitempty"`
 	// The leader has lately heard from no gateway, so no client can call.
@@ -3432,11 +3432,11 @@ type ReplicaStatus struct {
 	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
 	Preferred     bool                   `protobuf:"varint,361,opt,name=preferred,proto3" json:"preferred,omitempty"` // it is in the zone that leaders prefer, and asks for the lead
 	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	Trace         uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"`          // after that entry
-	Durable       uint64                 `protobuf:"varint,18,opt,name=durable,proto3" json:"durable,omitempty"`      // the index that it has applied, has in its log on disk, and has read the copies for
-	Sound         bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`           // it has caught up, and has a state
-	Compiled      [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`      // of the modules that the group waits for, sorted
-	Uncompiled    [][]byte               `protobuf:"bytes,50,rep,name=uncompiled,proto3" json:"uncompiled,omitempty"` // of those that it may run, sorted
+	StateHash     uint64                 `protobuf:"fixed64,2,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"` // after that entry
+	Durable       uint64                 `protobuf:"varint,18,opt,name=durable,proto3" json:"durable,omitempty"`                      // the index that it has applied, has in its log on disk, and has read the copies for
+	Sound         bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`                           // it has caught up, and has a state
+	Compiled      [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`                      // of the modules that the group waits for, sorted
+	Uncompiled    [][]byte               `protobuf:"bytes,50,rep,name=uncompiled,proto3" json:"uncompiled,omitempty"`                 // of those that it may run, sorted
 	Copied        []uint64               `protobuf:"varint,5,rep,packed,name=copied,proto3" json:"copied,omitempty"`
 	Copying       []*Progress            `protobuf:"bytes,6,rep,name=copying,proto3" json:"copying,omitempty"`
 	Near          []uint64               `protobuf:"varint,14,rep,packed,name=near,proto3" json:"near,omitempty"`
@@ -3451,7 +3451,7 @@ type ReplicaStatus struct {
 	SteadyTerm    uint64                 `protobuf:"varint,31,opt,name=steady_term,json=steadyTerm,proto3" json:"steady_term,omitempty"`          // of the leader from whose stamps it has that time
 	LastStamp     int64                  `protobuf:"varint,32,opt,name=last_stamp,json=lastStamp,proto3" json:"last_stamp,omitempty"`             // of those that it has applied
 	WallOffset    int64                  `protobuf:"varint,33,opt,name=wall_offset,json=wallOffset,proto3" json:"wall_offset,omitempty"`          // the group's wall time less its steady time, in its state; 0 if it has none
-	// From the leader instead: a majority has another trace than the receiver had at this index.
+	// From the leader instead: a majority has another state hash than the receiver had at this index.
 	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
 	Chasing bool   `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
@@ -3531,9 +3531,9 @@ func (x *ReplicaStatus) GetApplied() uint64 {
 	return 0
 }
 
-func (x *ReplicaStatus) GetTrace() uint64 {
+func (x *ReplicaStatus) GetStateHash() uint64 {
 	if x != nil {
-		return x.Trace
+		return x.StateHash
 	}
 	return 0
 }
@@ -7058,12 +7058,13 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xf0\t\n" +
+	"compaction\"\xf9\t\n" +
 	"\rReplicaStatus\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x1d\n" +
 	"\tpreferred\x18\xe9\x02 \x01(\bR\tpreferred\x12\x18\n" +
-	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
-	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
+	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x1d\n" +
+	"\n" +
+	"state_hash\x18\x02 \x01(\x06R\tstateHash\x12\x18\n" +
 	"\adurable\x18\x12 \x01(\x04R\adurable\x12\x14\n" +
 	"\x05sound\x18\x03 \x01(\bR\x05sound\x12\x1a\n" +
 	"\bcompiled\x18\x04 \x03(\fR\bcompiled\x12\x1e\n" +

@@ -131,7 +131,7 @@ func (p *Puller) openCatchUp(l *pull, got page) bool {
 	p.caughtUp.sender.Store(uint32(l.replica))
 	l.refusals, l.lastAsked = 0, l.replica
 	if l.image.Pin == 0 {
-		if got.image.Trace == 0 {
+		if got.image.StateHash == 0 {
 			p.Event("catch-up from an unshared image")
 		}
 		p.NeedImage(false)
@@ -164,7 +164,7 @@ func (p *Puller) openImage(l *pull, image store.ImageID) bool {
 func (p *Puller) renewLeases(l *pull) {
 	l.renewedAt = p.World.Elapsed()
 	for i := range p.Replicas {
-		if l.image.Trace != 0 && i != int(p.Self.Index) && i != l.replica {
+		if l.image.StateHash != 0 && i != int(p.Self.Index) && i != l.replica {
 			p.World.Send(grid.NodeID{Group: l.Source, Index: uint16(i)}, grid.Bulk, (&fetch{image: l.image}).frame())
 		}
 	}
@@ -176,7 +176,7 @@ func (l *pull) senderForgot() bool { return l.unknownTo&(1<<ownerOf(l.image.Pin)
 // seekImage chooses whom to ask next for a half-read image, after a fetch that has brought no page. Every second
 // fetch goes to the sender, so that one lost page doesn't cost a wait for each peer that is down.
 func (p *Puller) seekImage(l *pull) {
-	sender, shared := ownerOf(l.image.Pin), l.image.Trace != 0
+	sender, shared := ownerOf(l.image.Pin), l.image.StateHash != 0
 	gone := l.senderForgot() && (!shared || bits.OnesCount(l.unknownTo) >= p.Replicas-1)
 	switch {
 	case gone || p.Limits.ImageTimeout.Reached(p.World.Elapsed()-l.heardAt):

@@ -11,7 +11,7 @@ import (
 // An image is a checkpoint that stays pinned for as long as a catch-up or an export renews its lease.
 //
 // A shared image is one that all followers have cut after the same entry. Shared images with the same index
-// and trace are equivalent: a catch-up may take each space, and the saved state, from any one of them. Inside the
+// and state hash are equivalent: a catch-up may take each space, and the saved state, from any one of them. Inside the
 // spaces that are identical it may also change from one to another at any key. The rest is each replica's own:
 // its copies of arriving services, and what the saved state says of them.
 //
@@ -54,7 +54,7 @@ func (s *Server) serveStore(f *fetch, shelf Shelf) page {
 }
 
 // offerEquivalent answers a fetch of an image that another replica has begun to send. Ours needs no confirmation:
-// it has the trace of that one, which was confirmed.
+// it has the state hash of that one, which was confirmed.
 func (s *Server) offerEquivalent(f *fetch) page {
 	m := s.equivalentTo(f.image)
 	if m == nil {
@@ -74,7 +74,7 @@ func (s *Server) newImage(f *fetch, shelf Shelf) (*image, verdict) {
 	}
 	coming := shelf.Sharing
 	for _, m := range slices.Backward(s.images) {
-		if m.id.Trace != 0 && m.id.Index >= f.atLeast {
+		if m.id.StateHash != 0 && m.id.Index >= f.atLeast {
 			if coming = true; m.id.Index <= s.confirmed.Load() {
 				return m, served
 			}
@@ -157,12 +157,12 @@ func (s *Server) pin(atLeast uint64) (*image, verdict) {
 
 // Share takes over a snapshot of a checkpoint that the other followers have cut too, on Lane. It is given a
 // digest of the state, and in order the spaces that are identical on all replicas.
-func (s *Server) Share(snapshot *store.Snapshot, trace uint64, identical []store.SpaceID) {
+func (s *Server) Share(snapshot *store.Snapshot, stateHash uint64, identical []store.SpaceID) {
 	if !s.makeRoom() {
 		snapshot.Close()
 		return
 	}
-	s.keep(&image{Snapshot: snapshot, id: store.ImageID{Trace: max(trace, 1)}, identical: identical})
+	s.keep(&image{Snapshot: snapshot, id: store.ImageID{StateHash: max(stateHash, 1)}, identical: identical})
 }
 
 // makeRoom reports whether another image may be pinned. One that no catch-up has used, and no export is reading, gives way.
@@ -200,7 +200,9 @@ func (s *Server) pinned(pin uint64) *image {
 }
 
 func (s *Server) equivalentTo(id store.ImageID) *image {
-	return s.find(func(m *image) bool { return id.Trace != 0 && m.id.Trace == id.Trace && m.id.Index == id.Index })
+	return s.find(func(m *image) bool {
+		return id.StateHash != 0 && m.id.StateHash == id.StateHash && m.id.Index == id.Index
+	})
 }
 
 // Image returns a pinned image and renews its lease, on Lane. It returns nil if the lease has run out.

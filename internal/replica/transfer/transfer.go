@@ -67,11 +67,11 @@ func decodeFetch(content []byte) (fetch, error) {
 }
 
 func appendImageID(b []byte, id store.ImageID) []byte {
-	return wire.Fixed(wire.Uint(wire.Fixed(b, id.Pin), id.Index), id.Trace)
+	return wire.Fixed(wire.Uint(wire.Fixed(b, id.Pin), id.Index), id.StateHash)
 }
 
 func readImageID(r *wire.Reader) store.ImageID {
-	return store.ImageID{Pin: r.Fixed(), Index: r.Uint(), Trace: r.Fixed()}
+	return store.ImageID{Pin: r.Fixed(), Index: r.Uint(), StateHash: r.Fixed()}
 }
 
 type verdict uint8

@@ -138,7 +138,7 @@ func (w *shard) commit(t *handler, e *executor.Effects) {
 func (s *service) Stored(grown store.Sum, missed bool) {
 	w := s.shard
 	s.data, s.sum, s.unsaved = s.data.Plus(grown), s.sum.Plus(grown), true
-	w.trace = machine.Mix(w.trace, grown.Digest)
+	w.stateHash = machine.Mix(w.stateHash, grown.Digest)
 	w.ledger.Written += max(0, grown.Bytes)
 	if s.tenant.name != "" {
 		s.share.grown += grown.Bytes
@@ -168,14 +168,14 @@ func (w *shard) commitCalls(s *service, e *executor.Effects, serves tickets.ID) 
 		if serves != 0 && c.Handler > 0 {
 			c.Serves, c.SentAt = serves, s.replyClock()
 		}
-		w.trace = machine.Mix(w.trace, xxh3.Hash(c.Note))
+		w.stateHash = machine.Mix(w.stateHash, xxh3.Hash(c.Note))
 		w.call(s, c)
 	}
 }
 
 func (w *shard) commitTimers(s *service, e *executor.Effects, serves tickets.ID) {
 	for _, t := range e.Timers {
-		w.trace = machine.Mix(w.trace, xxh3.HashSeed(t.Body, xxh3.HashSeed(t.Method, xxh3.HashStringSeed(t.Name.Text, uint64(t.At)))))
+		w.stateHash = machine.Mix(w.stateHash, xxh3.HashSeed(t.Body, xxh3.HashSeed(t.Method, xxh3.HashStringSeed(t.Name.Text, uint64(t.At)))))
 		if t.Cancel {
 			s.timers.Take(t.Name)
 			continue

@@ -419,7 +419,7 @@ func TestShardsSideBySideAgreeWithShardsInTurn(t *testing.T) {
 			}
 			g.stream(1, calls...)
 		}
-		return fmt.Sprint(g.machine.Trace(), len(g.sent), len(g.ran))
+		return fmt.Sprint(g.machine.StateHash(), len(g.sent), len(g.ran))
 	}
 	sideBySide := Parallelism{Spread: func(n int, job func(int)) {
 		var all sync.WaitGroup

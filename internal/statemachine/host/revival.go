@@ -81,7 +81,7 @@ func (w *shard) stepsRevival(t *handler) bool {
 	case string(method) == grid.MethodRevive && s.importing && !s.loaded && s.revived():
 		w.ledger.Charge(0, len(t.message.Body)*budgets.WriteByteWork)
 		w.ledger.Written += int64(len(t.message.Body))
-		w.trace = machine.Mix(w.trace, xxh3.Hash(t.message.Body))
+		w.stateHash = machine.Mix(w.stateHash, xxh3.Hash(t.message.Body))
 		err = store.EachChange(t.message.Body, s.inherit)
 	case string(method) == grid.MethodResume && s.loaded:
 		s.importing, s.loaded = false, false

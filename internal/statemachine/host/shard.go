@@ -56,7 +56,7 @@ type shard struct {
 	unspilled []unspilled
 	doubts    []inDoubtCall
 	migrated  []*control.Migrated
-	trace     uint64
+	stateHash uint64
 	wanted    []*residence // modules that services wait for, until the end of the entry
 
 	// The rest is this replica's own.
@@ -178,11 +178,11 @@ func (h *Host) merge(w *shard) {
 	for item, answer := range w.answers.drain {
 		h.env.Answer(item.to, answer)
 	}
-	if w.trace != 0 {
-		h.env.Trace(w.trace)
+	if w.stateHash != 0 {
+		h.env.AddToHash(w.stateHash)
 	}
 	clear(w.rearm)
-	w.rearm, w.trace = w.rearm[:0], 0
+	w.rearm, w.stateHash = w.rearm[:0], 0
 }
 
 // sendOn puts a shard's messages on their streams, and delivers those for this group. Like the messages of an entry, those share one buffer.
@@ -197,7 +197,7 @@ func (h *Host) sendOn(sent *outbox) {
 		}
 	}
 	if len(local) > 0 {
-		h.env.Trace(xxh3.Hash(local))
+		h.env.AddToHash(xxh3.Hash(local))
 	}
 }
 

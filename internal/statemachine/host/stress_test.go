@@ -152,7 +152,7 @@ func (s *stress) apply(observations *control.Observations, in machine.Inputs) {
 		g.observations, g.answers, g.ran = observations, nil, nil
 		g.apply(in)
 	}
-	if s.calm.machine.Trace() != s.busy.machine.Trace() || fmt.Sprint(s.calm.answers) != fmt.Sprint(s.busy.answers) {
+	if s.calm.machine.StateHash() != s.busy.machine.StateHash() || fmt.Sprint(s.calm.answers) != fmt.Sprint(s.busy.answers) {
 		s.t.Fatalf("the replicas differ after entry %d: %d handlers ran on one, and %d on the other", s.calm.machine.Index(), len(s.calm.ran), len(s.busy.ran))
 	}
 	select {

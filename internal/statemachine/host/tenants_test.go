@@ -130,7 +130,7 @@ func TestARestartChangesNoTenantsTurn(t *testing.T) {
 				g.restart()
 			}
 		}
-		return g.machine.Trace()
+		return g.machine.StateHash()
 	}
 	if run(false) != run(true) {
 		t.Fatal("a replica that restarts diverges")

@@ -366,7 +366,7 @@ func (p *play) entry(g *twins) {
 		outputs[i], err = r.machine.Apply(entry)
 		p.check(err)
 		sameFrames := i == 1 || slices.EqualFunc(outputs[0].Frames, outputs[i].Frames, func(a, b machine.Frame) bool { return bytes.Equal(a.Data, b.Data) })
-		if r.machine.Trace() != g.replicas[0].machine.Trace() || !sameFrames || r.describe() != g.replicas[0].describe() {
+		if r.machine.StateHash() != g.replicas[0].machine.StateHash() || !sameFrames || r.describe() != g.replicas[0].describe() {
 			p.t.Fatalf("twin %d of group %d differs after entry %d:\n%s\n%s", i, g.id, r.machine.Index(), g.replicas[0].describe(), r.describe())
 		}
 		if i > 0 && !p.calm && p.IntN(40/i/i) == 0 {
@@ -398,7 +398,7 @@ func (p *play) entry(g *twins) {
 	}
 }
 
-// describe returns what the trace doesn't cover, much of which is derived anew after a restart.
+// describe returns what the state hash doesn't cover, much of which is derived anew after a restart.
 func (r *twin) describe() string {
 	h := r.host
 	b := fmt.Appendln(nil, h.disk, h.waitingMemory(), h.recordPool(), h.unansweredPool(), h.stranded, h.overrun, h.slowUntil, h.condemned, h.overflows, h.doubts.append(nil), h.roll)

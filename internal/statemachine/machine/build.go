@@ -32,7 +32,7 @@ var ErrEarlierBuild = fmt.Errorf("%w: the entry is an earlier build's", ErrForma
 
 // A Converter turns all that Machine.Cut saved in a build of earlier formats into what this build would have saved. It may use
 // the store as a Logic does, and must do the same on every replica. Parts of the saved state are each replica's own, so it
-// returns a digest of whatever it has made that they must agree on. That is mixed into the trace of the next entry.
+// returns a digest of whatever it has made that they must agree on. That is mixed into the state hash of the next entry.
 type Converter func(from []int, group grid.GroupID, s *store.Store, saved []byte) (converted []byte, digest uint64, err error)
 
 // A Build is what a machine knows of the program that runs it.
@@ -83,7 +83,7 @@ func (m *Machine) Halted() *upgrade.Order { return m.halted }
 
 func (m *Machine) halt(order *upgrade.Order) (Output, error) {
 	m.halted = order
-	m.env.Trace(xxh3.Hash(order.Signed()))
+	m.env.AddToHash(xxh3.Hash(order.Signed()))
 	if l, ok := m.logic.(interface{ Halt(*upgrade.Order) }); ok {
 		l.Halt(order)
 	}

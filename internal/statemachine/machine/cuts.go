@@ -27,7 +27,7 @@ func (m *Machine) LastCut() uint64 { return m.env.Streams.Cut }
 func (e *Env) passCut(number uint64) {
 	if number > e.Streams.Cut {
 		e.Streams.Cut = number
-		e.Trace(number)
+		e.AddToHash(number)
 		e.saveCuts()
 	}
 }

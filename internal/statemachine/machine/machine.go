@@ -90,7 +90,7 @@ type Env struct {
 	// other services must not be lost with them.
 	answers, largeAnswers []Frame
 	frames                []Frame
-	trace                 uint64
+	stateHash             uint64
 	err                   error
 }
 
@@ -100,16 +100,16 @@ func (e *Env) Tell(to grid.GroupID, m *control.Message) {
 	e.Streams.Hurry(to)
 }
 
-// SendFor puts a service's message on a stream. One that waits for its slice is traced at once, for a checkpoint may hold it.
+// SendFor puts a service's message on a stream. One that waits for its slice is hashed at once, for a checkpoint may hold it.
 func (e *Env) SendFor(sender grid.ServiceID, to grid.GroupID, message []byte) {
 	if e.Streams.SendFor(sender, to, message) {
-		e.Trace(xxh3.HashSeed(message, uint64(to)))
+		e.AddToHash(xxh3.HashSeed(message, uint64(to)))
 	}
 }
 
 // Respond answers a Request, whose Body it doesn't need. The response may be lost.
 func (e *Env) Respond(to Request, body []byte) {
-	e.Trace(xxh3.HashSeed(body, Mix(to.ID, uint64(to.Gateway))))
+	e.AddToHash(xxh3.HashSeed(body, Mix(to.ID, uint64(to.Gateway))))
 	if e.leading {
 		e.frames = append(e.frames, Frame{to.Gateway, grid.AppendExchange(nil, grid.FrameResponse, to.ID, body)})
 	}
@@ -120,7 +120,7 @@ func (e *Env) Leading() bool { return e.leading }
 
 // Answer gives a gateway an encoded grid.Answer, which may be lost.
 func (e *Env) Answer(gateway uint16, answer []byte) {
-	if e.Trace(xxh3.HashSeed(answer, uint64(gateway))); !e.leading {
+	if e.AddToHash(xxh3.HashSeed(answer, uint64(gateway))); !e.leading {
 		return
 	}
 	frames := &e.answers
@@ -136,12 +136,12 @@ func (e *Env) Answer(gateway uint16, answer []byte) {
 	*frames = append(*frames, Frame{gateway, append(append(make([]byte, 0, 2048), byte(grid.FrameAnswers)), answer...)})
 }
 
-// Trace mixes a digest of changed state into the figure that replicas compare.
-func (e *Env) Trace(digest uint64) { e.trace = Mix(e.trace, digest) }
+// AddToHash mixes a digest of changed state into the figure that replicas compare.
+func (e *Env) AddToHash(digest uint64) { e.stateHash = Mix(e.stateHash, digest) }
 
 // Mix adds a digest to a running one.
-func Mix(trace, digest uint64) uint64 {
-	return bits.RotateLeft64((trace^digest)*0x9e3779b97f4a7c15, 31)
+func Mix(stateHash, digest uint64) uint64 {
+	return bits.RotateLeft64((stateHash^digest)*0x9e3779b97f4a7c15, 31)
 }
 
 // Note reports an event.
@@ -197,7 +197,7 @@ func (m *Machine) load(index uint64, state []byte, load Loader) (err error) {
 		if r.Uint() != stateFormat {
 			return ErrFormat
 		}
-		m.Term, m.env.Now, m.env.trace = r.Uint(), grid.Time(r.Uint()), r.Fixed()
+		m.Term, m.env.Now, m.env.stateHash = r.Uint(), grid.Time(r.Uint()), r.Fixed()
 		m.env.wall = readWallTime(&r)
 		if err := m.env.Streams.Load(&r, m.env.Store.Pieces); err != nil {
 			return err
@@ -214,7 +214,7 @@ func (m *Machine) load(index uint64, state []byte, load Loader) (err error) {
 
 // Cut begins a checkpoint of the state after the last entry.
 func (m *Machine) Cut() *store.Checkpoint {
-	head := wire.Fixed(wire.Uint(wire.Uint(append(m.haltPrefix(), stateFormat), m.Term), m.env.Now), m.env.trace)
+	head := wire.Fixed(wire.Uint(wire.Uint(append(m.haltPrefix(), stateFormat), m.Term), m.env.Now), m.env.stateHash)
 	streams, piles := m.env.Streams.Save()
 	checkpoint := m.env.Store.Cut(m.env.Index, slices.Concat([][]byte{m.env.wall.append(head)}, streams, m.logic.Save()))
 	checkpoint.Attach(piles)
@@ -233,8 +233,8 @@ func (m *Machine) Now() grid.Time { return m.env.Now }
 // Wall returns the wall time of the last entry applied.
 func (m *Machine) Wall() grid.Time { return m.env.Wall() }
 
-// Trace returns a digest of all that the machine has ever written, sent, answered and acknowledged.
-func (m *Machine) Trace() uint64 { return m.env.trace }
+// StateHash returns a digest of all that the machine has ever written, sent, answered and acknowledged.
+func (m *Machine) StateHash() uint64 { return m.env.stateHash }
 
 // Streams describes all streams, for a new leader.
 func (m *Machine) Streams() []stream.Update { return m.env.Streams.All() }
@@ -245,7 +245,7 @@ func (m *Machine) UnsavedStreams() (bytes, once int) { return m.env.Streams.Unsa
 // StreamBytes returns how much waits in the streams.
 func (m *Machine) StreamBytes() int { return m.env.Streams.Bytes() }
 
-// Lead says whether anyone will send the answers for gateways. Followers only add them to the trace.
+// Lead says whether anyone will send the answers for gateways. Followers only add them to the state hash.
 func (m *Machine) Lead(leading bool) { m.env.leading = leading }
 
 // Answer passes a question to the logic. A store that has failed reads as empty, which is no answer.
@@ -306,7 +306,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 	e := &m.env
 	e.Index++
 	if m.conversion != 0 {
-		e.Trace(m.conversion)
+		e.AddToHash(m.conversion)
 		m.conversion = 0
 	}
 	if entry.Halt != nil {
@@ -325,7 +325,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 	e.Store.Trim()
 	for _, u := range out.Streams {
 		for _, slice := range u.Slices {
-			e.Trace(xxh3.HashSeed(slice.Data, uint64(u.Peer)))
+			e.AddToHash(xxh3.HashSeed(slice.Data, uint64(u.Peer)))
 		}
 	}
 	return out, errors.Join(e.Store.Err(), e.err)
@@ -337,7 +337,7 @@ func (m *Machine) input(in input) {
 	switch in.kind {
 	case inputSlice:
 		if m.env.Streams.Take(in.from, in.number) {
-			m.env.Trace(Mix(in.number, uint64(in.from))) // it is about to be acknowledged
+			m.env.AddToHash(Mix(in.number, uint64(in.from))) // it is about to be acknowledged
 			m.slice(in.from, in.data)
 		}
 	case inputAhead:

@@ -14,7 +14,7 @@ import (
 
 var defaults = limits.Default()
 
-// An echo sends whatever it is given to group 1, so that the trace depends on all of it.
+// An echo sends whatever it is given to group 1, so that the state hash depends on all of it.
 type echo struct{ env *Env }
 
 func (e echo) Control(_ grid.GroupID, m *control.Message) { e.env.Tell(1, m) }
@@ -86,7 +86,7 @@ func TestTheTraceCoversEveryAnswer(t *testing.T) {
 		"a message":          func(e *Env) { e.Streams.Send(1, []byte("m")) },
 		"to another group":   func(e *Env) { e.Streams.Send(2, []byte("m")) },
 	} {
-		var traces []uint64
+		var stateHashes []uint64
 		for _, leading := range []bool{false, true} {
 			m, err := Open(0, newStore(t), &defaults.Shared, func(env *Env, _ []byte) (Logic, error) { return answerer{echo{env}, say}, nil })
 			if err != nil {
@@ -96,12 +96,12 @@ func TestTheTraceCoversEveryAnswer(t *testing.T) {
 			if _, err := m.Apply(Opened{}); err != nil {
 				t.Fatal(err)
 			}
-			traces = append(traces, m.Trace())
+			stateHashes = append(stateHashes, m.StateHash())
 		}
-		if other, taken := seen[traces[0]]; taken || traces[0] != traces[1] {
-			t.Errorf("%s: a follower and a leader have the traces %x, and %q had the first", name, traces, other)
+		if other, taken := seen[stateHashes[0]]; taken || stateHashes[0] != stateHashes[1] {
+			t.Errorf("%s: a follower and a leader have the hashes %x, and %q had the first", name, stateHashes, other)
 		}
-		seen[traces[0]] = name
+		seen[stateHashes[0]] = name
 	}
 }
 
@@ -120,7 +120,7 @@ func FuzzEntry(f *testing.F) {
 			if _, err := m.Apply(entry); err != nil {
 				t.Fatal(err)
 			}
-			return m.Trace()
+			return m.StateHash()
 		}
 		s := newStore(t)
 		m := open(t, s)

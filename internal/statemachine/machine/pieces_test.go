@@ -93,7 +93,7 @@ func playPieces(t *testing.T, seed uint64) {
 		for step(first); second.Index() < first.Index(); {
 			step(second)
 		}
-		if first.Trace() != second.Trace() || !slices.EqualFunc(first.Streams(), second.Streams(), sameStream) {
+		if first.StateHash() != second.StateHash() || !slices.EqualFunc(first.Streams(), second.Streams(), sameStream) {
 			t.Fatalf("the streams differ after entry %d", first.Index())
 		}
 		switch random.IntN(30) {

@@ -21,7 +21,7 @@ func (r *Registry) Request(in machine.Request) {
 	asker := &record.Asker{Gateway: uint32(in.Gateway), Id: in.ID}
 	c := new(request.Command)
 	if proto.Unmarshal(in.Body, c) != nil {
-		// The response is in the trace, and protobuf's own words differ on purpose from one build to the next.
+		// The response is in the state hash, and protobuf's own words differ on purpose from one build to the next.
 		r.respond(asker, request.NewResponse(nil, invalid("the command is malformed")))
 		return
 	}

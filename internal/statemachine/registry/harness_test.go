@@ -93,7 +93,7 @@ func (h *harness) apply(inputs machine.Inputs) {
 	out := must(h.leader.Apply(must(machine.OpenEntry(entry))(h.t)))(h.t)
 	if h.twin != nil {
 		twin := must(h.twin.Apply(must(machine.OpenEntry(entry))(h.t)))(h.t)
-		if h.twin.Trace() != h.leader.Trace() || twin.Wake != out.Wake {
+		if h.twin.StateHash() != h.leader.StateHash() || twin.Wake != out.Wake {
 			h.t.Fatalf("the replicas differ after entry %d", h.leader.Index())
 		}
 	}

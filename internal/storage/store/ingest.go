@@ -57,9 +57,9 @@ func (p Progress) Exact() bool { return p.Next == nil && p.Since != 0 && p.Since
 
 // An ImageID names the [Snapshot] of a peer that a restore is reading.
 type ImageID struct {
-	Pin   uint64 // the peer's own number for it, never 0
-	Index uint64
-	Trace uint64 // of the state at Index, if other peers have pinned that state too; otherwise 0
+	Pin       uint64 // the peer's own number for it, never 0
+	Index     uint64
+	StateHash uint64 // of the state at Index, if other peers have pinned that state too; otherwise 0
 }
 
 // An Ingest writes a bulk copy straight into tables, past the cache. One lane at a time may use it.
@@ -437,7 +437,7 @@ const (
 )
 
 func encodeProgress(id ImageID, p Progress) []byte {
-	b := wire.Fixed(wire.Uint(wire.Fixed(nil, id.Pin), id.Index), id.Trace)
+	b := wire.Fixed(wire.Uint(wire.Fixed(nil, id.Pin), id.Index), id.StateHash)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, p.Since), p.Newest), p.Oldest), p.Bytes)
 	flags := 0
 	if p.Verified {
