@@ -80,6 +80,5 @@ What each gains by itself was not measured, unless a figure is given.
 
 ## What is left
 
-- A replica that is [left behind](leaving-replicas-behind.md) knows only of the moves before the takeover at which it waits. So it makes one after another the copies that its peers made side by side, and can lose ground for as long as moves keep coming.
-  One wide seed, whose copies took seconds to verify, showed that for a minute. It catches up when they stop, or takes a peer's state once a source has freed a copy. Moves should probably wait for a replica that has been behind for seconds.
+- A replica that is [left behind](leaving-replicas-behind.md) makes one after another the copies that its peers made side by side. Moves now wait for it, but [not in every case](S531-a-replica-left-behind-lost-ground.md).
 - An order that can't learn its services' sizes in 150 ms is not known to be urgent, so its destinations start slowly.

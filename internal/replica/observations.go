@@ -123,8 +123,10 @@ type observations struct {
 
 	reviewDue    time.Duration
 	reviewQueued bool
-	live         replicaSet            // at the last review
-	leftBehind   replicaSet            // see grace.go
+	live         replicaSet // at the last review
+	leftBehind   replicaSet // see grace.go
+	stragglers   replicaSet // see stragglers.go
+	lags         [grid.MaxReplicas]lag
 	news         *control.Observations // for the next entry
 	agreed       map[task]agreement
 	outwaited    map[grid.MoveID]replicaSet // the replicas that were not near the end of a copy when their grace for that ran out
@@ -249,6 +251,7 @@ func (f *observations) review() {
 	tasks, before := &f.r.state.tasks, f.agreed
 	f.agreed = nil
 	f.findLeftBehind(before)
+	f.findStragglers()
 	f.reviewModules(before)
 	maps.DeleteFunc(f.outwaited, func(move grid.MoveID, _ replicaSet) bool {
 		_, wanted := slices.BinarySearchFunc(tasks.Copies, move, func(c host.Copy, move grid.MoveID) int { return cmp.Compare(c.Move, move) })

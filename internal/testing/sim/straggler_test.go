@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/sim/testservice"
+)
+
+// S531: a distant follower could keep up by fetching copies side by side. But once a move has left it behind, it learns of each
+// further one only when it has passed the takeovers before it.
+func TestAFollowerThatWasLeftBehindDoesNotLoseGroundWhileMovesKeepComing(t *testing.T) {
+	const services, step = 200, 100 * time.Millisecond
+	shape := calm(2, 5)
+	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1 << 10) }
+	scenario(t, shape, func(s *simulation) {
+		g, movers := s.groups[1], s.deployOn(make([]grid.GroupID, services)...)
+		for _, c := range movers {
+			s.fill(c, 4<<10)
+			s.awaitCalls()
+		}
+		defer s.keepCalling(s.deployOn(1)[0], 50*time.Millisecond, testservice.Task{})()
+		follower := except(g.members, g.leader())[0]
+		follower.hardware.Latency = 400 * time.Millisecond
+		began, longest := s.Now(), time.Duration(0)
+		for i, c := range movers {
+			s.After(time.Duration(i)*step, func() {
+				s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, g.id)}}, func(*apiv1.OrderResponse) {})
+			})
+		}
+		type mark struct {
+			index uint64
+			at    time.Duration
+		}
+		var reached []mark // by the leader
+		for s.Now()-began < services*step || len(s.listMoves(&apiv1.ListMovesRequest{Active: true})) > 0 {
+			s.expect(s.Now()-began < 2*time.Minute, "the moves have not ended")
+			s.pass(step)
+			reached = append(reached, mark{s.awaitLeader(g).replica.Health().Applied, s.Now()})
+			if i := slices.IndexFunc(reached, func(m mark) bool { return m.index > follower.replica.Health().Applied }); i >= 0 {
+				longest = max(longest, s.Now()-reached[i].at)
+			}
+		}
+		s.say("the moves took %v, and the follower was up to %v behind", s.Now()-began, longest)
+		s.expect(s.reached["event: waited for a copy"] > 0, "the follower was not left behind")
+		s.expect(longest < 5*time.Second, "the follower fell %v behind", longest)
+	})
+}
