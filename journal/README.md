@@ -276,6 +276,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S180](S180-moves-stall-while-links-stay-cut.md): a leader that hears too few verified copies has a move aborted.
 - [S530](S530-the-lead-is-offered-to-a-replica-left-behind.md): a slow leader handed over to a replica that had stopped at a takeover.
 - [S531](S531-a-replica-left-behind-lost-ground.md): a replica that was left behind lost ground for as long as moves kept coming.
+- [S532](S532-an-order-kept-its-slow-start.md): beside a paused move, or after the registry was down, an order kept its slow start to the end.
 
 ### A node acted on an old view of the grid
 

@@ -95,6 +95,30 @@ func TestWaves(t *testing.T) {
 	}
 }
 
+// S532: a leader that has any move says nothing more while its callers fare the same. The registry forgot its word all the same,
+// if that move was paused or the registry had been down, and gave the group an eighth of its room from then on.
+func TestAGroupsWordOnItsCallersLastsAsLongAsItHasAMove(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		h := newHarness(t, false)
+		h.found(2, 100)
+		h.runWaves(shape(1, func(uint32) (uint32, uint32) { return 1, 1 }))
+		want := 2 // the slow start
+		if paused {
+			must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 3, 1 })), nil))(t)
+			h.apply(h.slice(nil, 0, begun(2, 2<<20)))
+			must(0, h.do(&request.Command{Kind: &request.Command_Steer{Steer: &apiv1.SteerRequest{Order: 2, Paused: &paused}}}, nil))(t)
+			want = 16
+		}
+		h.pass(2 * defaults.Registry.SilentAfter.Get())
+		h.acknowledge()
+		h.told = nil
+		must(0, h.do(orderOf(shape(30, func(i uint32) (uint32, uint32) { return 2*i + 5, 1 })), nil))(t)
+		if begins := len(slices.DeleteFunc(h.told, func(m told) bool { return m.GetBegin() == nil })); begins != want {
+			t.Errorf("with a paused move: %v. %d moves began, want %d", paused, begins, want)
+		}
+	}
+}
+
 // A hot move that stopped getting on held every large copy at its two groups, until it was aborted.
 func TestAHotMoveThatHaltsHoldsNoLargeCopyBack(t *testing.T) {
 	h := newHarness(t, false)

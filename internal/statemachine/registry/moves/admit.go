@@ -5,6 +5,7 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/moves/schedule"
 	"meridian/internal/statemachine/registry/record"
 )
@@ -30,7 +31,7 @@ func (c *Coordinator) admit() {
 			}
 		}
 	}
-	hold, start := schedule.Decide(c.limits, jobs, c.slowdowns(jobs))
+	hold, start := schedule.Decide(c.limits, jobs, c.slowdowns(moves))
 	for _, i := range hold {
 		c.env.Note("copy held for a better one")
 		moves[i].Admitted = false
@@ -49,13 +50,22 @@ func (c *Coordinator) slowDown(group, percent uint32) {
 }
 
 // slowdowns returns the percentages by group. It forgets that of a group which has had no moves for a while, as its leader has.
-func (c *Coordinator) slowdowns(jobs []schedule.Job) map[uint32]uint32 {
+// A leader that has any move, even a paused one, doesn't repeat itself, however long the registry's clock has stood still.
+func (c *Coordinator) slowdowns(moves []*record.Move) map[uint32]uint32 {
+	var begun, queued [grid.Registry + 1]bool
+	for _, m := range moves {
+		if v := m.View; v.Phase == apiv1.Phase_PHASE_QUEUED {
+			queued[v.Source], queued[v.Destination] = true, true
+		} else if !v.Ready {
+			begun[v.Source], begun[v.Destination] = true, true
+		}
+	}
 	c.state.Slowdowns = slices.DeleteFunc(c.state.Slowdowns, func(s *record.Slowdown) bool {
-		return c.limits.SilentAfter.Reached(time.Duration(c.state.Stamp - s.Needed))
+		return !begun[s.Group] && c.limits.SilentAfter.Reached(time.Duration(c.state.Stamp-s.Needed))
 	})
 	percents := map[uint32]uint32{}
 	for _, s := range c.state.Slowdowns {
-		if percents[s.Group] = s.Percent; slices.ContainsFunc(jobs, func(j schedule.Job) bool { return j.Source == s.Group || j.Destination == s.Group }) {
+		if percents[s.Group] = s.Percent; begun[s.Group] || queued[s.Group] {
 			s.Needed = c.state.Stamp
 		}
 	}
