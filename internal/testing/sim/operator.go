@@ -25,12 +25,13 @@ type operator struct {
 	accepted  []*apiv1.Move   // as their orders were answered
 	aborted   map[uint64]bool // moves that a cancel is said to have stopped
 	created   int
-	prefixes  []string // of the tenants that new services are dealt out to
-	meddling  bool     // it gives commands that may be refused
-	attending bool     // see simulation.attend
-	expiring  bool     // see simulation.expireRecords
-	reviving  bool     // see outcome.amidRevival
-	impaired  bool     // some replicas will not be ready for long, so that doesn't wait for them
+	prefixes  []string                 // of the tenants that new services are dealt out to
+	meddling  bool                     // it gives commands that may be refused
+	attending bool                     // see simulation.attend
+	expiring  bool                     // see simulation.expireRecords
+	reviving  bool                     // see outcome.amidRevival
+	loadedAt  map[string]time.Duration // when each revived service was resumed, or else never
+	impaired  bool                     // some replicas will not be ready for long, so that doesn't wait for them
 	// amend, if set, changes each order that bustle has drawn.
 	amend func(*apiv1.OrderRequest)
 }
@@ -343,13 +344,17 @@ func (s *simulation) issueToken() {
 // digest that the service has kept. In a wide seed it must also hold every call that had been confirmed when it began.
 func (s *simulation) export(c *service) {
 	through, sum := pick(s.Rand, s.gateways...).router, store.Sum{}
-	confirmed, revivals := c.confirmed, c.revivals
+	confirmed, revivals, began := c.confirmed, c.revivals, s.Now()
 	var head testservice.Mark
 	var read func(owner grid.GroupID, q *control.ExportQuestion)
 	read = func(owner grid.GroupID, q *control.ExportQuestion) {
 		through.Ask(owner, &control.Question{Kind: &control.Question_Export{Export: q}}, 15*time.Second, func(r *control.Report, _ error) {
 			page := r.GetExport()
-			if page == nil || page.Importing && (c.revivals > 0 || s.operator.reviving) { // a gateway refuses such an export
+			if page == nil {
+				return
+			} else if page.Importing { // a gateway refuses such an export
+				s.count("export refused during a revival")
+				s.expectRevival(c, began)
 				return
 			}
 			err := store.EachPair(page.Pairs, func(key, value []byte) error {

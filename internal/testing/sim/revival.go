@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -55,7 +56,9 @@ func (s *simulation) revival() {
 	s.pass(s.Between(200*time.Millisecond, 2*time.Second))
 
 	retire := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: uint32(g.id), Dead: true, Backup: b.last.ID}}}
-	s.operator.reviving = true
+	if s.operator.reviving = true; s.operator.loadedAt == nil {
+		s.operator.loadedAt = map[string]time.Duration{}
+	}
 	s.await(s.timeoutWithDeadGroup(), func() string {
 		s.cancelMovesFrom(g)
 		if err := s.obey(retire); err != nil {
@@ -68,6 +71,7 @@ func (s *simulation) revival() {
 
 	var revived []*service
 	for _, row := range s.revivedFrom(g) {
+		s.operator.loadedAt[row.Address] = math.MaxInt64
 		// One that is not among the services has not been opened to them, or is being deleted.
 		if i := slices.IndexFunc(s.services, func(c *service) bool { return c.address == row.Address }); i >= 0 {
 			if c := s.services[i]; !c.doomed || c.revivals > 0 {
@@ -87,7 +91,13 @@ func (s *simulation) revival() {
 	}
 	s.pass(s.Between(time.Millisecond, time.Second))
 	for _, row := range s.revivedFrom(g) {
-		s.persist(row.Address, "resumed", func(*apiv1.Service) error { return s.sendPage(row.Address, grid.MethodResume, nil) })
+		s.persist(row.Address, "resumed", func(*apiv1.Service) error {
+			err := s.sendPage(row.Address, grid.MethodResume, nil)
+			if err == nil {
+				s.operator.loadedAt[row.Address] = s.Now()
+			}
+			return err
+		})
 	}
 	s.pass(s.Between(time.Second, 3*time.Second))
 	stop()
@@ -106,13 +116,16 @@ func (s *simulation) changeCode(c *service) {
 	}
 }
 
-func (s *simulation) revivedFrom(g *group) (rows []*apiv1.Service) {
-	for filter := (&apiv1.ListServicesRequest{RevivedFrom: new(uint32(g.id))}); ; {
-		page := new(apiv1.ListServicesResponse)
-		s.query(&request.Query{Kind: &request.Query_Services{Services: filter}}, page)
-		if rows, filter.After = append(rows, page.Services...), page.Next; page.Next == "" {
-			return rows
-		}
+func (s *simulation) revivedFrom(g *group) []*apiv1.Service {
+	return s.listServices(&apiv1.ListServicesRequest{RevivedFrom: new(uint32(g.id))})
+}
+
+// expectRevival fails unless a service is being revived, or has been since some time. Which are is known only when their group has been retired.
+func (s *simulation) expectRevival(c *service, since time.Duration) {
+	if s.operator.reviving {
+		s.After(100*time.Millisecond, func() { s.expectRevival(c, since) })
+	} else if s.operator.loadedAt[c.address] <= since {
+		s.fail("an export of %s was told that the service is still being loaded", c.address)
 	}
 }
 

@@ -324,11 +324,21 @@ func (s *simulation) leaveSpace(victims []*member, free uint64, thirtySeconds in
 
 // servicesOn asks the registry what a group owns.
 func (s *simulation) servicesOn(g *group) []*service {
-	list := new(apiv1.ListServicesResponse)
-	s.query(&request.Query{Kind: &request.Query_Services{Services: &apiv1.ListServicesRequest{Group: new(uint32(g.id))}}}, list)
+	rows := s.listServices(&apiv1.ListServicesRequest{Group: new(uint32(g.id))})
 	return slices.DeleteFunc(slices.Clone(s.services), func(c *service) bool {
-		return !slices.ContainsFunc(list.Services, func(row *apiv1.Service) bool { return row.Address == c.address && !row.Deleted })
+		return !slices.ContainsFunc(rows, func(row *apiv1.Service) bool { return row.Address == c.address && !row.Deleted })
 	})
+}
+
+// listServices reads every page.
+func (s *simulation) listServices(filter *apiv1.ListServicesRequest) (rows []*apiv1.Service) {
+	for {
+		page := new(apiv1.ListServicesResponse)
+		s.query(&request.Query{Kind: &request.Query_Services{Services: filter}}, page)
+		if rows, filter.After = append(rows, page.Services...), page.Next; page.Next == "" {
+			return rows
+		}
+	}
 }
 
 // disksStayFull has another program take a group's free space, and keep it. Every move must still end, and the group must
