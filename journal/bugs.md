@@ -119,3 +119,4 @@ because what a seed does changes with the code.
 | replaying a log on a corrected compiler | All replicas took themselves to have diverged, and could erase a sound state or checkpoint a wrong one. | See [a-wrong-build](a-wrong-build.md). | `sim`: `TestReplicasOnAWrongBuildDoNotVerifyEachOther` |
 | a wide seed | A service with no memory for an early call answered `gap`, though it had no record of the session. Its client went on resending. | It answers `unknown_session` if the client has had an outcome of that session. | `host`: `TestACallThatCannotWaitIsToldThatItsSessionIsUnknown` |
 | seed 33 | A replica that was about to compile a module ran an entry that dropped it. Its tasks change only with the commit, so it took the missing code for damage, and stopped. | The loader asks the state, and not the tasks. | `sim`: `TestAModuleMayBeDroppedByAnEntryThatIsNotYetCommitted` |
+| wide seed 940092 | A revived service took the present time, though clocks had been ahead and its data had later ones. | It takes its time from the backup, if that is later. | `sim`: `TestARevivedServicesTimeIsNotBehindItsData` |

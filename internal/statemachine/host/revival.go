@@ -134,13 +134,14 @@ func (s *service) inherit(key, value []byte, _ bool) error {
 	case record.TagUsage:
 		s.usage.calls, s.usage.fuel = v.Uint(), int64(v.Uint())
 	case record.TagHead:
-		switch lost := readHead(&v); {
+		lost := readHead(&v)
+		switch {
 		case lost.data.Digest != s.data.Digest:
 			return errImportHash
 		case len(value) > 0 && lost.module != s.module:
 			return errOtherCode
 		}
-		s.loaded = true
+		s.loaded, s.calendar = true, max(s.calendar, lost.calendar) // its data may have times from clocks that were ahead
 	default:
 		return errBadImport
 	}

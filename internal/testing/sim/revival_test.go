@@ -257,3 +257,26 @@ func TestARevivedServiceIsLoadedOnlyWithItsBackupsCode(t *testing.T) {
 		s.expectReply(lost, grid.MethodResume, "", grid.RevivalOver)
 	})
 }
+
+func TestARevivedServicesTimeIsNotBehindItsData(t *testing.T) {
+	scenario(t, calm(3, 3), func(s *simulation) {
+		lost, b := s.deployOn(0, 1, 2)[2], s.newBackups()
+		s.setClocks(time.Hour, s.firstClocks(3)...)
+		s.pass(believed)
+		from := s.newSession(lost)
+		from.skew = time.Hour
+		s.outcomeOf(s.perform(from, testservice.Task{}))
+		s.setClocks(0, s.firstClocks(3)...)
+		s.pass(believed)
+		b.mustTake()
+		s.killGroup(s.groups[2])
+		b.reviveLast()
+		s.forgetLines(lost)
+		s.expectReply(lost, grid.MethodResume, "", grid.RevivalOver)
+		var lead time.Duration
+		for _, g := range s.groups {
+			lead = max(lead, time.Duration(s.loadOf(g).GetCalendarLead().GetNanos()))
+		}
+		s.expect(lead.Round(time.Minute) == time.Hour, "its time was an hour ahead, and now is %v", lead)
+	})
+}
