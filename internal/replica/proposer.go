@@ -180,5 +180,5 @@ func (p *proposer) onProgress(report *progress) {
 
 func (p *proposer) tick() {
 	now := p.r.world.Elapsed()
-	p.pacer.Observe(p.r.node.MajorityRoundTrip(), p.budget.busyShare(now))
+	p.pacer.Observe(p.r.node.MajorityRoundTrip(), p.budget.busyShare(now), p.l.streamSender.rounds.UsualPause(now))
 }

@@ -55,6 +55,7 @@ type Replica struct {
 
 	// These belong to the control lane.
 	node       *consensus.Node
+	flushes    lastLane
 	leader     *leader            // while this replica leads
 	gateways   map[uint16]gateway // by index
 	state      state
@@ -285,6 +286,7 @@ func (r *Replica) settle() {
 		r.node.Drive()
 		r.feed()
 	}
+	r.flushes.start()
 	if !r.preparing && r.log.NeedsSpare() {
 		r.preparing = true
 		r.task.Do(func() {

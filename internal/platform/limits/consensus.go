@@ -50,8 +50,9 @@ type Consensus struct {
 
 	// BatchInterval is the longest that entries are held back from a follower that no commit waits for.
 	BatchInterval Duration `default:"20ms" draw:"1us..100ms"`
-	// BatchBytes is the size at which such a batch is sent.
-	BatchBytes Bytes `default:"256KiB" draw:"1B.."`
+	// BatchBytes is the size at which such a batch is sent. A larger entry costs mostly for its bytes, so every follower gets it
+	// at once, and the commit waits only for the quickest.
+	BatchBytes Bytes `default:"16KiB" draw:"1B.."`
 	// BatchEntries is the number of entries at which it is.
 	BatchEntries Count `default:"64" draw:"1.."`
 	// HedgeEntries is the number of entries that wait for a majority at which nothing is held back.

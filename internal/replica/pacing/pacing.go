@@ -7,6 +7,8 @@
 //     entries relieve. Distance is no cost, since any number of entries can be on the wire.
 //   - BusyGap, times the square of the share of the time in which the state machine works. A busy group has better uses for
 //     its cores than small entries, and one that has room has none.
+//   - The pause between rounds of frames to other groups. What a sooner entry produced would only wait for the round, and
+//     a call would wait twice: for its entry, and then for its frame.
 //   - The round trip, divided among MaxTravelling entries.
 //
 // A lone caller has nothing to gain from a gap, and a move's messages can't afford one. journal/pacing-entries.md has the figures.
@@ -25,6 +27,7 @@ type Pacer struct {
 	roundTrip time.Duration // to the nearest majority
 	cost      time.Duration // the median of a commit's time beyond that
 	busyShare float64
+	pause     time.Duration // between rounds of frames
 
 	proposedAt time.Duration
 	crowdedAt  time.Duration // when an input last found another ahead of it
@@ -35,9 +38,10 @@ type Pacer struct {
 // New returns a Pacer that has measured nothing.
 func New(l *limits.Replica) Pacer { return Pacer{limits: l} }
 
-// Observe takes, at each tick, the round trip to the nearest majority, and for what share of the tick the state machine worked.
-func (p *Pacer) Observe(roundTrip time.Duration, busyShare float64) {
-	p.roundTrip = roundTrip
+// Observe takes, at each tick, the round trip to the nearest majority, for what share of the tick the state machine worked, and
+// the usual pause between rounds of frames.
+func (p *Pacer) Observe(roundTrip time.Duration, busyShare float64, pause time.Duration) {
+	p.roundTrip, p.pause = roundTrip, pause
 	p.busyShare += (min(busyShare, 1) - p.busyShare) / busyTicks
 }
 
@@ -91,7 +95,7 @@ func (p *Pacer) Gap(now time.Duration, hurried, committing bool) time.Duration {
 	case hurried:
 		return p.leastGap()
 	}
-	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost, time.Duration(p.busyShare*p.busyShare*float64(p.limits.BusyGap.Use()))))
+	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost, p.pause, time.Duration(p.busyShare*p.busyShare*float64(p.limits.BusyGap.Use()))))
 }
 
 func (p *Pacer) leastGap() time.Duration {

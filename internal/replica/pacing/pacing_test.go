@@ -13,7 +13,7 @@ const ms = time.Millisecond
 func after(roundTrip time.Duration, busyShare float64, commits ...time.Duration) (p Pacer, now time.Duration) {
 	p = New(&limits.Default().Replica)
 	for index := range uint64(500) {
-		p.Observe(roundTrip, busyShare)
+		p.Observe(roundTrip, busyShare, 0)
 		p.Proposed(now, index+1)
 		now += commits[int(index)%len(commits)]
 		p.Committed(now, index+1)
@@ -44,6 +44,13 @@ func TestTheGapFollowsCostAndNotDistance(t *testing.T) {
 		if p.Gap(now, true, false) != 0 || p.Gap(now+time.Second, false, false) != 0 {
 			t.Errorf("%s: an urgent input or a lone caller waits, though no entry is on its way", name)
 		}
+	}
+}
+
+func TestEntriesComeNoMoreOftenThanRoundsOfFrames(t *testing.T) {
+	p, now := after(0, 0, ms)
+	if p.Observe(0, 0, 7*ms); p.Gap(now, false, true) != 7*ms || p.Gap(now, true, false) != 0 {
+		t.Fatal(p.Gap(now, false, true), p.Gap(now, true, false))
 	}
 }
 

@@ -11,6 +11,8 @@ const (
 	maxFrameCost = 60 * time.Microsecond
 	// costStep is the part of itself, one in this many, by which the estimate moves toward each sample.
 	costStep = 32
+	// usualRounds is over about how many rounds the usual pause is averaged.
+	usualRounds = 8
 )
 
 // Rounds spaces the rounds in which a leader sends a frame to each peer that has slices waiting. A leader with few peers, or
@@ -20,6 +22,7 @@ type Rounds struct {
 	least time.Duration
 	cost  time.Duration // about the median of the samples, so a send that was interrupted counts for little
 	next  time.Duration
+	usual time.Duration
 }
 
 // NewRounds takes a frame to cost no less than least.
@@ -41,8 +44,20 @@ func (r *Rounds) Pause(frames int) time.Duration {
 	return time.Duration(frames) * r.cost * pausePerCost
 }
 
-// Begin notes that a round of so many frames begins now.
-func (r *Rounds) Begin(now time.Duration, frames int) { r.next = now + r.Pause(frames) }
+// Begin notes that a round of so many frames begins now. One that is late lets the next be early by up to half a pause. So
+// entries that are a pause apart find their rounds open, though some take longer than others.
+func (r *Rounds) Begin(now time.Duration, frames int) {
+	pause := r.Pause(frames)
+	r.next, r.usual = max(r.next+pause, now+pause/2), r.usual+(pause-r.usual)/usualRounds
+}
+
+// UsualPause returns the mean pause of the latest rounds, or 0 if there has been none lately.
+func (r *Rounds) UsualPause(now time.Duration) time.Duration {
+	if now > r.next+usualRounds*r.usual {
+		return 0
+	}
+	return r.usual
+}
 
 // Wait returns how long it is until the next round may begin.
 func (r *Rounds) Wait(now time.Duration) time.Duration { return max(0, r.next-now) }

@@ -23,11 +23,28 @@ func TestThePauseFollowsWhatAFrameUsuallyCosts(t *testing.T) {
 	}
 }
 
-func TestARoundWaitsForThePauseOfTheLast(t *testing.T) {
+func TestRoundsAreAPauseApartOnAverage(t *testing.T) {
+	r, now := NewRounds(10*µs), time.Second
+	for range 101 {
+		now += r.Wait(now)
+		r.Begin(now, 50)
+	}
+	if took := now - time.Second; took != 398*ms {
+		t.Errorf("100 pauses of 4 ms have taken %v", took)
+	}
+	if usual, later := r.UsualPause(now), r.UsualPause(now+time.Second); (usual-4*ms).Abs() > 10*µs || later != 0 {
+		t.Errorf("the usual pause is %v, and %v after a silence", usual, later)
+	}
+}
+
+func TestEntriesThatAreAPauseApartNeverWaitForARound(t *testing.T) {
 	r := NewRounds(10 * µs)
-	r.Begin(time.Second, 50)
-	if soon, late := r.Wait(time.Second+time.Millisecond), r.Wait(2*time.Second); soon != 3*time.Millisecond || late != 0 {
-		t.Errorf("the waits are %v and %v", soon, late)
+	for i := range time.Duration(100) {
+		now := time.Second + i*4*ms + i%3*ms // some take longer to commit
+		if r.Wait(now) != 0 {
+			t.Fatalf("entry %d waits %v", i, r.Wait(now))
+		}
+		r.Begin(now, 50)
 	}
 }
 
