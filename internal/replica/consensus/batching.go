@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"meridian/internal/x"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -48,7 +49,7 @@ func (n *Node) chooseBatched() {
 	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Compare(a.dawdledAt, b.dawdledAt) })
 	t.busy, t.last, t.commit = n.Limits.BusyEntries.Reached(max(n.Log.Last(), t.last)-t.last), n.Log.Last(), n.commit
 	for rank, p := range order {
-		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
+		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1+x.Now().Spare
 	}
 }
 
@@ -86,7 +87,7 @@ func (n *Node) mayBatch(to int, m *pb.Message) bool {
 	p := &n.peers[to]
 	behind := m.GetIndex()+uint64(len(m.Entries)) <= n.commit
 	return p.batched && p.flowing && !behind && !n.eager && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
-		!n.Limits.BatchEntries.Reached(len(p.held.GetEntries())) && !n.answersLag()
+		!n.Limits.BatchEntries.Reached(len(p.held.GetEntries())) && !(x.Now().Hedge && n.answersLag())
 }
 
 // answersLag reports whether a majority's acknowledgements, or its hashes, are several entries behind.

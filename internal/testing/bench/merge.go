@@ -149,6 +149,7 @@ func mergeEach[T any](sums, others []T, merge func(*T, T)) []T {
 func report(plan *workload.Plan, total *Part) *Report {
 	r := &Report{Violations: []string{}, Notes: []string{}, Workload: plan.Fingerprint(), Seed: plan.Seed, Probes: total.Probes, Worst: total.Worst}
 	r.Usual = usualWaits(total.Usual)
+	r.note("started at %d ms", total.Start.UnixMilli())
 	r.addCalls(plan, total)
 	r.addTraffic(total.Blocks)
 	r.addMoves(plan, total)
