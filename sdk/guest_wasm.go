@@ -70,44 +70,68 @@ func inbox() uint64 {
 //lint:ignore U1000 the host calls it
 //go:wasmexport meridian1_handle
 func handle(size uint32) uint64 {
-	c := &current
-	if size <= spaceSize {
-		space.used = size
-	} else {
-		c.message = (*header)(data(make([]byte, size)))
-		hostReadMessage(unsafe.Pointer(c.message))
+	h := (*header)(unsafe.Pointer(&space.words))
+	if space.used = size; size > spaceSize {
+		h = fetchMessage(size)
 	}
-	h := c.message
-	method, names := text(h.field(0, h.method)), h.method+h.self+h.caller
-	context, body := h.field(names, h.context), h.field(names+h.context, h.body)
+	// Offsets are uintptrs, since Go masks a uint32 at each use. For the same reason this doesn't use h.field.
+	at := unsafe.Add(unsafe.Pointer(h), unsafe.Sizeof(*h))
+	method, key := textAt(at, uintptr(h.method)), keyOf(*(*uint64)(at), uintptr(h.method))
+	at = unsafe.Add(at, uintptr(h.method)+uintptr(h.self)+uintptr(h.caller))
+	context := bytesAt(at, h.context)
+	body := bytesAt(unsafe.Add(at, h.context), h.body)
 
 	switch h.kind {
 	case kindCall:
-		if handler := calls.find(method); handler != nil {
-			return finish(handler(c, body))
+		if handler := calls.find(key, method); handler != nil {
+			reply, err := handler(&current, body)
+			if err != nil {
+				reject(err)
+			}
+			return pack(data(reply), uint32(len(reply)))
 		}
 	case kindOutcome:
-		if handler := outcomes.find(method); handler != nil {
-			return conclude(handler(c, Outcome{Status(h.status), body, context}))
+		if handler := outcomes.find(key, method); handler != nil {
+			if err := handler(&current, Outcome{Status(h.status), body, context}); err != nil {
+				conclude(err)
+			}
+			return 0
 		}
+	}
+	handleOthers(h.kind, key, method, context, body)
+	return 0
+}
+
+//go:noinline
+func fetchMessage(size uint32) *header {
+	space.used, current.message = 0, (*header)(data(make([]byte, size+8))) // keyOf reads a word
+	hostReadMessage(unsafe.Pointer(current.message))
+	return current.message
+}
+
+// handleOthers is apart so that the usual messages run a small function.
+func handleOthers(kind uint16, key uint64, method string, context, body []byte) {
+	switch kind {
+	case kindCall:
+		hostReject("unknown method " + method)
+		return
 	case kindTimer:
-		if handler := timers.find(method); handler != nil {
-			return conclude(handler(c, body))
+		if handler := timers.find(key, method); handler != nil {
+			conclude(handler(&current, body))
+			return
 		}
 	case kindTimeout:
-		if handler := timeouts.find(method); handler != nil {
-			return conclude(timeOut(handler, *(*Ticket)(data(context)), body))
+		if handler := timeouts.find(key, method); handler != nil {
+			conclude(timeOut(handler, *(*Ticket)(data(context)), body))
+			return
 		}
 	case kindMigration:
-		if handler := migrations.find(method); handler != nil {
-			return conclude(handler(c))
+		if handler := migrations.find(key, method); handler != nil {
+			conclude(handler(&current))
+			return
 		}
 	}
-	if h.kind != kindCall {
-		panic("unknown method " + method) // a reject would end the timer or the outcome, and an upgrade may bring its handler
-	}
-	hostReject("unknown method " + method)
-	return 0
+	panic("unknown method " + method) // a reject would end the timer or the outcome, and an upgrade may bring its handler
 }
 
 // timeOut sends what a timeout's handler returns, unless the handler has answered the call by itself.
@@ -122,23 +146,13 @@ func timeOut(handler func(*Context, Ticket, []byte) ([]byte, error), t Ticket, b
 	return nil
 }
 
-func finish(reply []byte, err error) uint64 {
-	if err != nil {
-		reject(err)
-	}
-	return pack(data(reply), uint32(len(reply)))
-}
-
 // conclude ends a timer or an outcome. Its handler may pass on a callee's "unknown method", which the host would take for a missing handler.
-func conclude(err error) uint64 {
+func conclude(err error) {
 	if err != nil {
 		hostReject("the handler returned: " + err.Error())
 	}
-	return 0
 }
 
-// reject is apart so that finish is small enough to inline.
-//
 //go:noinline
 func reject(err error) { hostReject(err.Error()) }
 
@@ -228,6 +242,8 @@ func freeSpace() (unsafe.Pointer, uint32) {
 
 // bytesAt is unsafe.Slice without its overflow check, which is a long multiplication here. The array is so long that n needs no check.
 func bytesAt(p unsafe.Pointer, n uint32) []byte { return (*[1 << 32]byte)(p)[:n:n] }
+
+func textAt(p unsafe.Pointer, n uintptr) string { return text((*[1 << 32]byte)(p)[:n]) }
 
 func data(b []byte) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(b)) }
 func text(b []byte) string         { return unsafe.String(unsafe.SliceData(b), len(b)) }
