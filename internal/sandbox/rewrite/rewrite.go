@@ -84,6 +84,7 @@ func Module(m *wasm.Module, entry string) error {
 			return errors.New("its start function has parameters or results")
 		}
 	}
+	m.Funcs = makeDirect(m)
 	// Until the bodies are done, m must have nothing that the guest may not name.
 	globals, funcs := uint32(len(m.Globals)), m.NumFuncs()
 	a := added{fuel: globals, stack: globals + 1, code: codeModel{globals + 2, globals + 3, globals + 4}, copy: funcs, fill: funcs + 1, grow: funcs + 2}
