@@ -24,7 +24,7 @@ func TestEveryShortTimerFiresAndNoneEarly(t *testing.T) {
 func BenchmarkATimerOf300Microseconds(b *testing.B) {
 	for name, after := range map[string]func(time.Duration, func()){"alarm": afterFunc, "plain": func(d time.Duration, f func()) { time.AfterFunc(d, f) }} {
 		b.Run(name, func(b *testing.B) {
-			fired := make(chan struct{})
+			fired := make(chan struct{}, 1)
 			for b.Loop() {
 				after(300*time.Microsecond, func() { fired <- struct{}{} })
 				<-fired
