@@ -4,7 +4,12 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -109,6 +114,24 @@ func (c *comparison) loads(ctx context.Context, name string, sys system, s *site
 		}
 		c.Loads = append(c.Loads, loadRun{name, w.name, f})
 		progress("%s, %s: %.0f calls/s, p50 %.1f ms, %.0f µs of CPU each", name, w.name, f.PerSecond, f.P50, f.CPU)
+		return nil
+	}
+	if sweep := strings.Fields(os.Getenv("X_SWEEP")); len(sweep) > 0 {
+		names := strings.Fields("gap cost busy spare flush loglast delay spread lazy a b c d")
+		file, _ := os.OpenFile(os.Getenv("X_SWITCHES"), os.O_RDWR, 0)
+		for _, v := range sweep {
+			cells := make([]byte, 512)
+			for kv := range strings.SplitSeq(v, ",") {
+				if k, n, ok := strings.Cut(kv, "="); ok {
+					i, _ := strconv.Atoi(n)
+					binary.LittleEndian.PutUint64(cells[8*slices.Index(names, k):], uint64(i))
+				}
+			}
+			file.WriteAt(cells, 0)
+			if err := record(v, works[2], sys.http(), o.Callers); err != nil {
+				return err
+			}
+		}
 		return nil
 	}
 	for _, w := range works {

@@ -20,6 +20,7 @@ package router
 
 import (
 	"errors"
+	"meridian/internal/x"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,7 @@ const never = time.Duration(1<<63 - 1)
 
 // A Router serves one life of one gateway. It passes frames and ticks to its parts, each of which uses only those before it.
 type Router struct {
+	flushedAt time.Duration
 	*env
 	links    *links
 	asker    *asker
@@ -193,7 +195,11 @@ func (r *Router) run(f func()) {
 	f()
 	if !r.flushing && (len(r.tracker.filled) > 0 || r.resolver.mayLookUp()) {
 		r.flushing = true
-		r.do(r.flush)
+		if wait := r.flushedAt + time.Duration(x.Get(x.A, 0))*time.Microsecond - r.now; wait > 0 {
+			r.after(wait, r.flush)
+		} else {
+			r.do(r.flush)
+		}
 	}
 	if !r.ticking && len(r.tracker.active)+len(r.asker.waiting) > 0 {
 		r.ticking = true
@@ -202,7 +208,7 @@ func (r *Router) run(f func()) {
 }
 
 func (r *Router) flush() {
-	r.flushing = false
+	r.flushing, r.flushedAt = false, r.now
 	r.resolver.startLookups()
 	r.tracker.sendFrames()
 }

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"meridian/internal/x"
 	"os"
 	"slices"
 	"sync"
@@ -56,6 +57,10 @@ var theAlarm = sync.OnceValue(func() *alarm {
 
 // afterFunc is time.AfterFunc, but punctual for short delays. Those share a goroutine, so f must not block.
 func afterFunc(d time.Duration, f func()) {
+	if x.Get(x.B, 0) != 0 && d < preciseBelow {
+		oldAfterFunc(d, f)
+		return
+	}
 	if a := theAlarm(); d >= preciseBelow || a == nil || !a.add(ring{time.Now().Add(d), f}) {
 		time.AfterFunc(d, f)
 	}
@@ -83,7 +88,8 @@ func (a *alarm) next() (f func()) {
 	case time.Until(a.due[0].at) > 0:
 		a.set()
 	default:
-		f, a.due = a.due[0].f, slices.Delete(a.due, 0, 1)
+		f = a.due[0].f
+		a.due = slices.Delete(a.due, 0, 1)
 	}
 	return f
 }

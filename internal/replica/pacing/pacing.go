@@ -15,6 +15,7 @@
 package pacing
 
 import (
+	"meridian/internal/x"
 	"time"
 
 	"meridian/internal/platform/limits"
@@ -95,7 +96,7 @@ func (p *Pacer) Gap(now time.Duration, hurried, committing bool) time.Duration {
 	case hurried:
 		return p.leastGap()
 	}
-	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost, p.pause, time.Duration(p.busyShare*p.busyShare*float64(p.limits.BusyGap.Use()))))
+	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost*time.Duration(x.Get(x.CostPercent, 100))/100, p.pause, time.Duration(p.busyShare*p.busyShare*float64(p.limits.BusyGap.Use()))))
 }
 
 func (p *Pacer) leastGap() time.Duration {
