@@ -30,6 +30,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/admin"
+	"meridian/internal/gateway/keepalive"
 	"meridian/internal/gateway/router"
 	"meridian/internal/identity/token"
 	"meridian/internal/protocol/grid"
@@ -85,6 +86,7 @@ const (
 type Gateway struct {
 	cfg       Config
 	server    *http.Server
+	keepalive *keepalive.Server
 	admin     *admin.Server
 	bearers   *bearers
 	tenants   tenants
@@ -146,7 +148,11 @@ func New(cfg Config) (*Gateway, error) {
 		g.server.TLSConfig.MinVersion = max(cfg.TLS.MinVersion, tls.VersionTLS12)
 		g.server.TLSConfig.GetConfigForClient = allowForARecord
 	}
+	routes := g.server.Handler
 	g.forwarder.attach(g.ctx, g.server)
+	g.keepalive = keepalive.Attach(g.server, routes, func(r *http.Request) bool {
+		return isCall(r) && visitorOf(r).strangeness.Err() != nil && g.forwarder.successor.Load() == nil
+	})
 	g.running.Go(g.keepHouse)
 	g.running.Go(func() { g.admin.Run(g.ctx) })
 	return g, nil
@@ -184,10 +190,7 @@ func (g *Gateway) GiveNotice() {
 func (g *Gateway) Shutdown(ctx context.Context) error {
 	g.stopping.Store(true)
 	g.cancel()
-	err := g.server.Shutdown(ctx)
-	if err != nil {
-		err = g.server.Close()
-	}
+	err := g.keepalive.Shutdown(ctx)
 	g.running.Wait()
 	return err
 }

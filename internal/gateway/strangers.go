@@ -102,8 +102,8 @@ func (l *lobby) remove(s *seat) {
 func hangUp(conn net.Conn) { beneathTLS(conn).Close() }
 
 func beneathTLS(conn net.Conn) net.Conn {
-	if secure, ok := conn.(*tls.Conn); ok {
-		return secure.NetConn()
+	if upper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return beneathTLS(upper.NetConn())
 	}
 	return conn
 }
