@@ -37,6 +37,7 @@ import (
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
 	"meridian/internal/tracing/timeline"
+	"meridian/internal/x"
 )
 
 // Config is what a gateway is told at its start. The fields from Dir on are optional.
@@ -151,7 +152,7 @@ func New(cfg Config) (*Gateway, error) {
 	routes := g.server.Handler
 	g.forwarder.attach(g.ctx, g.server)
 	g.keepalive = keepalive.Attach(g.server, routes, func(r *http.Request) bool {
-		return isCall(r) && visitorOf(r).strangeness.Err() != nil && g.forwarder.successor.Load() == nil
+		return x.Get(x.C, 0) == 0 && isCall(r) && visitorOf(r).strangeness.Err() != nil && g.forwarder.successor.Load() == nil
 	})
 	g.running.Go(g.keepHouse)
 	g.running.Go(func() { g.admin.Run(g.ctx) })

@@ -21,7 +21,7 @@ const (
 	LeaderLazy
 	A // the router's gap, in µs
 	B // Go's own timers
-	C // a leader settles after every frame of inputs
+	C // only net/http serves
 )
 
 var cells = func() *[64]atomic.Int64 {
