@@ -285,6 +285,7 @@ func (r *Replica) settle() {
 		r.node.Drive()
 		r.feed()
 	}
+	r.node.StartFlush()
 	if !r.preparing && r.log.NeedsSpare() {
 		r.preparing = true
 		r.task.Do(func() {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"meridian/internal/x"
 	"sync"
 	"time"
 
@@ -32,7 +33,9 @@ type link struct {
 	backoff  time.Duration
 }
 
-func (l *link) send(p packet) {
+func (l *link) send(p packet) { l.sendNow(p) }
+
+func (l *link) sendNow(p packet) {
 	l.mu.Lock()
 	c := l.conn
 	if c == nil || c.writing || len(p.data) > inlineBytes {
@@ -139,7 +142,13 @@ func (l *link) read(c *conn) {
 	if c.protocol == upgradeProtocol && t.config.Foreign != nil {
 		t.config.Foreign(l.peer)
 	}
-	err := c.read(func(p packet) error { return l.deliver(c, p) })
+	err := c.read(func(p packet) error {
+		if d := x.Get(x.Delay, 0); d != 0 {
+			later(time.Duration(d)*time.Microsecond, func() { l.deliver(c, p) })
+			return nil
+		}
+		return l.deliver(c, p)
+	})
 	l.mu.Lock()
 	if l.conn == c {
 		l.detach()

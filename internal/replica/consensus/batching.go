@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"meridian/internal/x"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -48,7 +49,7 @@ func (n *Node) chooseBatched() {
 	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Compare(a.dawdledAt, b.dawdledAt) })
 	t.busy, t.last, t.commit = n.Limits.BusyEntries.Reached(max(n.Log.Last(), t.last)-t.last), n.Log.Last(), n.commit
 	for rank, p := range order {
-		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
+		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-2+int(x.Get(x.Spare, 2))
 	}
 }
 

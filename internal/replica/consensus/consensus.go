@@ -10,6 +10,7 @@
 package consensus
 
 import (
+	"meridian/internal/x"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -77,6 +78,7 @@ type Node struct {
 	awaited      uint64      // see AwaitCommit
 	acknowledged uint64      // the last index of the last flush
 
+	start     func()
 	flushing  bool
 	flushedAt time.Duration // when the last flush began
 	flushTime time.Duration // smoothed
@@ -347,7 +349,7 @@ func (n *Node) flush() bool {
 	n.flushing, n.flushedAt = true, n.World.Elapsed()
 	heals := n.trust.healing
 	span := timeline.Span{Kind: timeline.Flushed, Start: n.Timeline.Now(), Entry: n.Log.Last()}
-	n.Disk.Do(func() {
+	n.start = func() {
 		if err := batch.Flush(); err != nil {
 			n.Failed(err)
 			return
@@ -361,8 +363,19 @@ func (n *Node) flush() bool {
 			n.admit()
 			n.Changed()
 		})
-	})
+	}
+	if x.Get(x.LogLast, 0) == 0 {
+		n.StartFlush()
+	}
 	return false
+}
+
+// StartFlush starts the flush that Drive has prepared.
+func (n *Node) StartFlush() {
+	if f := n.start; f != nil {
+		n.start = nil
+		n.Disk.Do(f)
+	}
 }
 
 func (n *Node) deliver(responses []*pb.Message) {

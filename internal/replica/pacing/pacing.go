@@ -13,6 +13,7 @@
 package pacing
 
 import (
+	"meridian/internal/x"
 	"time"
 
 	"meridian/internal/platform/limits"
@@ -91,7 +92,10 @@ func (p *Pacer) Gap(now time.Duration, hurried, committing bool) time.Duration {
 	case hurried:
 		return p.leastGap()
 	}
-	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost, time.Duration(p.busyShare*p.busyShare*float64(p.limits.BusyGap.Use()))))
+	if g := x.Get(x.Gap, 0); g != 0 {
+		return time.Duration(g) * time.Microsecond
+	}
+	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost*time.Duration(x.Get(x.CostPercent, 100))/100, time.Duration(p.busyShare*p.busyShare*float64(1000*x.Get(x.BusyMicros, 20000)))))
 }
 
 func (p *Pacer) leastGap() time.Duration {

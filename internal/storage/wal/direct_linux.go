@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"io"
+	"meridian/internal/x"
 	"os"
 	"runtime"
 	"sync"
@@ -16,7 +17,8 @@ import (
 // A directFile writes past the page cache, and through the disk's own cache, in one request.
 type directFile struct {
 	*os.File
-	size int64 // at its opening
+	size  int64 // at its opening
+	plain *os.File
 }
 
 func openDirect(path string) (file, error) {
@@ -29,8 +31,15 @@ func openDirect(path string) (file, error) {
 		f.Close()
 		return nil, err
 	}
-	return directFile{f, info.Size()}, nil
+	plain, err := os.OpenFile(path, os.O_RDWR|syscall.O_DIRECT, 0)
+	other.Do(func() { otherFile, _ = os.Create(path + ".other"); os.Remove(path + ".other"); otherFile.Sync() })
+	return directFile{f, info.Size(), plain}, err
 }
+
+var other sync.Once
+var otherFile *os.File
+
+func (f directFile) Close() error { f.plain.Close(); return f.File.Close() }
 
 // overwriteInPlace turns copy-on-write off for the files that will be made in a folder. On btrfs a segment that is used again would
 // else need new space, which a full disk lacks. That also turns off the file system's checksums, but the log has its own.
@@ -54,9 +63,21 @@ func (f directFile) Preallocate(offset, bytes int64) error {
 }
 
 func (f directFile) writeDurably(p []byte, offset int64) error {
-	// A write that lengthens the file is never asynchronous.
-	if q := theQueue(); q != nil && offset+int64(len(p)) <= f.size && q.mu.TryLock() {
+	mode := x.Get(x.Flush, 0)
+	if mode == 1 && offset+int64(len(p)) > f.size {
+		_, err := f.plain.WriteAt(p, offset)
+		return err
+	}
+	if q := theQueue(); mode != 3 && q != nil && offset+int64(len(p)) <= f.size && q.mu.TryLock() {
 		defer q.mu.Unlock()
+		if mode != 0 {
+			if submitted, err := q.write(f.plain, p, offset); submitted {
+				if mode == 2 && err == nil {
+					_, err = q.write(otherFile, nil, 0)
+				}
+				return err
+			}
+		}
 		if submitted, err := q.write(f.File, p, offset); submitted {
 			return err
 		}
@@ -130,10 +151,13 @@ func (q *queue) write(f *os.File, p []byte, offset int64) (submitted bool, err e
 	}
 	var pinner runtime.Pinner
 	defer pinner.Unpin()
-	pinner.Pin(&p[0])
-	q.request = request{
-		opcode: opcodeWrite, fd: uint32(f.Fd()), flags: flagSignal, signal: q.fd,
-		buffer: uint64(uintptr(unsafe.Pointer(&p[0]))), length: uint64(len(p)), offset: offset,
+	q.request = request{opcode: 3, fd: uint32(f.Fd()), flags: flagSignal, signal: q.fd}
+	if p != nil {
+		pinner.Pin(&p[0])
+		q.request = request{
+			opcode: opcodeWrite, fd: uint32(f.Fd()), flags: flagSignal, signal: q.fd,
+			buffer: uint64(uintptr(unsafe.Pointer(&p[0]))), length: uint64(len(p)), offset: offset,
+		}
 	}
 	n, _, _ := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.requests)))
 	if n != 1 || time.Since(began) > slowSubmit {
