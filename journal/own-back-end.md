@@ -15,8 +15,8 @@ Medians differ by a fifth between repeats, so the best is the steadier figure.
 |---|---|---|---|---|
 | before | 1.98; 2.54 | 3.56; 5.06 | 8.4 | |
 | the SDK finds a handler by one word of its name, and rare messages leave its entry | 1.78; 2.16 | 3.45; 4.46 | 8.4 | **kept** |
-| and Go's functions have a direct form | 1.64; 1.97 | 3.09; 4.61 | 14.4 | branch `experiment/direct-functions` |
-| a compiler of our own, with the SDK as it was | 0.89; 1.30 | 2.27; 3.07 | 2.0 | branch `experiment/own-back-end` |
+| and Go's functions have a direct form | 1.64; 1.97 | 3.09; 4.61 | 14.4 | commit 9669118a |
+| a compiler of our own, with the SDK as it was | 0.89; 1.30 | 2.27; 3.07 | 2.0 | commit 568e6a21 |
 
 **Scans** (kept). The SDK allocated twice for each key. Small entries now share an allocation, and the bound is reused. A scan of 100 values of 128 bytes
 took 89 to 94 µs in the sandbox, and takes 30 to 33.
@@ -24,7 +24,7 @@ took 89 to 94 µs in the sandbox, and takes 30 to 33.
 **Direct forms.** A call always begins at a function's first block, so a second form can do without the dispatch, and hand a resumed goroutine to the original.
 It gains under a tenth of a handler, which is about 1 µs of a call. Its code is 72% larger, and that is compiled at each deploy and hashed at each restart.
 
-**Rare blocks last** (branch `experiment/block-order`). `native.Compact` moved the growing of stacks, panics and the ways in from the dispatch to a function's end, and the rewriter
+**Rare blocks last** (commit f7e70d2c). `native.Compact` moved the growing of stacks, panics and the ways in from the dispatch to a function's end, and the rewriter
 tested for the first case before the table. The guess was that cold code suffers most from taken branches. In six pairs of runs the best times were 1.64 to 2.25 µs against 1.64 to 2.37, and with
 100 modules 2.76 to 3.36 against 2.75 to 3.37. No gain was shown.
 

@@ -20,7 +20,7 @@ Each column is one run. The separate machines had 4 cores, and were denied half 
 
 ## Options on one machine
 
-`light`: the median between groups, in ms. One grid ran throughout, and each setting had 2 s in turn (`experiment/latency-switches`, `experiment/http-switches`). Compare only within a block.
+`light`: the median between groups, in ms. One grid ran throughout, and each setting had 2 s in turn (commit 466c09c4, commit ea3485e4). Compare only within a block.
 
 | | | cores in use |
 |---|---|---|
@@ -43,7 +43,7 @@ because that gap is what protects a crowded machine, and it was not tried on one
 
 ## Options on separate machines
 
-**The question** was whether shorter gaps, or sending every entry to all followers, pay where each replica has its own cores. Six settings took turns, 3 s each (`experiment/cluster-switches`). The figures are medians of single seconds, in ms.
+**The question** was whether shorter gaps, or sending every entry to all followers, pay where each replica has its own cores. Six settings took turns, 3 s each (commit e9889614). The figures are medians of single seconds, in ms.
 
 | | 125,000 calls/s | `light` |
 |---|---|---|
