@@ -143,6 +143,47 @@ func TestAHotMoveThatHaltsHoldsNoLargeCopyBack(t *testing.T) {
 	}
 }
 
+// S560: a copy that had been held for a moment stayed so for as long as the registry couldn't reach its source, and was then aborted.
+func TestAHeldCopyGoesOnThoughTheRegistryCannotReachItsSource(t *testing.T) {
+	for _, getsOn := range []bool{true, false} {
+		h := newHarness(t, false)
+		h.found(3, 6)
+		o := shape(1, func(uint32) (uint32, uint32) { return 1, 1 })
+		o.Sizes[0].Bytes = 1 << 30
+		must(0, h.do(orderOf(o), nil))(t)
+		large := begun(1, 1<<30)
+		large.GetBegun().InRounds = true
+		h.apply(h.slice(nil, 0, large))
+		h.down[0] = true
+		held := func() (paused bool) {
+			for _, m := range h.told {
+				if m.GetPace().GetMove() == 1 {
+					paused = m.GetPace().Paused
+				}
+			}
+			return paused
+		}
+		ended := func() bool { return h.listMoves(&apiv1.ListMovesRequest{Ids: []uint64{1}}).Moves[0].Phase.Ended() }
+		for order := uint64(2); order < 10 && !ended(); order++ {
+			hot := shape(1, func(uint32) (uint32, uint32) { return 3, 1 })
+			hot.Sizes[0].Load, hot.Sizes[0].Urgent = 0.3, true
+			if must(0, h.do(orderOf(hot), nil))(t); !held() {
+				t.Fatal("the large copy was not held for the hot move")
+			}
+			must(0, h.do(&request.Command{Kind: &request.Command_Cancel{Cancel: &apiv1.CancelRequest{Order: order}}}, nil))(t)
+			if held() {
+				t.Fatalf("the large copy is still held after order %d", order)
+			}
+			if h.pass(defaults.Registry.MaxIdle.Get() / 4); getsOn {
+				h.apply(h.slice(nil, 1, progress(1, control.Progress_COPYING)))
+			}
+		}
+		if ended() == getsOn {
+			t.Errorf("the copy got on: %v. Its move has ended: %v", getsOn, ended())
+		}
+	}
+}
+
 func TestFollowingChangesByPagesMissesNone(t *testing.T) {
 	h := newHarness(t, false)
 	h.found(2, 600)

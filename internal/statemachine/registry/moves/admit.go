@@ -35,12 +35,22 @@ func (c *Coordinator) admit() {
 	for _, i := range hold {
 		c.env.Note("copy held for a better one")
 		moves[i].Admitted = false
-		c.pace(moves[i])
+		c.reschedule(moves[i], c.pace)
 	}
 	for _, i := range start {
-		c.start(moves[i])
+		c.reschedule(moves[i], c.start)
 	}
 	c.jobs = jobs
+}
+
+// reschedule takes a step for the scheduler. That doesn't put off the timeout of a copy whose source is silent, or other
+// moves could keep it from ever ending.
+func (c *Coordinator) reschedule(m *record.Move, step func(*record.Move)) {
+	heard := m.Heard
+	if step(m); c.silent(m.View.Source) {
+		m.Heard = heard
+		c.keep(m)
+	}
 }
 
 // slowDown takes a group's word of how its callers fare.
@@ -88,6 +98,11 @@ func (c *Coordinator) jobState(m *record.Move) (schedule.State, bool) {
 	return schedule.Finishing, true
 }
 
+// resumable reports whether a move's copy has been interrupted. Only its destination needs to be told to go on with that.
+func resumable(m *record.Move) bool {
+	return !m.Admitted && m.Expected && m.InRounds && !m.Precopied && m.View.Phase == apiv1.Phase_PHASE_COPYING
+}
+
 // An obstacle keeps a move from starting, whatever room there is.
 type obstacle int
 
@@ -107,7 +122,7 @@ func (c *Coordinator) obstacle(m *record.Move) obstacle {
 		return pausedByOperator
 	case v.Phase == apiv1.Phase_PHASE_QUEUED && c.state.Rollout.GetHoldsMoves():
 		return heldForRollout
-	case c.silent(v.Source):
+	case c.silent(v.Source) && !resumable(m):
 		return silentSource
 	case c.silent(v.Destination):
 		return silentDestination
