@@ -27,7 +27,7 @@ const (
 
 // A Network carries a World's frames.
 type Network interface {
-	Send(to grid.NodeID, channel grid.Channel, frame []byte)
+	world.Sender
 	RoundTrip(peer grid.NodeID) time.Duration
 }
 
@@ -77,6 +77,13 @@ func (w *World) Random() uint64 { return rand.Uint64() }
 func (w *World) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
 	if !w.stopped.Load() {
 		w.network.Send(to, channel, frame)
+	}
+}
+
+// SendJoined serves world.SendJoined.
+func (w *World) SendJoined(to grid.NodeID, channel grid.Channel, head, rest []byte) {
+	if !w.stopped.Load() {
+		world.SendJoined(w.network, to, channel, head, rest)
 	}
 }
 

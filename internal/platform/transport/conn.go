@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,18 +65,20 @@ func (c *conn) encrypt(p packet) error {
 	record := recordPool.Get().(*[recordBytes]byte)
 	defer recordPool.Put(record)
 	n := copy(record[headerBytes:], p.data)
+	m := copy(record[headerBytes+n:], p.rest)
 	p.appendHeader(record[:0])
-	if _, err := c.tls.Write(record[:headerBytes+n]); err != nil {
+	if _, err := c.tls.Write(record[:headerBytes+n+m]); err != nil {
 		return err
 	}
-	for rest := p.data[n:]; len(rest) > 0; rest = rest[n:] {
-		n = min(len(rest), writeBytes)
-		if _, err := c.tls.Write(rest[:n]); err != nil {
-			return err
-		}
-		if n == writeBytes { // never so for a frame that is written inline
-			if _, err := c.socket.flush(true); err != nil {
+	for _, part := range [][]byte{p.data[n:], p.rest[m:]} {
+		for chunk := range slices.Chunk(part, writeBytes) {
+			if _, err := c.tls.Write(chunk); err != nil {
 				return err
+			}
+			if len(chunk) == writeBytes { // never so for a frame that is written inline
+				if _, err := c.socket.flush(true); err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -120,7 +123,7 @@ func (c *conn) write(packets []packet) error {
 			return err
 		}
 		packets[i] = packet{}
-		if pending += headerBytes + len(p.data); pending >= writeBytes {
+		if pending += headerBytes + p.size(); pending >= writeBytes {
 			if _, err := c.socket.flush(true); err != nil {
 				return err
 			}

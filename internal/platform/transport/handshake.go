@@ -139,7 +139,7 @@ func (l *link) greet(c *conn) error {
 	if crossed {
 		return errCrossed
 	}
-	if err := c.encrypt(packet{kindHello, []byte{byte(l.channel)}}); err != nil {
+	if err := c.encrypt(packet{kind: kindHello, data: []byte{byte(l.channel)}}); err != nil {
 		return err
 	}
 	answer, err := c.decoder.next(c.tls)

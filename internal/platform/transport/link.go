@@ -35,7 +35,7 @@ type link struct {
 func (l *link) send(p packet) {
 	l.mu.Lock()
 	c := l.conn
-	if c == nil || c.writing || len(p.data) > inlineBytes {
+	if c == nil || c.writing || p.size() > inlineBytes {
 		l.enqueue(p)
 		l.mu.Unlock()
 		return
@@ -68,14 +68,14 @@ func (l *link) spawn(f func()) {
 // more, so that it is the sender of the large ones who pays for a full queue.
 func (l *link) enqueue(p packet) bool {
 	room := maxQueuedBytes
-	if len(p.data) <= inlineBytes {
+	if p.size() <= inlineBytes {
 		room += maxQueuedBytes / 4
 	}
 	if l.queued >= room || len(l.queue) >= maxQueuedFrames {
 		l.transport.counts.dropped.Add(1)
 		return false
 	}
-	l.queue, l.queued = append(l.queue, p), l.queued+len(p.data)
+	l.queue, l.queued = append(l.queue, p), l.queued+p.size()
 	if c := l.conn; c == nil {
 		l.startDialling()
 	} else if !c.writing {

@@ -18,7 +18,7 @@ func (c *conn) membersPacket(k kind, members ...topology.Member) packet {
 			b = wire.Bytes(b, string(m.Signature))
 		}
 	}
-	return packet{k, b}
+	return packet{kind: k, data: b}
 }
 
 // decodeMembers takes the group from its caller: a packet has no way to name one.

@@ -15,7 +15,10 @@ var errDamaged = errors.New("damaged frame")
 type packet struct {
 	kind kind
 	data []byte
+	rest []byte // follows data, in one that is sent
 }
+
+func (p packet) size() int { return len(p.data) + len(p.rest) }
 
 type kind uint8
 
@@ -35,7 +38,7 @@ const (
 )
 
 func (p packet) appendHeader(b []byte) []byte {
-	return binary.BigEndian.AppendUint32(b, uint32(p.kind)<<lengthBits|uint32(len(p.data)))
+	return binary.BigEndian.AppendUint32(b, uint32(p.kind)<<lengthBits|uint32(p.size()))
 }
 
 // A decoder takes packets from a stream that may run dry at any byte.
@@ -56,7 +59,7 @@ func (d *decoder) next(r io.Reader) (packet, error) {
 		if k < kindFrame || k > kindPong || length > grid.MaxFrameBytes || k != kindFrame && length > maxMembersBytes {
 			return packet{}, errDamaged
 		}
-		d.packet = packet{k, make([]byte, length)}
+		d.packet = packet{kind: k, data: make([]byte, length)}
 	}
 	if err := d.fill(r, d.packet.data); err != nil {
 		return packet{}, err

@@ -77,7 +77,7 @@ func (c *conn) encryptStamps(next packet) error {
 }
 
 func stamped(k kind, at time.Duration) packet {
-	return packet{k, binary.BigEndian.AppendUint64(nil, uint64(at))}
+	return packet{kind: k, data: binary.BigEndian.AppendUint64(nil, uint64(at))}
 }
 
 func readStamp(data []byte) (at time.Duration, ok bool) {

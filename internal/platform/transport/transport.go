@@ -15,6 +15,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -160,13 +161,18 @@ func (t *Transport) Close() {
 
 // Send never blocks and never fails, but the frame may be lost. It must not be changed afterwards.
 func (t *Transport) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
-	switch {
+	t.SendJoined(to, channel, frame, nil)
+}
+
+// SendJoined serves world.SendJoined.
+func (t *Transport) SendJoined(to grid.NodeID, channel grid.Channel, head, rest []byte) {
+	switch p := (packet{kindFrame, head, rest}); {
 	case to == t.self:
-		t.config.Node.Receive(to, frame)
-	case len(frame) == 0 || len(frame) > grid.MaxFrameBytes || t.isCut(to):
+		t.config.Node.Receive(to, append(slices.Clip(head), rest...))
+	case len(head) == 0 || p.size() > grid.MaxFrameBytes || t.isCut(to):
 		t.counts.dropped.Add(1)
 	default:
-		t.link(linkID{to, channel}).send(packet{kindFrame, frame})
+		t.link(linkID{to, channel}).send(p)
 	}
 }
 

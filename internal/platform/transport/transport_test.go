@@ -45,6 +45,22 @@ func TestFramesOfEverySizeArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
+func TestAFrameInTwoPartsArrivesAsOne(t *testing.T) {
+	a, b := newPair(t, peerOptions{})
+	sizes := []int{0, 1, recordBytes - headerBytes - 1, recordBytes, inlineBytes, writeBytes + recordBytes}
+	for _, to := range []*peer{b, a} {
+		for _, head := range sizes[1:] {
+			for _, rest := range sizes {
+				frame := noise(head + rest)
+				a.SendJoined(to.id(), grid.Urgent, frame[:head], frame[head:])
+				if d := to.next(t); !bytes.Equal(d.frame, noise(head+rest)) {
+					t.Fatalf("parts of %d and %d bytes have come as %d others", head, rest, len(d.frame))
+				}
+			}
+		}
+	}
+}
+
 func TestEachSendersFramesKeepTheirOrderBetweenInlineAndQueuedWrites(t *testing.T) {
 	const senders, each = 4, 1000
 	a, b := newPair(t, peerOptions{})
@@ -329,7 +345,7 @@ func decodeAll(r io.Reader) (encoded []byte) {
 }
 
 func FuzzDecoder(f *testing.F) {
-	f.Add(append(packet{kindFrame, []byte("abc")}.appendHeader(nil), "abc\x14\x00\x00\x00"...))
+	f.Add(append(packet{kind: kindFrame, data: []byte("abc")}.appendHeader(nil), "abc\x14\x00\x00\x00"...))
 	f.Add([]byte{255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		whole := decodeAll(bytes.NewReader(stream))

@@ -5,6 +5,7 @@
 package world
 
 import (
+	"slices"
 	"time"
 
 	"meridian/internal/protocol/grid"
@@ -46,13 +47,18 @@ type World interface {
 	// Spread calls job with each number below n, side by side if there are cores for that, and returns when
 	// all have returned. It begins with the lowest. Only one lane may use it.
 	Spread(n int, job func(i int))
-	// Send never blocks. The frame may be lost, delayed or repeated, but not changed, so neither end may
-	// write to it afterwards.
-	Send(to grid.NodeID, channel grid.Channel, frame []byte)
+	Sender
 	// RoundTrip is the least time that a small frame to a peer and its answer have lately taken, or 0 if none has been measured.
 	// So it tells distance, and not load or whether the peer is up. It follows a shorter path within a second of traffic, and a
 	// longer one within ten. The first figure may include a pause, so bound what is derived from it. Any lane may ask, and often.
 	RoundTrip(peer grid.NodeID) time.Duration
+}
+
+// A Sender sends frames.
+type Sender interface {
+	// Send never blocks. The frame may be lost, delayed or repeated, but not changed, so neither end may
+	// write to it afterwards.
+	Send(to grid.NodeID, channel grid.Channel, frame []byte)
 }
 
 // A Node is what a world delivers to. Its methods may be called from any goroutine.
@@ -61,6 +67,17 @@ type Node interface {
 	Receive(from grid.NodeID, frame []byte)
 	// Lost says that a connection to the peer has broken. It is a hint, and may never come.
 	Lost(peer grid.NodeID)
+}
+
+// SendJoined is w.Send for a frame in two parts, of which the first is not empty. Frames to many peers can share the second, uncopied.
+func SendJoined(w Sender, to grid.NodeID, channel grid.Channel, head, rest []byte) {
+	if j, ok := w.(interface {
+		SendJoined(grid.NodeID, grid.Channel, []byte, []byte)
+	}); ok {
+		j.SendJoined(to, channel, head, rest)
+	} else {
+		w.Send(to, channel, append(slices.Clip(head), rest...))
+	}
 }
 
 // HandOff is lane.Do for a caller that has more to do: f doesn't run on its goroutine.

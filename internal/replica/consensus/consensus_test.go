@@ -41,6 +41,11 @@ func TestWhoIsEnough(t *testing.T) {
 	}
 }
 
+func (e *envelope) frame() []byte {
+	head, rest := e.parts()
+	return append(head, rest...)
+}
+
 func FuzzEnvelope(f *testing.F) {
 	for _, m := range []*pb.Message{
 		nil,

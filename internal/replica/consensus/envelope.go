@@ -20,11 +20,12 @@ type envelope struct {
 	message  *pb.Message
 }
 
-func (e *envelope) frame() []byte {
+// parts returns the envelope's frame in two parts. The second is the data of its last entry, which is so not copied for each follower.
+func (e *envelope) parts() (head, rest []byte) {
 	m := e.message
 	size := 96 + 24*len(e.hashes)
 	for _, entry := range m.GetEntries() {
-		size += 16 + len(entry.Data)
+		size, rest = size+16+len(rest), entry.Data
 	}
 	b := append(make([]byte, 0, size), byte(grid.FrameConsensus))
 	b = wire.Bool(wire.Bool(wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank), e.steady), e.vouched)
@@ -34,7 +35,7 @@ func (e *envelope) frame() []byte {
 		b = wire.Uint(wire.Fixed(wire.Uint(b, h.Index), h.Hash), h.Term)
 	}
 	if m == nil {
-		return b
+		return b, nil
 	}
 	index, logTerm := m.GetIndex(), m.GetLogTerm()
 	if m.Snapshot != nil {
@@ -45,10 +46,12 @@ func (e *envelope) frame() []byte {
 	}
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.GetTerm()), index), logTerm), m.GetCommit())
 	b = wire.Bytes(wire.Uint(wire.Bool(b, m.GetReject()), m.GetRejectHint()), m.Context)
-	for _, entry := range m.Entries {
-		b = wire.Bytes(wire.Uint(b, entry.GetTerm()), entry.Data)
+	for i, entry := range m.Entries {
+		if b = wire.Uint(wire.Uint(b, entry.GetTerm()), len(entry.Data)); i < len(m.Entries)-1 {
+			b = append(b, entry.Data...)
+		}
 	}
-	return b
+	return b, rest
 }
 
 // fields holds what a decoded message points to, in one allocation.

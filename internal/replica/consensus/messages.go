@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 )
 
@@ -50,7 +51,8 @@ func (n *Node) transmit(to int, m *pb.Message) {
 	if isPulse(m) {
 		channel = grid.Pulse
 	}
-	n.World.Send(grid.NodeID{Group: n.Self.Group, Index: uint16(to)}, channel, e.frame())
+	head, rest := e.parts()
+	world.SendJoined(n.World, grid.NodeID{Group: n.Self.Group, Index: uint16(to)}, channel, head, rest)
 }
 
 // A pulse is a heartbeat that goes round the entries which are on their way, since those may take longer than an election
