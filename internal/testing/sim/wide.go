@@ -34,10 +34,9 @@ func (s *simulation) widen() {
 	if s.Chance(0.6) { // small limits excuse much
 		maps.DeleteFunc(shape.drawn.values, func(name string, _ int64) bool { return !slices.Contains(oftenDrawn, name) })
 	}
-	all := allTrials()
-	w.trials = []trial{all[s.seed%uint64(len(all))]} // so that a few seeds have them all
+	w.trials = []trial{firstTrial(s.seed)}
 	if s.Chance(0.25) {
-		w.trials = append(w.trials, pick(r, all...))
+		w.trials = append(w.trials, pick(r, allTrials()...))
 	}
 	for _, t := range w.trials {
 		if t.shape != nil {
@@ -45,6 +44,15 @@ func (s *simulation) widen() {
 		}
 	}
 }
+
+// firstTrial deals the trials out in turn, so that a few seeds have them all.
+func firstTrial(seed uint64) trial {
+	all := allTrials()
+	return all[seed%uint64(len(all))]
+}
+
+// FirstTrial names the trouble with which a wide seed begins.
+func FirstTrial(seed uint64) string { return firstTrial(seed).name }
 
 // errStumble is the trap of a handler that the seed has chosen.
 var errStumble = fmt.Errorf("%w: it stumbled", sandbox.ErrTrap)

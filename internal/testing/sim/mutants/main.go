@@ -3,7 +3,7 @@
 //
 //	go run ./internal/testing/sim/mutants [-seeds N] [-seeds-only] [-workers N] [NAME...]
 //
-// A mutant that seeds are slow to catch is put to one test instead (scenarios.go).
+// A mutant that seeds are slow to catch is put to one test instead, or to the seeds of one trial (scenarios.go).
 // The edits are laid over the source by the compiler, so the real code has no hooks for them.
 package main
 
@@ -19,8 +19,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
+	"syscall"
 )
 
 // A mutant is the system with one rule broken.
@@ -38,66 +38,32 @@ type edit struct{ file, old, new string }
 
 func main() {
 	seeds := flag.Int("seeds", 2000, "give up on a mutant after this many seeds")
-	workers := flag.Int("workers", runtime.GOMAXPROCS(0), "seeds to run at once")
+	workers := flag.Int("workers", runtime.GOMAXPROCS(0), "builds and seeds to run at once")
 	seedsOnly := flag.Bool("seeds-only", false, "use seeds even for a mutant that has a scenario")
 	if flag.Parse(); *seedsOnly {
 		clear(scenarios)
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := huntAll(ctx, flag.Args(), *seeds, *workers); err != nil {
+	chosen, err := choose(flag.Args())
+	if err == nil {
+		err = huntAll(ctx, chosen, *seeds, max(*workers, 1))
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "mutants:", err)
 		os.Exit(1)
 	}
 }
 
-func huntAll(ctx context.Context, names []string, seeds, workers int) error {
-	var errs []error
-	fmt.Println("| mutant | seeds to catch it | how |\n|---|---|---|")
-	for _, m := range slices.Concat(mutants, wideMutants) {
-		if len(names) > 0 && !slices.Contains(names, m.name) {
-			continue
+// choose returns the mutants with some names, or all of them for none.
+func choose(names []string) ([]mutant, error) {
+	all := slices.Concat(mutants, wideMutants)
+	for _, name := range names {
+		if !slices.ContainsFunc(all, func(m mutant) bool { return m.name == name }) {
+			return nil, fmt.Errorf("there is no mutant %q", name)
 		}
-		caught, err := m.hunt(ctx, seeds, workers)
-		if err != nil {
-			errs = append(errs, fmt.Errorf("%s: %w", m.name, err))
-			continue
-		}
-		how, _, _ := strings.Cut(caught.Violation, "\n")
-		fmt.Printf("| %s | %d | %.150s |\n", m.name, caught.Seed, how)
 	}
-	return errors.Join(errs...)
-}
-
-type failure struct {
-	Seed      uint64
-	Violation string
-}
-
-// hunt returns the first seed that fails. Seeds count from 1, so that is also how many it took. A scenario takes none.
-func (m mutant) hunt(ctx context.Context, seeds, workers int) (failure, error) {
-	dir, err := os.MkdirTemp("", "meridian-mutant-")
-	if err != nil {
-		return failure{}, err
-	}
-	defer os.RemoveAll(dir)
-	if s, ok := scenarios[m.name]; ok {
-		return failure{Violation: s.test}, s.catch(ctx, m, dir)
-	}
-	binary := filepath.Join(dir, "meridian")
-	if err := m.runGo(ctx, dir, "build", "-o", binary, "./cmd/meridian"); err != nil {
-		return failure{}, err
-	}
-	out, runErr := exec.CommandContext(ctx, binary, "sim", "--json", "--max-failures=1", "--wide="+strconv.FormatBool(m.wide()),
-		"--seeds="+strconv.Itoa(seeds), "--workers="+strconv.Itoa(workers)).Output()
-	var summary struct{ Failures []failure }
-	if err := json.Unmarshal(out, &summary); err != nil {
-		return failure{}, errors.Join(runErr, err)
-	}
-	if len(summary.Failures) == 0 {
-		return failure{}, errors.Join(runErr, fmt.Errorf("it survived %d seeds", seeds))
-	}
-	return summary.Failures[0], nil
+	return slices.DeleteFunc(all, func(m mutant) bool { return len(names) > 0 && !slices.Contains(names, m.name) }), nil
 }
 
 // runGo runs a command of go on the edited source, which it keeps in dir.

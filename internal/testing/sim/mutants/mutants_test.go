@@ -12,12 +12,15 @@ import (
 	"go/token"
 	"go/types"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path"
 	"slices"
 	"strings"
 	"testing"
+
+	"meridian/internal/testing/sim"
 )
 
 // Checking a mutant's types shows whether it compiles, without the seconds that generating its code would take.
@@ -27,6 +30,21 @@ func TestEveryMutantStillFitsTheCode(t *testing.T) {
 	for _, m := range slices.Concat(mutants, wideMutants) {
 		if err := p.check(m); err != nil {
 			t.Errorf("%s: %v", m.name, err)
+		}
+	}
+}
+
+func TestEveryMutantAndTrialThatIsNamedExists(t *testing.T) {
+	if _, err := choose(slices.AppendSeq(slices.Collect(maps.Keys(scenarios)), maps.Keys(trials))); err != nil {
+		t.Error(err)
+	}
+	exists := map[string]bool{}
+	for seed := range uint64(100) {
+		exists[sim.FirstTrial(seed)] = true
+	}
+	for name, trial := range trials {
+		if !exists[trial] {
+			t.Errorf("%s: there is no trial %q", name, trial)
 		}
 	}
 }

@@ -23,6 +23,29 @@ var scenarios = map[string]scenario{
 	"wall-time-never-goes-back":             {simPackage, "TestALongStepOfMostClocksCostsOnlyTime"},
 }
 
+// trials has, for each wide mutant that only one kind of trouble brings out, the name of that trial.
+var trials = map[string]string{
+	"an-era-stays-recent":                   "clocks were ahead",
+	"believe-lost-at-once":                  "retirement",
+	"call-a-condemned-group":                "presumed dead",
+	"call-a-denounced-group":                "presumed dead",
+	"call-without-a-lease":                  "presumed dead",
+	"charge-arriving-writes-to-nothing":     "long pause",
+	"count-an-outage-against-a-reply":       "long outage",
+	"delete-nothing-that-is-in-a-move":      "retirement",
+	"erase-on-the-stable-index-alone":       "starved replicas",
+	"give-up-a-state-at-the-takeover":       "lone holder",
+	"lead-on-with-too-few-copiers":          "links stay cut",
+	"lead-on-without-commits":               "links stay cut",
+	"lease-from-any-group":                  "presumed dead",
+	"rebase-at-the-commit":                  "holders behind the log",
+	"release-before-the-takeover-is-stable": "holders behind the log",
+	"rely-on-old-disks-without-a-power-cut": "old disks",
+	"tolerate-only-one-old-disk":            "old disks",
+	"truncate-beyond-the-stable-index":      "holders behind the log",
+	"vouch-for-any-life":                    "old disks",
+}
+
 // catch returns nil if the test fails with the mutant, whose source it keeps in dir.
 func (s scenario) catch(ctx context.Context, m mutant, dir string) error {
 	err := m.runGo(ctx, dir, "test", "-vet=off", "-tags=slow", "-run=^"+s.test+"$", s.pkg)
