@@ -31,6 +31,7 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 	result := &control.Migrated{Service: uint32(s.id), Number: m.Number}
 	if e.Err != nil {
 		s.module, result.Failure = before, append([]byte{}, e.Err.Error()...)
+		w.env.Note("migration failed")
 	} else {
 		w.env.Note("migrated")
 	}

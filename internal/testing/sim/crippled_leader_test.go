@@ -20,17 +20,18 @@ func TestALeaderThatHearsAMajorityButCannotCommitStepsDown(t *testing.T) {
 	for _, c := range []struct {
 		name     string
 		bothWays bool
+		promised time.Duration // for the leader to give way
 		fail     func(s *simulation, leader, follower *member)
 	}{
-		{"cut both ways, and a follower dies", true, func(_ *simulation, _, m *member) { m.kill() }},
-		{"cut both ways, and a follower restarts", true, func(_ *simulation, _, m *member) { m.kill(); m.start() }},
-		{"cut both ways, and a follower is wiped", true, func(s *simulation, _, m *member) { s.wipe(m)() }},
-		{"cut both ways, and a follower has no space for its log", true, func(s *simulation, _, m *member) {
+		{"cut both ways, and a follower dies", true, time.Second, func(_ *simulation, _, m *member) { m.kill() }},
+		{"cut both ways, and a follower restarts", true, 3 * time.Second, func(_ *simulation, _, m *member) { m.kill(); m.start() }},
+		{"cut both ways, and a follower is wiped", true, 3 * time.Second, func(s *simulation, _, m *member) { s.wipe(m)() }},
+		{"cut both ways, and a follower has no space for its log", true, 20 * time.Second, func(s *simulation, _, m *member) {
 			m.fill(0, 1)
 			s.repairAfter(time.Hour, func() { m.disk.SetFree(simdisk.Capacity) })
 		}},
-		{"cut one way, and a follower dies", false, func(_ *simulation, _, m *member) { m.kill() }},
-		{"cut one way, and it stops hearing a follower", false, func(s *simulation, leader, m *member) {
+		{"cut one way, and a follower dies", false, time.Second, func(_ *simulation, _, m *member) { m.kill() }},
+		{"cut one way, and it stops hearing a follower", false, time.Second, func(s *simulation, leader, m *member) {
 			s.sever(func(from, to grid.NodeID) bool { return from == m.id && to == leader.id })
 		}},
 	} {
@@ -49,8 +50,10 @@ func TestALeaderThatHearsAMajorityButCannotCommitStepsDown(t *testing.T) {
 					s.outcomeOf(s.ask(keeper, testservice.Task{Writes: 1}))
 
 					c.fail(s, leader, followers[0])
+					began := s.Now()
 					s.pass(time.Second)
 					s.outcomeOf(s.ask(keeper, testservice.Task{Writes: 1}))
+					s.expect(s.Now()-began < c.promised+time.Second, "the group served again only after %v", s.Now()-began)
 				})
 			})
 		}

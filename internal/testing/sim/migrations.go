@@ -24,19 +24,21 @@ func (s *simulation) migrate(c *service, migration string) {
 	})
 }
 
-// migrateAmidCommands gives the service new rows and a move at about the time of its migration.
+// migrateAmidCommands gives the service new rows, calls and a move at about the time of its migration.
 func (s *simulation) migrateAmidCommands(c *service) {
-	migrated := s.reached["event: migrated"]
+	runs := func() int { return s.reached["event: migrated"] + s.reached["event: migration failed"] }
+	before := runs()
 	s.migrate(c, pick(s.Rand, testservice.Migration, testservice.Migration, testservice.FailingMigration))
 	if s.hostile && s.Chance(0.5) { // so the registry is slow to hear that it has run
 		s.repairAfter(s.Between(100*time.Millisecond, time.Second), s.sever(func(from, to grid.NodeID) bool {
-			return from.Group < grid.Registry && to.Group == grid.Registry && s.reached["event: migrated"] > migrated
+			return from.Group < grid.Registry && to.Group == grid.Registry && runs() > before
 		}))
 	}
 	for range 4 {
 		s.later(s.Between(time.Millisecond, 500*time.Millisecond), func() {
 			set := &request.Command_SetAudience{SetAudience: &apiv1.SetAudienceRequest{Address: c.address, Audience: &apiv1.Audience{All: true}}}
 			s.command(&request.Command{Kind: set}, nil, func(error) {})
+			s.perform(s.newSession(c), testservice.Task{})
 		})
 	}
 	s.later(s.Between(time.Millisecond, 200*time.Millisecond), func() { s.bounce(c, 1) })

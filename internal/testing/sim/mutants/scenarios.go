@@ -16,6 +16,7 @@ var scenarios = map[string]scenario{
 	"erase-on-the-stable-index-alone":       {simPackage, "TestAStarvedReplicaKeepsItsStateUntilAMajorityWithANewerOneIsInTouch"},
 	"expire-calls-by-an-unsettled-clock":    {simPackage, "TestALongStepOfMostClocksCostsOnlyTime"},
 	"judge-a-deadline-by-the-calendar":      {simPackage, "TestADeadlineIsAsFarOffAsItsCallerMeant"},
+	"lead-on-without-commits":               {simPackage, "TestALeaderThatHearsAMajorityButCannotCommitStepsDown"},
 	"lead-on-with-too-few-copiers":          {simPackage, "TestALeaderThatHearsTooFewCopiersGivesWay"},
 	"leader-ignores-its-followers-commit":   {"./internal/replica/consensus", "TestALeaderTakesACommitThatOnlyAFollowerKnows"},
 	"leader-needs-no-witnesses":             {simPackage, "TestADivergedLeaderWithABareMajorityGivesNoWrongAnswer"},
