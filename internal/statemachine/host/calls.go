@@ -46,7 +46,7 @@ func (w *shard) onMessage(s *service, message []byte) int64 {
 
 func (w *shard) onCall(s *service, m *grid.Message, message []byte) int64 {
 	switch order := s.incoming.Order(m); {
-	case order == calls.Skipped || m.Number < w.host.rows[m.From].firstNumber() && m.Number <= s.incoming.LastRun(m.From):
+	case order == calls.Skipped || m.Number < w.host.rows[m.From].firstNumber() && s.incoming.LastRun(m.From) == 0: // it may have forgotten the revived one
 		w.env.Note("late call dropped")
 		w.discard(message)
 		return 0

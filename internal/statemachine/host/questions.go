@@ -31,6 +31,9 @@ func (w *shard) onQuestion(s *service, m *grid.Message) {
 			w.send(&grid.Message{Kind: grid.KindForget, To: m.From, From: s.id, Number: m.Number})
 		}
 	case grid.KindForget:
+		if m.Number>>calls.IncarnationBits > uint64(w.host.rows[m.From].Revivals) {
+			return // until this group hears of that revival, only the record keeps the lost incarnation's calls out
+		}
 		if askAgain := s.incoming.Forget(m.From, m.Number); askAgain {
 			w.send(&grid.Message{Kind: grid.KindMayForget, To: m.From, From: s.id, Number: m.Number})
 		}

@@ -42,15 +42,11 @@ const (
 	errNotLoaded sandbox.Reject = "the service's state has not been loaded from the backup yet"
 )
 
-const (
-	// incarnationBits is how many low bits of a counter are left for one incarnation.
-	incarnationBits = 44
-	// incarnationGap is how far each incarnation's clock is ahead of the last one's. No group's time is wrong by as much.
-	incarnationGap = 90 * 24 * time.Hour
-)
+// incarnationGap is how far each incarnation's clock is ahead of the last one's. No group's time is wrong by as much.
+const incarnationGap = 90 * 24 * time.Hour
 
 // firstNumber returns where the counters of the service's present incarnation began.
-func (r *row) firstNumber() uint64 { return uint64(r.Revivals) << incarnationBits }
+func (r *row) firstNumber() uint64 { return uint64(r.Revivals) << calls.IncarnationBits }
 
 // lostBelow returns the number below which the service's calls were made by an incarnation that will never ask about them again.
 func (r *row) lostBelow() uint64 {

@@ -63,13 +63,16 @@ type Order uint8
 const (
 	Next    Order = iota // it may run
 	Early                // the call that it names has yet to run
-	Skipped              // an inquiry has rejected it
+	Skipped              // an inquiry has rejected it, or its caller has been revived and has called since
 )
+
+// IncarnationBits is how many low bits of a service's counters are left for one incarnation. Each revival begins another.
+const IncarnationBits = 44
 
 // Order judges a call.
 func (in *Incoming) Order(m *grid.Message) Order {
 	switch c := in.callers.Find(callerKey(m.From)); {
-	case c != nil && c.skippedCalls && m.Number <= c.lastRun:
+	case c != nil && m.Number <= c.lastRun && (c.skippedCalls || m.Number>>IncarnationBits < c.lastRun>>IncarnationBits):
 		return Skipped
 	case m.After != 0 && (c == nil || c.lastRun < m.After):
 		return Early
