@@ -365,7 +365,7 @@ Every changed test since `6f67fbe1` was read against the one that it replaced.
 | `TestALargeGrid` passes unless every move is aborted | **No.** None may be, unless `-may-abort` says so. |
 | `TestSmallMovesNeedNoCheckpointAndFewAreMirroredAtOnce` allows 8 mirrors, not 5, "since followers lag" | **No.** A mean over replicas is never above the highest that one has had. It allows 5 again, and passes. |
 | `TestACallThatCannotWaitIsToldThatItsSessionIsUnknown` has other limits | Yes. But it passed without the fix that it came with: the sessions' table refuses that call first, and the test fails without that rule. The fix was dead code, and is gone. |
-| No move is demanded of a source whose simulated disks are clogged by tables | Weaker, and left. It needs a majority that can write no checkpoint, and the real store would have compacted. A simulated disk that frees tables would need no excuse. |
+| No move is demanded of a source whose simulated disks are clogged by tables | **No.** It was [taken back](seeds-that-lost-their-aim.md#three-excuses-that-were-taken-back) later. |
 | A deploy may be refused after a seed has lowered the budget for modules | Yes. The documents say so. |
 | `TestWaves` expects 3, 4, 5 and 32 rounds, not 1, 1, 1 and 4; the schedule's rules | Yes. They are exact, and follow the [new rule](short-mirrors.md). |
 | The controller's and the pacer's tests | Yes. They are exact, and floods must be found sooner. |

@@ -146,5 +146,5 @@ On `4117dfe` all nine tests passed 272 times of 272, with two suites at a time o
 - A compaction that is larger than the reserve can't run once another program has taken the rest. Reads leave records, which then pile up
   until clients are refused. Deleting and moving still work.
 - On a file system that copies on write, allocated space is no promise. Only tmpfs and ext4 were tried.
-- The simulated disks charge only what the replica writes on its own lanes, so that seeds replay. Compactions are tested in `store`, and on
+- The simulated disks charge only what the replica writes on its own lanes, so that seeds replay, and a seed [frees old tables itself](seeds-that-lost-their-aim.md#three-excuses-that-were-taken-back). Real compactions are tested in `store`, and on
   real processes.

@@ -41,11 +41,34 @@ It had been kept away from tenants, because a quota of CPU might take minutes to
 A wide trial backs the grid up, destroys a group at some phase of a move, and revives its services while calls, moves, migrations and faults go on. It found no fault in the product. Two failures were its own:
 calls that overloaded a service for good under tiny limits, and pages larger than a drawn limit on a handler's writes.
 
-The witness numbers its calls from its own state, so a revived one uses numbers again. The audit allows each callee to see them go back once for each revival, and doesn't otherwise check those calls.
+The witness numbers its calls from its own state, so a revived one used numbers again. At first the audit let each callee see them go back once, and checked those calls no further. Revival seeds drew no deadlines, and restored grids checked none.
+Now the simulation tells the witness where its numbers begin, and remembers that by the handler's seed, so that a replay gets the same. All four exceptions are gone, and the first 200 seeds found [L600](L600-a-lost-call-ran-after-the-revived-ones.md).
 
-## Two excuses that were added
+## Three excuses that were taken back
 
-| | why |
-|---|---|
-| A move may be aborted if a majority of its source can write no checkpoint, and has put three quarters of its reserve into tables since its disks filled | A simulated disk never frees a table. In one seed three replicas of five wrote a checkpoint every 15 ms, and used up a reserve of 1 MiB with a state of 12 KiB. |
-| A deploy may be refused for want of room for its module, once the seed has lowered a budget for modules | That refusal is right. |
+| excuse | why it was made | now |
+|---|---|---|
+| A move may be aborted if a majority of its source can write no checkpoint, for the tables written since its disks filled | A simulated disk never freed a table. In one seed a checkpoint every 15 ms used up a reserve of 1 MiB, with a state of 12 KiB. | Gone. A seed's disks are compacted. |
+| No read is demanded of a group whose reserves are used up | The same | Gone |
+| A deploy may be refused for want of room for its module, once the seed has lowered any budget | That refusal is right | It must name a group of that deploy, whose budget was low while the command was under way. |
+
+Counting what Pebble's own compactions free would end exact replays. So a seed reads the store's live size, and frees the rest of the tables. It waits with that until the disk refuses clients' calls, so that
+seeds still reach the ranks above that. It frees nothing where a real compaction would have had no space. 2 of the first 99 seeds of that trial came so far.
+
+## The hunt, side by side
+
+The mutants were hunted one after another, each with all workers. So each cost at least a seed for every worker, and the wait for the slowest, though half of them are caught by their first three seeds.
+Now they take turns at the workers, and a wide mutant gets only the seeds of its own trial, which are one in 13. A seed that also fails without the mutant is an error, where it used to count as a catch.
+
+That hunt found two that had lost their aim:
+
+| mutant | before | why | then |
+|---|---|---|---|
+| `lead-on-without-commits` | not in 300 seeds of its trial, nor by its own scenario | Since entries run before their commit, such a leader rolls back for a checkpoint after 34 s, and hands over for that reason. Both allowed a minute. | Both demand the times of D85. The scenario catches it, and the 29th seed. |
+| `keep-the-code-of-a-failed-migration` | 205 | The registry heard of the failure at once, and its row put the old code back. | It hears late of a failure too, while the service is called: 57 |
+
+## Replicas that moves outpace
+
+Two trials waited a minute for all replicas to be ready at once, while the operator kept moving services. Wide seeds 1000204 and 1201017 failed there at `610bd599`, 2 of 700. Every unready replica had drawn
+pages of 128 bytes, and needed many seconds for each copy. Moves [don't wait for such a one](S531-a-replica-left-behind-lost-ground.md), by design, since it would cost each of them 10 s. So the demand was more than is promised.
+It stands as it was, unless each unready replica has passed one late takeover in that minute and is late again. Then the operator rests, and they have another minute.

@@ -25,6 +25,23 @@ func (s *Store) OnDisk(spaces []SpaceID) (index uint64, complete []bool, err err
 	return index, complete, err
 }
 
+// LiveBytes returns about how large the tables would be if they were all compacted.
+func (s *Store) LiveBytes() (bytes int64, err error) {
+	if err := s.enter(); err != nil {
+		return 0, err
+	}
+	defer s.leave()
+	it, err := s.view()
+	if err != nil {
+		return 0, err
+	}
+	const pairOverhead = 16
+	for it.First(); it.Valid(); it.Next() {
+		bytes += int64(len(it.Key()) + len(it.Value()) + pairOverhead)
+	}
+	return bytes, it.Close()
+}
+
 // WithoutCompactions calls f once the compactions that may run have ended, and starts none until it returns. So the tables
 // that f finds on the disk include those that the store goes on with. No lane may run meanwhile.
 func (s *Store) WithoutCompactions(f func()) {

@@ -122,24 +122,13 @@ func (a *audit) check(services []*service, clients []*outcome) error {
 // readRuns checks that a service ran each caller's calls at most once, and in order.
 func (a *audit) readRuns(s *service) {
 	a.ran[s], a.answered[s] = map[callID]testservice.Mark{}, map[callID]bool{}
-	last, edition, restarts := map[string]uint64{}, uint8(0), map[string]int{}
+	last, edition := map[string]uint64{}, uint8(0)
 	for _, line := range s.diary {
 		if line.Edition < edition {
 			a.broken(3, "%s went back to older code at line %d", s.address, line.Mark.Line)
 		}
 		edition = line.Edition
 		id := callID{line.Peer, line.Number}
-		if caller := a.services[line.Peer]; caller != nil && caller.revivals > 0 { // its numbers go back once with each revival
-			if line.Deed == testservice.Ran && id.number <= last[id.caller] {
-				if restarts[id.caller]++; restarts[id.caller] > caller.revivals {
-					a.broken(2, "%s ran call %d from %s after call %d, and no revival explains that", s.address, id.number, id.caller, last[id.caller])
-				}
-			}
-			if line.Deed == testservice.Ran {
-				last[id.caller] = id.number
-			}
-			continue
-		}
 		switch _, again := a.ran[s][id]; {
 		case line.Deed == testservice.Answered:
 			if a.answered[s][id] {

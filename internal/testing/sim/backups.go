@@ -168,7 +168,10 @@ func (s *simulation) format(m *member) error {
 func (s *simulation) inherit(old *simulation) {
 	s.steppedAt, s.mayLead, s.diskShort, s.clients.forgot = old.steppedAt, old.mayLead, old.diskShort, old.clients.forgot
 	s.operator.commands, s.operator.created, s.operator.prefixes = old.operator.commands, old.operator.created, old.operator.prefixes
-	s.deadlines.unknown = true
+	s.deadlines = old.deadlines
+	for _, c := range old.services {
+		s.setbacks[c.address] = old.setbacks[c.address] + 1
+	}
 	for id, m := range old.watch.moves {
 		s.watch.moves[id] = &sighting{move: id, source: m.source, destination: m.destination, inLog: m.inLog}
 	}

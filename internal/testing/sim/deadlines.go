@@ -15,8 +15,6 @@ import (
 type deadlines struct {
 	of     map[callID]grid.Time // in wall time, for each call that has one
 	latest grid.Time            // the latest wall time that any group has had
-	// unknown is set in a restored grid, whose services give their calls numbers that others have had in the old one.
-	unknown bool
 }
 
 // A timing is something that a handler has done with a call, in an entry that the replica may yet abandon.
@@ -61,7 +59,7 @@ func (m *member) Missed(caller string, number uint64) {
 // checkDeadlines is called at the end of an entry, with its wall time.
 func (m *member) checkDeadlines(e execution) {
 	timings, wall, s := e.timings, e.wall, m.s
-	if e.strayed && s.setup.swayed || s.deadlines.unknown {
+	if e.strayed && s.setup.swayed {
 		return
 	}
 	s.deadlines.latest = max(s.deadlines.latest, wall)

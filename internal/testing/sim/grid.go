@@ -23,6 +23,9 @@ type group struct {
 	destroyed bool // with whatever it held
 	diverged  bool // what it sends has been forged, at any time
 
+	squeezes      int           // of its budget for modules, that have not been undone
+	squeezedUntil time.Duration // when the last was
+
 	wrongState bool // a scenario has changed a replica's pairs behind its back
 
 	// For one that is retired as dead:

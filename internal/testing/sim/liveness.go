@@ -7,7 +7,6 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica"
-	"meridian/internal/storage/diskspace"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -155,17 +154,8 @@ func (s *simulation) moveSurely(c *service, destination grid.GroupID) {
 		if m.Phase == apiv1.Phase_PHASE_DONE {
 			s.count("move done with machines lost")
 		} else if !s.ranInto("Registry.MaxIdle", "Registry.MaxFrozen", "Registry.MaxCompile", "Move.FollowTime", "Move.MirrorBytes") &&
-			!s.overRecordLimit(m.AbortReason) && !s.group(grid.GroupID(m.Source)).cloggedByTables() {
+			!s.overRecordLimit(m.AbortReason) {
 			s.fail("no progress: move %d was aborted, though each group had a majority: %s", m.Id, m.AbortReason)
 		}
 	}
-}
-
-// cloggedByTables reports whether a majority can write no checkpoint, only because a simulated disk never frees a table.
-func (g *group) cloggedByTables() bool {
-	able := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool {
-		usage := diskspace.Usage{Available: m.disk.Available(), Reserve: m.s.setup.drawn.values["Replica.ReserveBytes"]}
-		return usage.Available < usage.Only(diskspace.Checkpoint) && m.disk.Uncompacted() > usage.Reserve/4*3
-	})
-	return len(able) < grid.Majority(len(g.members))
 }

@@ -50,6 +50,9 @@ type member struct {
 	attempts  []attemptRun
 	held      held
 
+	lateCopies int    // the takeovers at which it has waited: see outpaced
+	lateAt     uint64 // the index before the last of those
+
 	regain func() // undoes its loss; nil unless it is lost for good
 
 	wasReady bool // in this life
@@ -283,6 +286,9 @@ func (m *member) event(name string) {
 		m.s.count("event: " + name)
 		m.admitted = m.admitted || name == "admitted"
 		m.steady = m.steady || name == "log caught up" || name == "log remembered"
+		if name == "waited for a copy" && m.executed != m.lateAt {
+			m.lateCopies, m.lateAt = m.lateCopies+1, m.executed
+		}
 		if name == "wrong digest" && !m.s.hasDivergedSource(m.group) {
 			m.s.fail("a copy on replica %v did not match its digest, though nothing from its sources was forged", m.id)
 		}
@@ -339,7 +345,7 @@ func (m *member) checkLines(drafts []draft) {
 		id, here := lineID{d.service, d.head.Line}, authorship{m.id.Group, d.head}
 		switch first, ok := m.s.lines[id]; {
 		case m.s.lostLines[lostLine{id, here}]:
-		case !ok && d.call != callID{} && m.s.handled[d.call] && m.s.isRevived(d.service) && !m.s.isRevived(d.call.caller):
+		case !ok && d.call != callID{} && m.s.handled[d.call] && m.s.isRevived(d.service):
 			m.s.fail("promise 1: %s has run call %d from %s again after its revival", d.service, d.call.number, d.call.caller)
 		case !ok:
 			if m.s.lines[id], m.s.handled[d.call] = here, true; m.group.retired {

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"crypto/sha256"
+	"fmt"
+	"strings"
 	"time"
 
 	apiv1 "meridian/api/v1"
@@ -42,9 +44,25 @@ func (template) Bytes() int                              { return 0 }
 // squeezeModules leaves a group room for one or two modules, for a while.
 func (s *simulation) squeezeModules(g *group) {
 	s.count("module budget lowered")
+	g.squeezes++
 	s.setModuleBudget(g, int64(pick(s.Rand, 1, 2)*grid.ModuleMemory(1<<10)), func(error) {
-		s.later(s.Between(time.Millisecond, 3*time.Second), func() { s.setModuleBudget(g, 0, func(error) {}) })
+		s.later(s.Between(time.Millisecond, 3*time.Second), func() {
+			s.setModuleBudget(g, 0, func(err error) {
+				if err == nil {
+					g.squeezes, g.squeezedUntil = g.squeezes-1, s.Now()
+				}
+			})
+		})
 	})
+}
+
+// refusedForBudget reports whether a command was refused for a group's budget for modules, which has been low since the command began.
+func (s *simulation) refusedForBudget(id grid.GroupID, began time.Duration, err error) bool {
+	if !refused(err, request.Response_FULL) || !strings.Contains(err.Error(), fmt.Sprintf("group %d has no room for the module", id)) {
+		return false
+	}
+	g := s.group(id)
+	return g.squeezes > 0 || g.squeezedUntil > began
 }
 
 func (s *simulation) setModuleBudget(g *group, bytes int64, done func(error)) {

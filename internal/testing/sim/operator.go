@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,6 +31,7 @@ type operator struct {
 	reviving  bool                     // see outcome.amidRevival
 	loadedAt  map[string]time.Duration // when each revived service was resumed, or else never
 	impaired  bool                     // some replicas will not be ready for long, so that doesn't wait for them
+	resting   bool                     // see simulation.awaitReadyAmidMoves
 	// amend, if set, changes each order that bustle has drawn.
 	amend func(*apiv1.OrderRequest)
 }
@@ -124,12 +124,12 @@ func (s *simulation) create(code []byte, on ...grid.GroupID) []*service {
 		services = append(services, &service{address: address, edition: 1, born: id})
 		deploy.Services = append(deploy.Services, &apiv1.NewService{Address: address, Group: proto.Uint32(uint32(id))})
 	}
-	command := &request.Command{Kind: &request.Command_Deploy{Deploy: deploy}}
+	command, began := &request.Command{Kind: &request.Command_Deploy{Deploy: deploy}}, s.Now()
 	if s.operator.meddling && s.Chance(0.3) { // an impatient operator, whose key must keep it from deploying twice
 		s.command(command, nil, func(error) {})
 	}
 	s.command(command, nil, func(err error) {
-		squeezed := s.reached["module budget lowered"] > 0 && err != nil && strings.Contains(err.Error(), "no room for the module")
+		squeezed := slices.ContainsFunc(on, func(id grid.GroupID) bool { return s.refusedForBudget(id, began, err) })
 		if s.operator.meddling && (refused(err, request.Response_CONFLICT) || refused(err, request.Response_NOT_FOUND) || squeezed) {
 			s.count("deploy refused") // its group is being drained, is down, is too new, or has had its budget lowered
 			return

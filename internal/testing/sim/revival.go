@@ -16,13 +16,12 @@ import (
 	"meridian/internal/testing/sim/testservice"
 )
 
-// prepareForRevival gives no call a deadline: a revived witness numbers its calls anew, and their deadlines are kept by number.
 func (s *simulation) prepareForRevival() {
 	s.keepRoomForRecords()
 	s.addGroup()
 	delete(s.setup.drawn.values, "Host.MaxEffectBytes") // the command's pages are made for the defaults
 	delete(s.setup.drawn.values, "Host.MaxEffects")
-	s.setup.services, s.setup.deadlines = max(s.setup.services, s.setup.groups), 0
+	s.setup.services = max(s.setup.services, s.setup.groups)
 }
 
 // revival backs the grid up, destroys its last group, and revives that one's services, as docs/backups.md says. Calls, moves, upgrades and
@@ -133,12 +132,30 @@ func (s *simulation) expectRevival(c *service, since time.Duration) {
 func (s *simulation) forgetLines(c *service) {
 	c.doomed, c.confirmed, c.diary = true, 0, nil
 	c.revivals++
+	s.setbacks[c.address]++
 	for id, written := range s.lines {
 		if id.service == c.address {
 			s.lostLines[lostLine{id, written}] = true
 			delete(s.lines, id)
 		}
 	}
+}
+
+// callsPerLife is more than a service makes before it goes back to a backup.
+const callsPerLife = 1 << 24
+
+// CallsFrom implements testservice.Observer. A handler that is replayed gets the answer that its first run got.
+func (m *member) CallsFrom(service string, seed uint64) uint64 {
+	s, handler := m.s, handlerID{service, seed}
+	if _, ok := s.callsFrom[handler]; !ok {
+		s.callsFrom[handler] = s.setbacks[service] * callsPerLife
+	}
+	return s.callsFrom[handler]
+}
+
+type handlerID struct {
+	service string
+	seed    uint64
 }
 
 func (s *simulation) isRevived(address string) bool {
@@ -207,7 +224,14 @@ func (s *simulation) checkRevived(c *service, beforeBackup []*outcome) {
 	}
 	a := new(audit)
 	a.begin(s.services)
-	if a.readRuns(c); len(a.problems) > 0 {
+	a.readRuns(c)
+	a.readCalls(c)
+	for _, o := range a.outcomes {
+		if o.status == grid.Rejected && s.handled[o.callID] || o.status == grid.Replied && !s.handled[o.callID] {
+			a.broken(1, "%v has ended with status %d, and whether it had an effect is %t", o, o.status, s.handled[o.callID])
+		}
+	}
+	if len(a.problems) > 0 {
 		s.fail("after its revival, %v", a.problems[0])
 	}
 	c.diary = nil

@@ -77,6 +77,7 @@ func (s *simulation) run() Result {
 func (s *simulation) runSetup() Result {
 	return s.play(func() {
 		s.boot()
+		s.compactLate()
 		if s.seed%4 == 3 {
 			s.foundTenants()
 		}
@@ -150,8 +151,10 @@ type simulation struct {
 	lines     map[lineID]authorship
 	undone    map[callID]bool   // the calls of which a run was undone, for an overload
 	lostLines map[lostLine]bool // those that a service wrote before it was revived, which a replay writes again
-	stale     map[lineID]bool   // those that a retired group wrote
-	stopped   atomic.Bool       // some replica has asked to be stopped
+	setbacks  map[string]uint64 // how often each service has gone back to a backup
+	callsFrom map[handlerID]uint64
+	stale     map[lineID]bool // those that a retired group wrote
+	stopped   atomic.Bool     // some replica has asked to be stopped
 	reached   map[string]int
 	err       error
 }
@@ -160,7 +163,7 @@ func newSimulation(seed uint64, log io.Writer) *simulation {
 	s := &simulation{
 		Universe: simworld.New(seed), seed: seed, log: log, coverage: limits.NewCoverage(),
 		deadlines: deadlines{of: map[callID]grid.Time{}}, lines: map[lineID]authorship{}, reached: map[string]int{}, handled: map[callID]bool{},
-		undone: map[callID]bool{}, lostLines: map[lostLine]bool{},
+		undone: map[callID]bool{}, lostLines: map[lostLine]bool{}, setbacks: map[string]uint64{}, callsFrom: map[handlerID]uint64{},
 		builds: map[string]build{}, stale: map[lineID]bool{}, watch: watch{moves: map[uint64]*sighting{}}, operator: operator{aborted: map[uint64]bool{}},
 	}
 	s.Tap = s.overhear

@@ -10,7 +10,6 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica"
 	"meridian/internal/statemachine/registry/request"
-	"meridian/internal/storage/diskspace"
 	"meridian/internal/testing/sim/simdisk"
 	"meridian/internal/testing/sim/testservice"
 )
@@ -129,7 +128,9 @@ func (s *simulation) bustle(slower time.Duration) (stop func()) {
 	going := func() bool { return on }
 	s.chatter(slower*max(s.setup.callGap, 30*time.Millisecond), going)
 	s.often(slower*s.setup.orderGap, func() bool {
-		if on && s.Chance(0.3) {
+		if s.operator.resting {
+			return on
+		} else if on && s.Chance(0.3) {
 			s.export(pick(s.Rand, s.services...))
 		} else if on && s.operator.open < 8 && s.operator.amend == nil && s.Chance(0.3) {
 			s.meddle()
@@ -146,6 +147,29 @@ func (s *simulation) bustle(slower time.Duration) (stop func()) {
 		return on
 	})
 	return func() { on = false }
+}
+
+// awaitReadyAmidMoves waits for replicas while the operator bustles. Moves don't wait for a replica whose copies take many seconds,
+// and it is only promised to catch up when they stop. So if no others are unready when the time is up, the operator rests.
+func (s *simulation) awaitReadyAmidMoves(unready func() string) {
+	began := s.Now()
+	for _, m := range s.members() {
+		m.lateCopies = 0
+	}
+	stuck := func(m *member) bool {
+		return m.running() && (!m.agrees() || !m.replica.Health().Ready && !m.outpaced())
+	}
+	s.await(waitLimit, func() string {
+		return unless(s.Now()-began > waitLimit && slices.ContainsFunc(s.members(), (*member).outpaced) && !slices.ContainsFunc(s.members(), stuck), unready())
+	})
+	s.operator.resting = true
+	s.await(waitLimit, unready)
+	s.operator.resting = false
+}
+
+// outpaced reports whether a replica has passed one takeover for which it was late, only to be late for another.
+func (m *member) outpaced() bool {
+	return m.running() && !m.replica.Health().Ready && m.lateCopies >= 2
 }
 
 // jostle strikes with brief faults, until stop is called.
@@ -243,6 +267,7 @@ func (s *simulation) linksStayCut() {
 		if s.Chance(0.25) {
 			continue
 		}
+		s.untilOver(s.watchCommits(g))
 		victims := s.someOf(g.members, grid.Minority(len(g.members)))
 		if leader := g.leader(); leader != nil && !slices.Contains(victims, leader) && s.Chance(0.8) {
 			victims[0] = leader
@@ -267,6 +292,32 @@ func (s *simulation) linksStayCut() {
 	}
 	s.finishWork()
 	s.await(waitLimit, s.undrainedStreams)
+}
+
+// watchCommits fails if a leader stays in office for longer than is promised without committing its entries. The wait for the
+// calls doesn't show that: after half a minute such a leader needs a checkpoint, rolls back, and hands over for that reason.
+func (s *simulation) watchCommits(g *group) (stop func()) {
+	const promised, slack = 20 * time.Second, 5 * time.Second
+	var term, commit uint64
+	on, since := true, s.Now()
+	var look func()
+	look = func() {
+		if !on {
+			return
+		}
+		if s.After(500*time.Millisecond, look); g.leader() == nil {
+			since = s.Now()
+			return
+		}
+		m := g.leader()
+		if h := m.replica.Health(); h.Term != term || h.Commit != commit || m.held.flushed <= h.Commit {
+			term, commit, since = h.Term, h.Commit, s.Now()
+		} else if s.Now()-since > promised+slack {
+			s.fail("no progress: replica %v has led for %v without committing entry %d\n%s", m.id, s.Now()-since, commit+1, s.describe())
+		}
+	}
+	look()
+	return func() { on = false }
 }
 
 // tangle cuts a replica's links to some of its peers, and at times to other nodes, until the trial is over.
@@ -459,8 +510,7 @@ func (s *simulation) longPause() {
 	s.delete(mover) // it is too large for the rest of the run
 }
 
-// expectReads wants a reply to a read from each of a group's services but one, though its disks be full. A simulated disk never
-// gets a table's space back, so enough checkpoints take any group down to where it answers `busy`. There the demand ends.
+// expectReads wants a reply to a read from each of a group's services but one, though its disks be full.
 func (s *simulation) expectReads(g *group, but *service) {
 	for _, c := range s.servicesOn(g) {
 		var got *outcome
@@ -471,9 +521,6 @@ func (s *simulation) expectReads(g *group, but *service) {
 				return ""
 			case got != nil && !got.mayExpire:
 				s.fail("promise 5: a read of %s has ended with status %d: %s", c.address, got.status, got.body)
-			case g.usedUpReserves():
-				s.count("reserves used up before a read")
-				return ""
 			case !asked || got != nil:
 				asked, got = true, nil
 				s.call(s.newSession(c), testservice.MethodRead, testservice.ReadRequest(testservice.Mark{Line: math.MaxUint32}), func(o *outcome) { got = o })
@@ -481,15 +528,6 @@ func (s *simulation) expectReads(g *group, but *service) {
 			return c.address + " answers no read"
 		})
 	}
-}
-
-// usedUpReserves reports whether no majority has a little more than a client's call must leave.
-func (g *group) usedUpReserves() bool {
-	roomy := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool {
-		reserve := m.s.setup.drawn.values["Replica.ReserveBytes"]
-		return !diskspace.Usage{Available: m.disk.Available(), Reserve: reserve}.Allows(diskspace.ClientCall)
-	})
-	return len(roomy) < grid.Majority(len(g.members))
 }
 
 // oldDisksReturn has a bare majority commit something, and most of it come back with old disks before the rest does. The
@@ -535,7 +573,7 @@ func (s *simulation) oldDisksReturn() {
 	s.pass(away + 4*time.Second)
 
 	// A power cut that some machines don't survive takes an operator, and no more than that.
-	s.await(waitLimit, s.unreadyReplicas)
+	s.awaitReadyAmidMoves(s.unreadyReplicas)
 	if s.Chance(0.5) || s.cutPower(g.members) == nil {
 		return
 	}
@@ -544,7 +582,7 @@ func (s *simulation) oldDisksReturn() {
 	s.pass(s.Between(4*time.Second, 8*time.Second))
 	s.vouch(survivors[0])
 	s.count("group needed trust-disks")
-	s.await(waitLimit, func() string {
+	s.awaitReadyAmidMoves(func() string {
 		return unless(!slices.ContainsFunc(survivors, func(m *member) bool { return !m.replica.Health().Ready }), "trust-disks has not helped")
 	})
 }
@@ -570,7 +608,7 @@ func (s *simulation) divergences() {
 			s.repairAfter(time.Second, s.diverge(victim))
 		}
 		s.pass(time.Second)
-		s.await(waitLimit, s.unreadyReplicas)
+		s.awaitReadyAmidMoves(s.unreadyReplicas)
 		calling = false
 	}
 }

@@ -14,8 +14,8 @@ import (
 // space makes a disk really fill: a write that doesn't fit fails with ENOSPC.
 //
 // So that a run replays, only what the replica writes on its own lanes is charged: the log, the ballast, and
-// the tables of checkpoints and copies. A table that has been ingested belongs to Pebble, and is never
-// refunded. That is a disk on which compactions free nothing, and so harsher than a real one.
+// the tables of checkpoints and copies. A table that has been ingested belongs to Pebble, whose
+// compactions free nothing here. [Disk.Compact] stands for them.
 type space struct {
 	mu      sync.Mutex
 	free    int64
@@ -31,11 +31,19 @@ func (d *Disk) SetFree(bytes uint64) {
 	d.space.free, d.space.tables = int64(bytes), 0
 }
 
-// Uncompacted returns the size of the tables that have been ingested since then, most of which a real disk would have got back.
+// Uncompacted returns the size of the tables that have been ingested since then, less what Compact has freed.
 func (d *Disk) Uncompacted() int64 {
 	d.space.mu.Lock()
 	defer d.space.mu.Unlock()
 	return d.space.tables
+}
+
+// Compact frees all of those tables but for so many bytes.
+func (d *Disk) Compact(kept int64) {
+	d.space.mu.Lock()
+	defer d.space.mu.Unlock()
+	freed := max(0, d.space.tables-kept)
+	d.space.free, d.space.tables = d.space.free+freed, d.space.tables-freed
 }
 
 // Available returns the free space and the ballast's.

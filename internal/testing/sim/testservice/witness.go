@@ -41,7 +41,7 @@ const (
 // Module returns the code of an edition. All editions behave alike, but sign the diary differently.
 func Module(edition uint8) []byte { return append([]byte(magic), edition) }
 
-// An Observer hears what one replica's handlers do. It has no influence on them, but for Stray.
+// An Observer hears what one replica's handlers do. It has no influence on them, but for Stray and CallsFrom.
 type Observer interface {
 	// Wrote is told the last line that a handler has written.
 	Wrote(service string, head Mark)
@@ -60,6 +60,9 @@ type Observer interface {
 	// Stray makes this replica store a wrong value, if it returns true. Replicas that stray in the same handler store
 	// the same one.
 	Stray() bool
+	// CallsFrom returns the number after which the handler with a seed must number its calls. A service that has gone back to a
+	// backup would otherwise give them numbers that others have had.
+	CallsFrom(service string, seed uint64) uint64
 }
 
 // Load returns the program for code that came from Module, and false for any other.
@@ -222,6 +225,9 @@ func (r *run) task() {
 	}
 	if t.Timer > 0 || t.Ending == AfterTimer || t.Ending == AfterTimeout {
 		r.setTimer(&t, debt)
+	}
+	if len(t.Path) > 0 {
+		r.head.calls = max(r.head.calls, r.observer.CallsFrom(r.m.Self, r.m.Seed))
 	}
 	callsBefore := r.head.calls
 	sentLast := r.callOn(&t, debt)
