@@ -425,6 +425,7 @@ func (r *Replica) tick() {
 	}
 	r.measureDelay()
 	r.noteFitness()
+	r.applier.catchUp.noteCommit(r.world.Elapsed(), r.node.Commit())
 	awaited := len(r.state.tasks.Reached)+len(r.state.tasks.Checks) > 0 || r.world.Elapsed()-r.state.tasksAt < r.tickInterval()
 	r.tickGateways()
 	r.seekHashes()

@@ -80,6 +80,8 @@ type Replica struct {
 	FeedBytes Bytes `default:"1MiB" draw:"1B.."`
 	// RunTime is how long the applier keeps its lane to itself, if it has more entries.
 	RunTime Duration `default:"2ms" draw:"1us.."`
+	// GiveWayFor is how far a replica that catches up in spare time may fall behind its schedule.
+	GiveWayFor Duration `default:"5s" draw:"1ms.."`
 	// PressedAfter is how long calls must have been waiting for a group to count as overloaded.
 	PressedAfter Duration `default:"1s" draw:"1us.."`
 	// MaxDirtyBytes is the unwritten state at which a checkpoint is due, unless a third of the cache is less. A

@@ -27,13 +27,25 @@ func RunInBackground() {
 	}
 }
 
+// spareNice leaves a thread a tenth of a share of a busy CPU.
+const spareNice = 10
+
+// runInSpareTime gives the calling goroutine a thread of its own for as long as it lives, with a low priority.
+func runInSpareTime() {
+	runtime.LockOSThread()
+	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+		attr.Policy, attr.Runtime, attr.Nice = unix.SCHED_BATCH, uint64(backgroundSlice), attr.Nice+spareNice
+		_ = unix.SchedSetAttr(0, attr, 0) // it is only a hint
+	}
+}
+
 // GiveWay has this whole process leave the CPUs to any other that wants them, but for a tenth of a share.
 func GiveWay() {
 	threads, _ := os.ReadDir("/proc/self/task") // later ones inherit it
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
 		if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-			attr.Policy, attr.Runtime, attr.Nice = unix.SCHED_BATCH, uint64(backgroundSlice), max(attr.Nice, 10)
+			attr.Policy, attr.Runtime, attr.Nice = unix.SCHED_BATCH, uint64(backgroundSlice), max(attr.Nice, spareNice)
 			_ = unix.SchedSetAttr(id, attr, 0) // it is only a hint
 		}
 	}

@@ -5,5 +5,7 @@ package process
 // RunInBackground does nothing here.
 func RunInBackground() {}
 
+func runInSpareTime() {}
+
 // GiveWay does nothing but on Linux.
 func GiveWay() {}

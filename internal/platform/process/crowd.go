@@ -12,8 +12,8 @@ const (
 	leastIdle     = 0.05
 )
 
-// cpuTimes count up, for the CPUs that this process may use.
-type cpuTimes struct{ all, idle, own time.Duration }
+// cpuTimes count up, for the CPUs that this process may use. Yielding is the time of threads that have a lower priority than it.
+type cpuTimes struct{ all, idle, own, yielding time.Duration }
 
 // A crowd decides whether to spread work. It belongs to the lane that does.
 type crowd struct {
@@ -21,6 +21,7 @@ type crowd struct {
 	looked   cpuTimes
 	worked   time.Duration // since
 	alone    bool
+	full     bool // work that has a low priority itself would gain nothing
 }
 
 // look is given a function that returns nothing if the system doesn't say.
@@ -30,7 +31,10 @@ func (c *crowd) look(now time.Duration, read func() cpuTimes) {
 	}
 	times := read()
 	all, idle, own := float64(times.all-c.looked.all), float64(times.idle-c.looked.idle), float64(times.own-c.looked.own)
-	crowded := c.looked.all > 0 && all > 0 && all-idle-own > crowdedShare*all
 	pressed := float64(c.worked) > pressedShare*float64(now-c.lookedAt)
-	*c = crowd{lookedAt: now, looked: times, alone: crowded && !(pressed && idle > leastIdle*all)}
+	alone := func(free float64) bool {
+		crowded := c.looked.all > 0 && all > 0 && all-free-own > crowdedShare*all
+		return crowded && !(pressed && free > leastIdle*all)
+	}
+	*c = crowd{lookedAt: now, looked: times, alone: alone(idle + float64(times.yielding-c.looked.yielding)), full: alone(idle)}
 }

@@ -13,6 +13,12 @@ import (
 // statTick is the unit of /proc/stat on every architecture that Go has.
 const statTick = 10 * time.Millisecond
 
+// niced says that this process was started with a low priority, so that others which have one need not yield to it.
+var niced = func() bool {
+	attr, err := unix.SchedGetAttr(0, 0)
+	return err != nil || attr.Nice > 0
+}()
+
 func readCPUTimes() (t cpuTimes) {
 	var allowed unix.CPUSet
 	var own unix.Timespec
@@ -34,6 +40,8 @@ func readCPUTimes() (t cpuTimes) {
 			ticks, _ := strconv.ParseInt(field, 10, 64)
 			if t.all += time.Duration(ticks) * statTick; i == 3 || i == 4 {
 				t.idle += time.Duration(ticks) * statTick
+			} else if i == 1 && !niced {
+				t.yielding += time.Duration(ticks) * statTick
 			}
 		}
 	}

@@ -14,11 +14,11 @@ func TestWorkIsSpreadUnlessOthersFillTheCPUs(t *testing.T) {
 		worked time.Duration
 		alone  bool
 	}{
-		{"a machine that it fills itself", cpuTimes{4 * s, 0, 4 * s}, s, false},
-		{"a shared one with room", cpuTimes{32 * s, 16 * s, s}, s / 2, false},
-		{"a crowded one", cpuTimes{32 * s, 4 * s, s}, s / 2, true},
-		{"that, if it can't keep up", cpuTimes{32 * s, 4 * s, s}, s, false},
-		{"a full one", cpuTimes{32 * s, s, s}, s, true},
+		{"a machine that it fills itself", cpuTimes{4 * s, 0, 4 * s, 0}, s, false},
+		{"a shared one with room", cpuTimes{32 * s, 16 * s, s, 0}, s / 2, false},
+		{"a crowded one", cpuTimes{32 * s, 4 * s, s, 0}, s / 2, true},
+		{"that, if it can't keep up", cpuTimes{32 * s, 4 * s, s, 0}, s, false},
+		{"a full one", cpuTimes{32 * s, s, s, 0}, s, true},
 		{"no figures", cpuTimes{}, s, false},
 	} {
 		crowd := crowd{looked: cpuTimes{all: 1}, worked: c.worked}

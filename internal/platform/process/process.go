@@ -54,6 +54,9 @@ type World struct {
 	spreads     chan *spread
 	parallelism int
 	crowd       crowd
+
+	spareSpreads chan *spread // see InSpareTime
+	sparing      bool
 }
 
 var _ world.World = (*World)(nil)
@@ -130,10 +133,12 @@ func (w *World) Stop() {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.spreads != nil {
-		close(w.spreads)
-		w.spreads = nil
+	for _, helpers := range []chan *spread{w.spreads, w.spareSpreads} {
+		if helpers != nil {
+			close(helpers)
+		}
 	}
+	w.spreads, w.spareSpreads = nil, nil
 }
 
 // A lane is run by at most one goroutine: the one that set running.

@@ -25,17 +25,43 @@ func (s *spread) help() {
 	}
 }
 
+// helpWith stays between spreads, because growing a stack costs more than a job.
+func helpWith(spreads <-chan *spread) {
+	for s := range spreads {
+		s.help()
+	}
+}
+
+// InSpareTime serves world.InSpareTime. Only a privileged thread can raise its priority again, so f goes to threads that keep a low one.
+func (w *World) InSpareTime(f func()) {
+	if runtime.GOMAXPROCS(0) == 1 { // a thread that waits for a CPU would stop the whole process
+		f()
+		return
+	}
+	if w.spareSpreads == nil {
+		w.spareSpreads = make(chan *spread)
+		for range min(runtime.GOMAXPROCS(0), maxParallelism) {
+			go func(spreads <-chan *spread) {
+				runInSpareTime()
+				helpWith(spreads)
+			}(w.spareSpreads)
+		}
+	}
+	s := &spread{job: func(int) { f() }, n: 1}
+	s.left.Add(1)
+	w.sparing = true
+	w.spareSpreads <- s
+	s.left.Wait()
+	w.sparing = false
+}
+
 // Spread implements world.World.
 func (w *World) Spread(n int, job func(i int)) {
 	if w.spreads == nil {
 		w.spreads = make(chan *spread)
 		w.parallelism = min(runtime.GOMAXPROCS(0), maxParallelism)
 		for range w.parallelism - 1 {
-			go func(spreads <-chan *spread) { // they stay, because growing a stack costs more than a job
-				for s := range spreads {
-					s.help()
-				}
-			}(w.spreads)
+			go helpWith(w.spreads)
 		}
 	}
 	if w.parallelism == 1 {
@@ -47,14 +73,19 @@ func (w *World) Spread(n int, job func(i int)) {
 	began := w.Elapsed()
 	defer func() { w.crowd.worked += w.Elapsed() - began }()
 	parallelism := min(n, w.parallelism)
-	if w.crowd.look(began, readCPUTimes); w.crowd.alone {
+	w.crowd.look(began, readCPUTimes)
+	helpers, alone := w.spreads, w.crowd.alone
+	if w.sparing {
+		helpers, alone = w.spareSpreads, w.crowd.full
+	}
+	if alone {
 		parallelism = 1
 	}
 	s := &spread{job: job, n: int32(n)}
 	s.left.Add(n)
 	for range parallelism - 1 {
 		select {
-		case w.spreads <- s:
+		case helpers <- s:
 		default:
 		}
 	}

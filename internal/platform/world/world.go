@@ -113,3 +113,13 @@ func Beside(w World, a, b func()) {
 	a()
 	b()
 }
+
+// InSpareTime calls f, and returns when that has. On a machine that is shared, f and whatever it spreads leave the CPUs to other
+// processes, but for a tenth of a share. Only the lane that uses Spread may use it.
+func InSpareTime(w World, f func()) {
+	if w, ok := w.(interface{ InSpareTime(func()) }); ok {
+		w.InSpareTime(f)
+		return
+	}
+	f()
+}
