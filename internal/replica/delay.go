@@ -16,7 +16,7 @@ import (
 //	CPU       how late its ticks come. That shows a quota, a hypervisor, a neighbour and swapping alike.
 //	disk      how long its log's flushes take, or a probe is overdue.
 //	network   its round trip to a majority. Replicas ping each other only while their leader is slow.
-//	apply     only a leader can see who finishes the same entries first: see succession.go.
+//	apply     for how much of the time it has entries to run. All run the same ones, so that tells their speeds: see succession.go.
 
 const (
 	// wakeUps is how often a call waits for its leader to be run: as it arrives, is committed, and is confirmed.
@@ -44,12 +44,17 @@ type delays struct {
 	pingedAt  time.Duration
 	pongs     [grid.MaxReplicas]pong
 	gaveWay   gaveWay
+
+	busy      handover.Meter // as handover.Apply, the time of each window
+	busySince time.Duration  // 0 while it has no entry to run
+	busyFor   time.Duration  // since the last tick
 }
 
 // A pong is a peer's last answer to a ping.
 type pong struct {
 	sentAt, roundTrip time.Duration
 	delay             handover.Delay // the peer's
+	busy              time.Duration
 }
 
 // measureDelay is called at the start of each tick.
@@ -70,10 +75,26 @@ func (r *Replica) measureDelay() {
 	sample := handover.Delay{handover.CPU: wakeUps * max(0, interval-r.tickInterval()), handover.Disk: disk, handover.Network: network}
 	d.meter.Add(sample, interval, d.window.Use())
 	window := d.window.Get()
+	if d.busySince != 0 {
+		d.busyFor, d.busySince = d.busyFor+now-d.busySince, now
+	}
+	d.busy.Add(handover.Delay{handover.Apply: time.Duration(float64(window) * float64(d.busyFor) / float64(max(interval, d.busyFor, 1)))}, interval, window)
+	d.busyFor = 0
 	for c, wait := range d.mean() {
 		d.usual[c] += time.Duration(float64(min(wait, window)-d.usual[c]) * float64(min(interval, window)) / float64(usualWindows*window))
 	}
 }
+
+// noteBusy is told whether the machine lane has entries to run, whenever that may have changed.
+func (d *delays) noteBusy(busy bool) {
+	if busy && d.busySince == 0 {
+		d.busySince = d.world.Elapsed()
+	} else if !busy && d.busySince != 0 {
+		d.busyFor, d.busySince = d.busyFor+d.world.Elapsed()-d.busySince, 0
+	}
+}
+
+func (d *delays) busyTime() time.Duration { return d.busy.Mean(d.window.Get()).Total() }
 
 func (d *delays) fresh(at time.Duration) bool {
 	return at != 0 && d.world.Elapsed()-at < staleWindows*d.window.Get()
@@ -106,6 +127,7 @@ func (d *delays) offer() *control.Delay {
 	network, _ := d.majorityRoundTrip() // its mean is too low until pings have gone on for a whole window
 	return &control.Delay{
 		CpuNanos: max(now.CpuNanos, int64(d.usual[handover.CPU])), DiskNanos: max(now.DiskNanos, int64(d.usual[handover.Disk])), NetworkNanos: int64(network),
+		BusyNanos: int64(d.busyTime()),
 	}
 }
 
@@ -143,6 +165,6 @@ func (d *delays) onPing(from int, fromLeader bool, ping *control.Ping) {
 			d.pingPeers(d.window.Get() / 2)
 		}
 	case sentAt > d.pongs[from].sentAt && sentAt <= d.pingedAt:
-		d.pongs[from] = pong{sentAt, max(now-sentAt, 1), delayOf(ping.Answer)}
+		d.pongs[from] = pong{sentAt, max(now-sentAt, 1), delayOf(ping.Answer), time.Duration(ping.Answer.BusyNanos)}
 	}
 }

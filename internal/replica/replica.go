@@ -293,6 +293,7 @@ func (r *Replica) settle() {
 		r.feed()
 	}
 	r.flushes.start()
+	r.delays.noteBusy(r.state.runnable(r.state.committed) > 0)
 	if !r.preparing && r.log.NeedsSpare() {
 		r.preparing = true
 		r.task.Do(func() {

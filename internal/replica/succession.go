@@ -18,9 +18,8 @@ type succession struct {
 	tickedAt   time.Duration
 	troubledAt time.Duration                   // when calls last waited long enough for a comparison to be worth its pings
 	idleAt     [grid.MaxReplicas]time.Duration // when each replica was last seen with nothing to apply
-	// The time for which calls wait to be applied: here, and where the quickest follower would lead.
-	ownQueue, bestQueue handover.Meter
-	slow                [grid.MaxReplicas]slowness
+	queue      handover.Meter                  // the time for which calls wait to be applied
+	slow       [grid.MaxReplicas]slowness
 }
 
 // slowness is a replica's, beside a majority of its group.
@@ -50,12 +49,12 @@ func (l *leader) fasterSuccessor() (successor int, ok bool) {
 	r, s, now := l.r, &l.succession, l.r.world.Elapsed()
 	window := r.limits.DelayWindow.Get()
 	l.findSlowReplicas()
-	l.measureQueues()
+	l.measureQueue()
 	in := handover.Inputs{Tenure: now - l.since, Own: r.delays.mean(), Latest: r.delays.meter.Latest(), Predecessor: l.predecessorsDelay()}
-	in.Own[handover.Apply], in.Latest[handover.Apply] = s.ownQueue.Mean(window).Total(), s.ownQueue.Latest().Total()
+	in.Own[handover.Apply], in.Latest[handover.Apply] = s.queue.Mean(window).Total(), s.queue.Latest().Total()
 
 	// A slow network shows in the commits. Its own measure would keep the pings going for ever.
-	mostToGain, _ := in.Own.Excess(handover.Delay{handover.Network: in.Own[handover.Network], handover.Apply: s.bestQueue.Mean(window).Total()})
+	mostToGain, _ := in.Own.Excess(handover.Delay{handover.Network: in.Own[handover.Network]})
 	if r.limits.SlowBy.Reached(mostToGain) || r.limits.SlowBy.Reached(l.proposer.pacer.Waited(now)) {
 		s.troubledAt = now
 	}
@@ -87,9 +86,8 @@ func (l *leader) predecessorsDelay() handover.Delay {
 	return delayOf(statuses[*s.predecessor].Delay)
 }
 
-// measureQueues takes calls to have waited for as long as the leader has been busy. A follower that has finished the same
-// entries would have no queue. So one that is k times as fast is found to have a k-th of it.
-func (l *leader) measureQueues() {
+// measureQueue takes calls to have waited for as long as the leader has been busy.
+func (l *leader) measureQueue() {
 	r, s, now := l.r, &l.succession, l.r.world.Elapsed()
 	window, self := r.limits.DelayWindow.Get(), r.cfg.Self.Index
 	applying, overtaken := r.state.applied < r.node.Commit(), false
@@ -106,16 +104,24 @@ func (l *leader) measureQueues() {
 	if r.state.committed > r.state.applied {
 		own = max(own, now-r.state.appliedAt)
 	}
-	best := own
-	if overtaken {
-		best = 0
-	} else if r.state.applied < l.first { // while all replay their logs, none could serve
-		own, best = 0, 0
+	if r.state.applied < l.first && !overtaken { // while all replay their logs, none could serve
+		own = 0
 	}
-	interval := now - cmp.Or(s.tickedAt, l.since)
-	s.ownQueue.Add(handover.Delay{handover.Apply: own}, interval, window)
-	s.bestQueue.Add(handover.Delay{handover.Apply: best}, interval, window)
+	s.queue.Add(handover.Delay{handover.Apply: own}, now-cmp.Or(s.tickedAt, l.since), window)
 	s.tickedAt = now
+}
+
+// queueAt returns the queue that a follower would have in place of the leader's. One that runs the same entries k times as fast
+// is taken to have a k-th of it. That it finishes each of them first says nothing: whoever leads has more to do.
+func (l *leader) queueAt(follower int, own time.Duration) time.Duration {
+	r, idleAt := l.r, l.succession.idleAt[follower]
+	switch {
+	case idleAt == 0 || r.world.Elapsed()-idleAt >= r.limits.DelayWindow.Get():
+		return own
+	case r.state.applied < l.first: // it has finished the replay
+		return 0
+	}
+	return time.Duration(float64(own) * min(1, float64(max(1, r.delays.pongs[follower].busy))/float64(max(1, r.delays.busyTime()))))
 }
 
 func (l *leader) appliedBy(index int) uint64 {
@@ -125,7 +131,6 @@ func (l *leader) appliedBy(index int) uint64 {
 // candidates returns the followers that could lead at once, and reach a majority. Those that have applied most come first.
 func (l *leader) candidates(ownQueue time.Duration) (followers []handover.Follower) {
 	r, s := l.r, &l.succession
-	window := r.limits.DelayWindow.Get()
 	for i, p := range r.delays.pongs[:r.cfg.Replicas] {
 		if !r.delays.fresh(p.sentAt) || p.delay[handover.Network] == 0 || !l.observations.maySucceed(i, l.observations.keepsUp) {
 			continue
@@ -133,9 +138,7 @@ func (l *leader) candidates(ownQueue time.Duration) (followers []handover.Follow
 		if s.predecessor == nil && l.observations.gaveBack(i) { // and not for being slow, which the backoff covers
 			continue
 		}
-		if p.delay[handover.Apply] = ownQueue; s.idleAt[i] != 0 && r.world.Elapsed()-s.idleAt[i] < window {
-			p.delay[handover.Apply] = s.bestQueue.Mean(window).Total()
-		}
+		p.delay[handover.Apply] = l.queueAt(i, ownQueue)
 		followers = append(followers, handover.Follower{Index: i, Delay: p.delay})
 	}
 	slices.SortStableFunc(followers, func(a, b handover.Follower) int { return cmp.Compare(l.appliedBy(b.Index), l.appliedBy(a.Index)) })

@@ -3828,6 +3828,7 @@ type Delay struct {
 	CpuNanos      int64                  `protobuf:"varint,1,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
 	DiskNanos     int64                  `protobuf:"varint,2,opt,name=disk_nanos,json=diskNanos,proto3" json:"disk_nanos,omitempty"`
 	NetworkNanos  int64                  `protobuf:"varint,3,opt,name=network_nanos,json=networkNanos,proto3" json:"network_nanos,omitempty"` // 0 unless a majority has lately answered its pings
+	BusyNanos     int64                  `protobuf:"varint,550,opt,name=busy_nanos,json=busyNanos,proto3" json:"busy_nanos,omitempty"`        // for how much of the last window it has had entries to run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3879,6 +3880,13 @@ func (x *Delay) GetDiskNanos() int64 {
 func (x *Delay) GetNetworkNanos() int64 {
 	if x != nil {
 		return x.NetworkNanos
+	}
+	return 0
+}
+
+func (x *Delay) GetBusyNanos() int64 {
+	if x != nil {
+		return x.BusyNanos
 	}
 	return 0
 }
@@ -7114,12 +7122,14 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"ASK_AROUND\x10\x00\x12\a\n" +
 	"\x03ASK\x10\x01\x12\t\n" +
 	"\x05ROOMY\x10\x02\x12\v\n" +
-	"\aREACHED\x10\x03\"h\n" +
+	"\aREACHED\x10\x03\"\x88\x01\n" +
 	"\x05Delay\x12\x1b\n" +
 	"\tcpu_nanos\x18\x01 \x01(\x03R\bcpuNanos\x12\x1d\n" +
 	"\n" +
 	"disk_nanos\x18\x02 \x01(\x03R\tdiskNanos\x12#\n" +
-	"\rnetwork_nanos\x18\x03 \x01(\x03R\fnetworkNanos\"P\n" +
+	"\rnetwork_nanos\x18\x03 \x01(\x03R\fnetworkNanos\x12\x1e\n" +
+	"\n" +
+	"busy_nanos\x18\xa6\x04 \x01(\x03R\tbusyNanos\"P\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12/\n" +
 	"\x06answer\x18\x02 \x01(\v2\x17.meridian.control.DelayR\x06answer\"\x82\x01\n" +

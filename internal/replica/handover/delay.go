@@ -25,7 +25,7 @@ type Delay [causes]time.Duration
 
 // ratios say how many times as long a delay must be as another to be much worse. Leading is more work than following,
 // so a smaller difference would move with the lead. That is so most of all in applying, where only a leader makes replies.
-var ratios = [causes]time.Duration{CPU: 3, Disk: 3, Network: 3, Apply: 8}
+var ratios = [causes]time.Duration{CPU: 3, Disk: 3, Network: 3, Apply: 4}
 
 // Total adds up the causes.
 func (d Delay) Total() (total time.Duration) {

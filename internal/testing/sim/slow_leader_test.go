@@ -107,6 +107,17 @@ func TestTheLeadDoesNotGoRoundIfWhoeverLeadsIsThrottled(t *testing.T) {
 	})
 }
 
+func TestABusyLeaderLeadsOnThoughItsFollowersFinishEachEntryFirst(t *testing.T) {
+	busyGroup(t, 5, func(s *simulation, g *group, _ *service) {
+		for _, m := range g.members {
+			m.hardware = dragged(world.Compute, 15*time.Millisecond)
+		}
+		g.leader().hardware = dragged(world.Compute, 30*time.Millisecond)
+		s.pass(20 * time.Second)
+		s.expect(s.handOvers() == 0, "the lead was handed over %d times", s.handOvers())
+	})
+}
+
 // A leader that lacks a copy hands over to one that has it. The two rules passed the lead back and forth, and each new
 // leader reported progress, so a move that could not be verified was never aborted.
 func TestALeaderThatIsDeniedCPUTimeDoesNotHandOverToOneThatLacksACopy(t *testing.T) {
