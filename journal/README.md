@@ -116,6 +116,7 @@ Older pages use [older words](#older-words).
 
 - [restarting](restarting.md): serving again within seconds of a restart, at any size.
 - [catch-up](catch-up.md): going on with another peer when the sender of a whole state dies.
+- [catching-up-in-spare-time](catching-up-in-spare-time.md): why calls waited for seconds when a lost zone came back.
 - [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
 - [sharing-the-commit-index](sharing-the-commit-index.md): why followers tell the leader what is committed.
 - [slow-leaders](slow-leaders.md): one rule by which a leader gives way, whatever slows it.

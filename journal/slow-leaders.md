@@ -28,6 +28,14 @@ taken back if the old leader is still slow as a follower, and mostly taken back 
 - A ratio of 3 was to do for all causes. It moved the lead of a healthy group while `bench` read its values back: the leader seemed 3.8 times as slow to apply, probably because only it makes the replies. Applying now needs a ratio of 8.
 - A follower's last second was taken for what it could do. On a host with ten runnable threads for each core, the lead of a group of three then moved 7 times in 80 s, each time to whoever had just been lucky. A follower now offers no better than its last ten seconds.
 
+## Finishing first is no proof of speed
+
+A follower that had finished an entry which the leader was still running was taken to have no queue. On machines of two cores that is true of nearly any follower of a busy group, since only the leader's
+machine also carries the calls and the streams. In one run of the full grid the lead moved 59 times for this cause, and 6 times for all others. Each new leader was as busy as the last, and the run's two longest waits, of 5.8 and 5.4 s,
+began within about a second of a hand-over. Of equal followers the one that had applied most was chosen, in one case a machine that lost twice as much time to its hypervisor.
+
+Now each replica measures for how much of the time it has entries to run. The leader's queue is scaled by the ratio of those times, so a follower must be four times as fast, and the fastest is chosen. A leader that is only two or three times slower stays, unless its ticks are late too.
+
 ## What is given up
 
 The rule for stolen time fired at three quarters of a core, and gained 20 ms at the median. This one fires only if that makes ticks 10 ms late. It has not been tried on machines with stolen time.
