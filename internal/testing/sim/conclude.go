@@ -352,8 +352,8 @@ func (s *simulation) checkMoves() {
 		}
 		s.count("move done")
 		route, moved := routes[m.Address]
-		if s.inherited(m, route, moved) {
-			route, moved = grid.Route{Owner: grid.GroupID(m.Source), Epoch: max(route.Epoch, 1) + 1}, true
+		if n := s.inheritances(m, route, moved); n > 0 {
+			route, moved = grid.Route{Owner: grid.GroupID(m.Source), Epoch: max(route.Epoch, 1) + n}, true
 		}
 		if moved && route.Owner != grid.GroupID(m.Source) || (moved || whole) && m.Receipt.GetEpoch() != uint32(max(route.Epoch, 1)+1) {
 			s.fail("promise 3: move %d of %s doesn't continue from its last", m.Id, m.Address)

@@ -215,15 +215,18 @@ func (s *simulation) retireDrained(g *group) {
 	}
 }
 
-// inherited reports whether a move is of a deleted service whose last owner was destroyed. The registry has then given it
-// another, with no move.
-func (s *simulation) inherited(m *apiv1.Move, last grid.Route, moved bool) bool {
-	if len(s.gone) == 0 {
-		return false
-	}
+// inheritances returns how often a move's service has changed owners with no move, since its last one. The registry does that to
+// a deleted or revived service whose owner was destroyed, and again only if that happens to the heir too.
+func (s *simulation) inheritances(m *apiv1.Move, last grid.Route, moved bool) grid.Epoch {
 	i := slices.IndexFunc(s.services, func(c *service) bool { return c.address == m.Address && c.doomed })
-	if i >= 0 && !moved {
-		last.Owner = s.services[i].born
+	if len(s.gone) == 0 || i < 0 {
+		return 0
+	} else if !moved {
+		last = grid.Route{Owner: s.services[i].born, Epoch: 1}
 	}
-	return i >= 0 && s.group(last.Owner).destroyed && m.Source != uint32(last.Owner)
+	if !s.group(last.Owner).destroyed || m.Source == uint32(last.Owner) {
+		return 0
+	}
+	lostSince := len(s.gone) - slices.Index(s.gone, s.group(last.Owner))
+	return grid.Epoch(max(1, min(int(m.Receipt.GetEpoch())-1-int(last.Epoch), lostSince)))
 }
