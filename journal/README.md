@@ -279,6 +279,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S530](S530-the-lead-is-offered-to-a-replica-left-behind.md): a slow leader handed over to a replica that had stopped at a takeover.
 - [S531](S531-a-replica-left-behind-lost-ground.md): a replica that was left behind lost ground for as long as moves kept coming.
 - [S532](S532-an-order-kept-its-slow-start.md): beside a paused move, or after the registry was down, an order kept its slow start to the end.
+- [S601](S601-a-move-waited-for-a-chaser-without-space.md): a move stayed committed for three minutes, for a replica that had no space for a state.
 - [S560](S560-a-held-copy-stayed-held.md): a copy that had been held stayed so while its source was cut from the registry.
 
 ### A node acted on an old view of the grid

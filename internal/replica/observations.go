@@ -39,7 +39,7 @@ func (r *Replica) sendOwnStatus() {
 	r.disk.reported = r.disk.credit
 	s := &control.ReplicaStatus{
 		Applied: r.state.applied, StateHash: r.state.hash, Sound: r.node.Trusted() && !r.state.restoring,
-		Compiled: r.state.modules.compiled, Uncompiled: r.state.modules.uncompiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.recovery.chasing,
+		Compiled: r.state.modules.compiled, Uncompiled: r.state.modules.uncompiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chases(),
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
 		ImageRequest: r.state.imageRequest, Durable: r.durable(),
 		Starved: r.disk.starvedLong, EraseRequest: r.disk.request, Delay: r.delays.report(), Backoff: r.delays.gaveWay.backoffFor(r.known.Term),

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian/internal/replica/transfer"
+	"meridian/internal/storage/diskspace"
 )
 
 // recovery replaces a replica's state: with a peer's, or with its own checkpoint. It belongs to the control lane.
@@ -110,4 +111,9 @@ func (a *applier) checkRerun(now entryHash) {
 		a.report(nil, nil)
 		a.tellControl(func() { r.onMismatch(recorded) })
 	}
+}
+
+// chases reports whether sources should keep their copies for this replica. That doesn't help one with no space for a state.
+func (r *Replica) chases() bool {
+	return r.recovery.chasing && !r.state.erased && r.space.Usage().Allows(diskspace.CatchUp)
 }
