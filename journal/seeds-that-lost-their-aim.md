@@ -72,3 +72,8 @@ That hunt found two that had lost their aim:
 Two trials waited a minute for all replicas to be ready at once, while the operator kept moving services. Wide seeds 1000204 and 1201017 failed there at `610bd599`, 2 of 700. Every unready replica had drawn
 pages of 128 bytes, and needed many seconds for each copy. Moves [don't wait for such a one](S531-a-replica-left-behind-lost-ground.md), by design, since it would cost each of them 10 s. So the demand was more than is promised.
 It stands as it was, unless each unready replica has passed one late takeover in that minute and is late again. Then the operator rests, and they have another minute.
+
+## Rests that fill a wait
+
+One wide seed in about 4,000 had lowered `Host.HoldUp` to 20 ms, and gave a service two handlers of nearly a second. It rested for 37 and 30 s, as that limit says, where the default gives 7.
+A wait now doesn't end during such a rest, if that is over 10 s and the seed has drawn the limit. The simulation works the rest out from the handler's length, and doesn't ask the host.

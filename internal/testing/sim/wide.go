@@ -83,8 +83,17 @@ func (p watched) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, err
 		s.count("handler lasted long")
 		s.Spend(took)
 		s.unclocked += took
+		s.noteRest(took)
 	}
 	return p.Program.Run(h, &message, fuel)
+}
+
+// noteRest allows for the rest that follows a long handler, if only a lowered limit can have made it so long. Two of those may fill a whole wait.
+func (s *simulation) noteRest(took time.Duration) {
+	const usual, after = 10 * time.Second, 5 * time.Second
+	if rest := min(took*(took/s.shared.Host.HoldUp.Get()), s.shared.Host.LongestRest.Get()); rest > usual && s.setup.drawn.values["Host.HoldUp"] != 0 {
+		s.restsUntil = max(s.restsUntil, s.Now()+took+rest+after)
+	}
 }
 
 // A stumbling host traps once it has taken some writes.
