@@ -321,7 +321,9 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 	case f.behindHole(c) && (code.Retryable() || isGap(code) || refusedForEra(o)):
 		c.refusal = outcome.Overloaded // it will have another number
 	case c.doubted && !(c.orphaned && isGap(code)) || c.prev != nil && isGap(code):
-		c.refusal = code
+		if c.refusal = code; code == outcome.Overloaded {
+			f.pause = min(f.pause, shortestPause) // it competes with new calls, which don't pause, and its session waits for it
+		}
 		l.tryAgain(c)
 	case isGap(code):
 		// The calls before it have ended, so the service has lost the session, or its last number.

@@ -417,6 +417,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S230](S230-long-polls-shut-a-session-out.md): 16 long polls shut a Go client's session out of a healthy service.
 - [H9](H9-one-subject-locks-a-service.md): one subject locked all others out of a service.
 - [H10](H10-one-token-uses-up-the-addresses.md): one deploy token used up the grid's addresses.
+- [H550](H550-every-call-claims-to-be-old.md): a client that marked every call as in doubt was never refused.
 - [H23](H23-a-large-pool-loses-calls.md): a large pool of honest connections lost calls.
 
 ### A token or a key was trusted with too much, or for too long

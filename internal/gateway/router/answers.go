@@ -63,6 +63,9 @@ func (t *tracker) settle(c *call, a *grid.Answer) {
 	case grid.NoReply:
 		t.answered(c, outcome.NoReply, a)
 	case grid.Taken:
+		if c.claimant != nil && a.Onward.Wait > 0 {
+			t.chargeClaim(c, c.service.groupQueue.tenant.queue(a.Onward.Group), a.Onward.Wait)
+		}
 		if c.state == flying && slices.Contains(c.open, a.Attempt) {
 			if t.acknowledged(c); c.avoided {
 				t.noteOnward(c, a)

@@ -28,7 +28,7 @@ type Call struct {
 	// DeferredTimeout, if it is above Timeout, takes its place once the service has taken the call.
 	DeferredTimeout time.Duration
 	// InDoubt says that an attempt through another router, or an earlier one here, may have run. Its session stands still until it has an
-	// outcome, so it is old work, and is not refused to shorten a queue.
+	// outcome, so it is old work, and is not refused to shorten a queue. claims.go bounds that.
 	InDoubt bool
 	Tag     uint64 // comes back in the Outcome
 }

@@ -24,6 +24,7 @@ type tracker struct {
 	attempt  grid.AttemptID // the latest; it starts at random, so that those of an earlier life are not ours
 	timers   timers
 	holes    holes
+	claims   claims
 	history  history
 	resigned bool
 }
@@ -82,6 +83,7 @@ type call struct {
 	avoidsNone bool // it is in doubt, or has come before a lower number and is to wait for that in its group
 
 	ticket    ticket
+	claimant  *claimant   // if it counts as old work
 	countedIn *largeBytes // see largeCalls
 
 	place  uint64 // in its service's queue
@@ -115,7 +117,8 @@ func (t *tracker) accept(in *Call, done func(Outcome)) {
 	s.noteSubject(in.Session.Subject())
 	s.kind = kindOf(in.Method)
 	if c == nil {
-		if o, refused := t.turnAway(id, f, in); refused {
+		old := (in.InDoubt || f.awaits(in.Number)) && t.claims.honours(in.Session.Subject(), t.now)
+		if o, refused := t.turnAway(id, f, in, old); refused {
 			if o.Tag, o.TurnedAway = in.Tag, true; o.Code == outcome.Overloaded {
 				s.groupQueue.tenant.traffic.Of[s.kind].Refused++
 			}
@@ -129,7 +132,12 @@ func (t *tracker) accept(in *Call, done func(Outcome)) {
 		if !c.ack {
 			c.ticket.capBy(s.lead.expected(in.Method))
 		}
-		t.enqueue(s, c, f.insert(c))
+		if t.enqueue(s, c, f.insert(c)); old {
+			c.avoidsNone = in.InDoubt
+			if t.claim(c); s.window.Limited() && !t.links.down(s.group) {
+				t.chargeClaim(c, s.groupQueue, t.expectedWait(s, s.backlog()))
+			}
+		}
 	} else if stampsApart(c, in) {
 		done(Outcome{Tag: in.Tag, Code: outcome.Unavailable}) // until that one has ended
 		return
@@ -169,7 +177,7 @@ func (t *tracker) newCall(f *flow, in *Call) *call {
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, t.limits.FirstResend.Get()
 	c.ack, c.eras, c.era = in.Received == in.Number, in.Eras, f.service.eraFor(in)
 	c.ticket.kind = f.service.kind
-	c.arrived, c.sentAt, c.late, c.avoidsNone = t.now, t.now, t.pastDeadline(c), in.InDoubt
+	c.arrived, c.sentAt, c.late = t.now, t.now, t.pastDeadline(c)
 	return c
 }
 
@@ -339,6 +347,9 @@ func (t *tracker) finish(c *call, o Outcome) {
 	t.history.record(&c.service.waits, t.now, t.now-c.arrived)
 	t.cfg.Timeline.Call(0, c.service.id, t.now-c.arrived)
 	c.ticket.end(o.Code.Ran(), c.state == taken)
+	if c.claimant != nil {
+		c.claimant.open--
+	}
 	c.service.remove(c)
 	c.service.flows.remove(c)
 	t.timers.stop(c)

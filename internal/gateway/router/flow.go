@@ -72,6 +72,9 @@ func (f *flow) call(number uint64) (c *call) {
 	return c
 }
 
+// awaits reports whether a higher number is under way. The flow may be nil.
+func (f *flow) awaits(number uint64) bool { return f != nil && f.highest.number > number }
+
 // before returns the call with the next lower number, or nil.
 func (f *flow) before(c *call) (prev *call) {
 	f.lower.Descend(c.number, func(_ uint64, other *call) bool {

@@ -100,7 +100,10 @@ const maxRenumbered = 1
 // takeEarlyGap takes the gap of an attempt that was to avoid some groups, and so has not waited for the lower number.
 func (t *tracker) takeEarlyGap(c *call) {
 	switch {
+	case !c.behindHole && c.claimant == nil && !t.claims.honours(c.session.Subject(), t.now):
+		t.gap(c, outcome.Gap)
 	case !c.behindHole:
+		t.claim(c)
 		if c.avoidsNone = true; c.state != closing {
 			c.service.setState(c, held)
 		}

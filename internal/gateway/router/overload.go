@@ -12,8 +12,8 @@ import (
 // its group is overloaded (admitter.go). A service with no window is refused no call here, and neither is one whose group is down: how
 // fast it will be served then is not known. A call that would only wait at some other service is refused too: see onward.go.
 
-// turnAway decides whether a new call is refused, and if so says how.
-func (t *tracker) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused bool) {
+// turnAway decides whether a new call is refused, and if so says how. Old says that it counts as old work: see claims.go.
+func (t *tracker) turnAway(id flowID, f *flow, in *Call, old bool) (o Outcome, refused bool) {
 	s := id.service
 	onward := s.lead.expected(in.Method)
 	if !s.window.Limited() && t.holes.none() && onward == nil || in.Received == in.Number {
@@ -24,14 +24,15 @@ func (t *tracker) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused boo
 		t.holes.remove(id)
 		hole = 0
 	}
-	if f != nil && f.highest.number > in.Number {
+	excess, overloaded := t.overloaded(s, in, old)
+	if old && f.awaits(in.Number) {
 		return o, false // calls that have been accepted wait for this one
 	}
 	behindHole := hole != 0 && in.Number > hole
-	switch excess, overloaded := t.overloaded(s, in); {
+	switch {
 	case overloaded:
 		o = t.refusal(s, outcome.Overloaded, excess)
-	case onward != nil && !in.InDoubt && !onward.cap.Admits():
+	case onward != nil && !old && !onward.cap.Admits():
 		o = t.refusalFor(onward)
 	default:
 		return Outcome{Code: outcome.Gap}, behindHole
@@ -43,7 +44,7 @@ func (t *tracker) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused boo
 }
 
 // overloaded reports whether a new call would wait too long, and by about how much.
-func (t *tracker) overloaded(s *service, in *Call) (excess time.Duration, overloaded bool) {
+func (t *tracker) overloaded(s *service, in *Call, old bool) (excess time.Duration, overloaded bool) {
 	if !s.window.Limited() || t.links.down(s.group) {
 		return 0, false
 	}
@@ -53,7 +54,7 @@ func (t *tracker) overloaded(s *service, in *Call) (excess time.Duration, overlo
 		left = min(left, in.Deadline.Sub(now))
 	}
 	wait := t.expectedWait(s, s.backlog())
-	if t.admitter.noteDelay(s.groupQueue, s.kind, wait); !in.InDoubt && (s.groupQueue.overloaded() || s.shedding) {
+	if t.admitter.noteDelay(s.groupQueue, s.kind, wait); !old && (s.groupQueue.overloaded() || s.shedding) {
 		held := t.expectedWait(s, len(s.held))
 		unmeasured := s.shedding && len(s.held) > 0 && t.now-s.queue.Since < t.limits.DelayTarget.Get()
 		if s.shedding = unmeasured || t.limits.DelayTarget.Exceeded(held); s.shedding {

@@ -205,6 +205,7 @@ type flood struct {
 	waitLimit, deadline     time.Duration
 	calm                    time.Duration // before it begins
 	pauseAt, pause, seconds int
+	inDoubt                 bool
 }
 
 // A second counts what happened in one second of a flood.
@@ -226,7 +227,7 @@ func (f flood) run(t *testing.T) []second {
 	var rate admission.Queue
 	for ms, calls, turns := 0, 0, 0; ms < 1000*f.seconds; ms++ {
 		for ; calls < f.burst+ms*f.rate/1000; calls++ {
-			c := Call{Address: []byte("a"), Session: grid.SessionID{uint64(calls + 1)}, Number: 1, Timeout: min(f.waitLimit, 10*time.Second), Patience: f.waitLimit}
+			c := Call{Address: []byte("a"), Session: grid.SessionID{uint64(calls + 1)}, Number: 1, Timeout: min(f.waitLimit, 10*time.Second), Patience: f.waitLimit, InDoubt: f.inDoubt}
 			if f.deadline != 0 {
 				c.Deadline = s.Now().Add(f.deadline)
 			}

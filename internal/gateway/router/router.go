@@ -85,7 +85,7 @@ func New(cfg Config, w world.World) *Router {
 	r.lease = &lease{env: e, links: r.links, asker: r.asker, unbarred: r.resend, denouncedAt: map[grid.GroupID]time.Duration{}}
 	r.resolver = &resolver{env: e, links: r.links, asker: r.asker, byAddress: map[string]*service{}, byID: map[grid.ServiceID]*service{}}
 	r.admitter = &admitter{limits: e.limits, tenants: map[string]*tenant{}}
-	r.tracker = &tracker{env: e, links: r.links, resolver: r.resolver, admitter: r.admitter, attempt: grid.AttemptID(w.Random())}
+	r.tracker = &tracker{claims: claims{}, env: e, links: r.links, resolver: r.resolver, admitter: r.admitter, attempt: grid.AttemptID(w.Random())}
 	r.resolver.listener, r.tracker.timers.grain = r.tracker, r.limits.TickEvery.Get()
 	r.counts.unleased.Store(cfg.Lease > 0)
 	// Meeting every group now keeps the handshake with a move's destination out of the move's stall.
@@ -232,6 +232,7 @@ func (r *Router) tick() {
 // survey probes every group, so that each leader has a recent reading of this gateway's clock, and knows of its long waits.
 func (r *Router) survey() {
 	r.tracker.holes.age()
+	r.tracker.claims.forgetSettled(r.now)
 	r.sampleQueues()
 	r.tracker.findLongWaits()
 	for _, g := range r.links.ordered {

@@ -20,13 +20,17 @@ func (s *simulation) maySurge(d time.Duration) {
 		}
 		s.count("surge at a service of tenant " + strconv.Quote(grid.Prefix(hot.address)))
 		work := 2 * s.shared.Host.DefaultWork.Get() // a seed may draw entries so short that any fixed time would take hours
-		from := s.newSession(door)
+		newSession := s.newSession
+		if end%3 == 0 {
+			newSession = s.newLiarsSession
+		}
+		from := newSession(door)
 		s.often(10*time.Millisecond, func() bool {
 			if !s.lively || s.Now() >= end {
 				return false
 			}
 			if from.over || len(from.pending) >= window {
-				from = s.newSession(door)
+				from = newSession(door)
 			}
 			s.perform(from, testservice.Task{
 				Keys: s.setup.keys, Writes: 1, Path: []string{hot.address}, Fan: 12, CalleeWork: work, Ending: testservice.AfterCalls,
@@ -34,4 +38,12 @@ func (s *simulation) maySurge(d time.Duration) {
 			return true
 		})
 	})
+}
+
+// newLiarsSession returns a session of the one subject that marks all of its calls as in doubt.
+func (s *simulation) newLiarsSession(to *service) *session {
+	from := s.newSession(to)
+	from.marksAll = true
+	from.id[0] |= 1 << 32
+	return from
 }

@@ -116,6 +116,32 @@ func TestACallInDoubtIsNotRefusedInAFlood(t *testing.T) {
 	})
 }
 
+// H550.
+func TestAFloodThatIsMarkedAsInDoubtMakesNobodyWaitLong(t *testing.T) {
+	scenario(t, fewEntries(2), func(s *simulation) {
+		services := s.deployOn(0, 1, 0)
+		task := testservice.Task{Path: []string{services[1].address}, Fan: 4, CalleeWork: 4 * time.Millisecond, Ending: testservice.AfterCalls}
+		s.Weather.Delay = 5 * time.Millisecond
+		flood := func(d time.Duration) {
+			for end := s.Now() + d; s.Now() < end; s.pass(2 * time.Millisecond) {
+				s.perform(s.newLiarsSession(services[0]), task)
+			}
+		}
+		flood(2 * time.Second)
+		var others []*call
+		for range 10 {
+			honest := s.newSession(services[2])
+			honest.marksAll = true // as a resend, it is let in, and shows the wait
+			others = append(others, s.perform(honest, task))
+			flood(200 * time.Millisecond)
+		}
+		for _, c := range others {
+			o := s.outcomeOf(c)
+			s.expect(o.status == grid.Replied && o.waited < time.Second/2, "another subject's call waited for %v", o.waited)
+		}
+	})
+}
+
 func TestACallOfASessionThatItsServiceHasLostIsRefusedAtOnce(t *testing.T) {
 	scenario(t, calm(1, 3), func(s *simulation) {
 		to, began := s.deployOn(0)[0], s.Now()

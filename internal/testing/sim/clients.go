@@ -24,17 +24,18 @@ type clients struct {
 
 // A session is one client's calls to one service.
 type session struct {
-	name    string
-	id      grid.SessionID
-	service *service
-	gateway *gateway // that it tries first
-	began   grid.Time
-	skew    time.Duration // of its clock
-	eras    router.EraSource
-	numbers uint64
-	pending []*call // by number
-	over    bool    // it has been told that a record has expired, and makes no more calls
-	hole    uint64  // the first number that it gave up with no outcome, or 0
+	name     string
+	id       grid.SessionID
+	service  *service
+	gateway  *gateway // that it tries first
+	began    grid.Time
+	skew     time.Duration // of its clock
+	eras     router.EraSource
+	marksAll bool // it marks all of its calls as in doubt
+	numbers  uint64
+	pending  []*call // by number
+	over     bool    // it has been told that a record has expired, and makes no more calls
+	hole     uint64  // the first number that it gave up with no outcome, or 0
 }
 
 type call struct {
@@ -131,7 +132,7 @@ func (s *simulation) attemptThrough(g *gateway, c *call) {
 	g.router.Call([]router.Call{{
 		Address: []byte(from.service.address), Method: []byte(c.method), Body: body, Timeout: timeout,
 		Caller: from.service.caller(), Session: from.id, Number: c.number, Received: min(from.received(), c.number-1), FirstSent: c.firstSent,
-		Eras: from.eras, Era: c.era, Deadline: s.deadlines.of[callID{from.name, c.number}], InDoubt: s.lively && attempt%2 == 0,
+		Eras: from.eras, Era: c.era, Deadline: s.deadlines.of[callID{from.name, c.number}], InDoubt: from.marksAll || s.lively && attempt%2 == 0,
 	}}, func(o router.Outcome) {
 		s.checkNotStale(c, madeAt, o)
 		if hear(o); !s.take(c, s.takeEra(c, o)) {
