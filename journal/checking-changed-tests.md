@@ -375,3 +375,16 @@ Every changed test since `6f67fbe1` was read against the one that it replaced.
 
 Of 130 wide seeds with a revival, two failed. One was the check's own mistake: it took the refusal of an export for an empty export.
 In the other, 1260 at `96ea9d81`, a follower that had been left behind was still not ready after a minute in which moves kept arriving.
+
+## S531, S532 and a revived service's time
+
+Someone who wrote none of these read their tests, and took each part of each fix out in turn. They only add tests, and `041a7557` narrows an excuse, so nothing became weaker. But three parts of seven had no test.
+
+| part taken out | noticed? |
+|---|---|
+| S531: stragglers are found; the short grace doesn't apply to them | Yes, both |
+| S531: a straggler is given `CopyGrace`, and not `ApplyGrace` | **No.** `TestAStragglerIsGivenTheGraceForACopy` now notices. |
+| S531: one that stands still is not waited for | **No.** It would cost each move 10 s, and no answer. |
+| S532: the word is forgotten when the group has no move | Yes |
+| S532: it is kept across an outage of the registry | **No,** though the test's comment said so. `TestAGroupsWordOnItsCallersOutlastsAnOutageOfTheRegistry` now notices. |
+| A revived service takes its backup's time | Yes |

@@ -14,9 +14,18 @@ import (
 // S531: a distant follower could keep up by fetching copies side by side. But once a move has left it behind, it learns of each
 // further one only when it has passed the takeovers before it.
 func TestAFollowerThatWasLeftBehindDoesNotLoseGroundWhileMovesKeepComing(t *testing.T) {
-	const services, step = 200, 100 * time.Millisecond
+	leaveAFollowerBehind(t, 200, func(*limits.Set) {})
+}
+
+// The wait for such a follower must not end with the grace for a verification.
+func TestAStragglerIsGivenTheGraceForACopy(t *testing.T) {
+	leaveAFollowerBehind(t, 130, func(l *limits.Set) { l.Replica.ApplyGrace.Set(time.Millisecond) })
+}
+
+func leaveAFollowerBehind(t *testing.T, services int, lower func(*limits.Set)) {
+	const step = 100 * time.Millisecond
 	shape := calm(2, 5)
-	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1 << 10) }
+	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1 << 10); lower(l) }
 	scenario(t, shape, func(s *simulation) {
 		g, movers := s.groups[1], s.deployOn(make([]grid.GroupID, services)...)
 		for _, c := range movers {
@@ -37,7 +46,7 @@ func TestAFollowerThatWasLeftBehindDoesNotLoseGroundWhileMovesKeepComing(t *test
 			at    time.Duration
 		}
 		var reached []mark // by the leader
-		for s.Now()-began < services*step || len(s.listMoves(&apiv1.ListMovesRequest{Active: true})) > 0 {
+		for s.Now()-began < time.Duration(services)*step || len(s.listMoves(&apiv1.ListMovesRequest{Active: true})) > 0 {
 			s.expect(s.Now()-began < 2*time.Minute, "the moves have not ended")
 			s.pass(step)
 			reached = append(reached, mark{s.awaitLeader(g).replica.Health().Applied, s.Now()})
