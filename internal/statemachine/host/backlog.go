@@ -1,7 +1,6 @@
 package host
 
 import (
-	"slices"
 	"time"
 
 	"meridian/internal/platform/admission"
@@ -81,36 +80,9 @@ func (h *Host) noteBacklog(callee grid.ServiceID, b grid.Backlog) {
 	}
 }
 
-// noticeOf returns a callee's notice, which it makes if there is none.
-func (h *Host) noticeOf(callee grid.ServiceID) *notice {
-	r := &h.rows[callee]
-	if r.notice == nil {
-		r.notice, h.noticed = new(notice), append(h.noticed, callee)
-	}
-	return r.notice
-}
-
 // book counts a call with a deadline that has been sent to the callee.
 func (n *notice) book(now grid.Time) {
 	n.bookedUntil = min(max(n.bookedUntil, n.drainedAt, now).Add(n.each), now.Add(grid.MaxSpan))
-}
-
-func (h *Host) dropLapsedNotices() {
-	h.noticed = slices.DeleteFunc(h.noticed, func(id grid.ServiceID) bool {
-		r := &h.rows[id]
-		n, memory := r.notice, h.limits.BacklogMemory.Use()
-		if n.trail.at.Add(memory) <= h.env.Now {
-			n.trail = trail{}
-		}
-		if max(n.until.Add(memory), n.noRoomUntil) <= h.env.Now && n.trail.hops == 0 {
-			r.notice = nil
-		} else if n.until.Add(memory) <= h.env.Now {
-			*n = notice{noRoomUntil: n.noRoomUntil, trail: n.trail}
-		} else if n.until <= h.env.Now {
-			*n = notice{until: n.until, noRoomUntil: n.noRoomUntil, trail: n.trail}
-		}
-		return r.notice == nil
-	})
 }
 
 func (h *Host) unansweredPool() admission.Pool {

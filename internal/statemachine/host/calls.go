@@ -20,7 +20,7 @@ func (w *shard) call(s *service, c *executor.Call) {
 	m.After, m.Received = s.outgoing.Begin(m.Number, &c.Pending)
 	w.send(&m)
 	if m.Deadline != 0 && w.host.rows[m.To].notice != nil {
-		w.booked = append(w.booked, w.host.rows[m.To].notice)
+		w.booked = append(w.booked, m.To)
 	}
 }
 

@@ -76,6 +76,7 @@ type Host struct {
 	wallAlarms    alarmQueue
 	parkedBytes   int
 	noticed       []grid.ServiceID // those whose rows have a notice
+	lapsesAt      []grid.Time      // by service: see lapses.go
 	recheckAt     grid.Time        // when the services that hold their clients next get a turn, or Never
 	stranded      int              // the charge for stranded calls, when they were last counted: see memory.go
 	strandedAt    grid.Time        // when they may next be

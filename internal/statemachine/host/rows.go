@@ -79,7 +79,7 @@ func (h *Host) setRow(id grid.ServiceID, to routes.Row) *row {
 		h.tenants.setAccess(r, nil)
 	}
 	if r.notice != nil && to.Route != r.Route {
-		*r.notice = notice{} // it was of the old owner
+		*h.noticeOf(id) = notice{} // it was of the old owner
 	}
 	h.roll.add(to.Owner)
 	h.routes.Change(id, &r.Row, to)

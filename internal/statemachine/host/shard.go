@@ -47,9 +47,9 @@ type shard struct {
 	sent      outbox // by group
 	answers   outbox // by gateway
 	rearm     []*service
-	holding   bool      // some service holds its clients
-	callsRoll bool      // some service with tickets has had its pulse
-	booked    []*notice // once for each call to book
+	holding   bool             // some service holds its clients
+	callsRoll bool             // some service with tickets has had its pulse
+	booked    []grid.ServiceID // once for each call to book
 	freed     []store.SpaceID
 	stripped  []store.SpaceID
 	deletions []*service // that were put off, and may fit now
@@ -143,8 +143,8 @@ func (h *Host) merge(w *shard) {
 	for _, s := range w.rearm {
 		h.arm(s)
 	}
-	for _, n := range w.booked {
-		n.book(h.env.Now)
+	for _, callee := range w.booked {
+		h.noticeOf(callee).book(h.env.Now)
 	}
 	if w.holding {
 		h.recheckAt = min(h.recheckAt, h.env.Now.Add(h.limits.RecheckInterval.Use()))
