@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	apiv1 "meridian/api/v1"
@@ -39,6 +41,9 @@ type upload struct {
 
 // A span is the keys from one up to another, or for nil to the end.
 type span struct{ from, end []byte }
+
+// A pageWriter has a page stored, and may return before it is.
+type pageWriter func(from []byte, page *apiv1.SnapshotResponse) error
 
 // buildOn takes the chunks of an earlier backup that are still sound. Small neighbors are joined, or they would pile up.
 func (u *upload) buildOn(ctx context.Context, parent *Manifest, stored stock) error {
@@ -96,26 +101,16 @@ func (u *upload) readAll(ctx context.Context) (*index, error) {
 	if len(u.known) == 0 || len(u.known[0].From) > 0 {
 		u.known = slices.Insert(u.known, 0, chunk{})
 	}
-	rests := make([][]span, len(u.known))
-	if err := each(ctx, u.options.Workers, len(u.known), func(ctx context.Context, i int) (err error) {
-		s := span{from: u.known[i].From}
-		if i+1 < len(u.known) {
-			s.end = u.known[i+1].From
+	writers, writing := errgroup.WithContext(ctx)
+	writers.SetLimit(u.place.Writers())
+	err := u.readSpans(writing, func(from []byte, page *apiv1.SnapshotResponse) error {
+		if u.options.Workers == 1 {
+			return u.store(writing, from, page)
 		}
-		if s.from, err = u.read(ctx, s, u.known[i], 2*u.options.ChunkBytes); len(s.from) > 0 {
-			rests[i] = s.split(u.group.snapshot.Splits)
-		}
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	spans := slices.Concat(rests...)
-	if err := each(ctx, u.options.Workers, len(spans), func(ctx context.Context, i int) (err error) {
-		for s := spans[i]; len(s.from) > 0; {
-			s.from, err = u.read(ctx, s, chunk{}, u.options.ChunkBytes)
-		}
-		return err
-	}); err != nil {
+		writers.Go(func() error { return u.store(writing, from, page) })
+		return nil
+	})
+	if err := cmp.Or(writers.Wait(), err); err != nil { // a writer that fails also ends the reading
 		return nil, err
 	}
 	x := &index{LogIndex: u.group.snapshot.Index, Chunks: inOrder(u.chunks)}
@@ -123,6 +118,30 @@ func (u *upload) readAll(ctx context.Context) (*index, error) {
 		return nil, setback{fmt.Errorf("the state of replica %v/%d is wrong: %w", u.group.id, u.group.holding()[0], err)}
 	}
 	return x, nil
+}
+
+// readSpans reads the known ranges, and then what didn't fit in their chunks.
+func (u *upload) readSpans(ctx context.Context, write pageWriter) error {
+	rests := make([][]span, len(u.known))
+	if err := each(ctx, u.options.Workers, len(u.known), func(ctx context.Context, i int) (err error) {
+		s := span{from: u.known[i].From}
+		if i+1 < len(u.known) {
+			s.end = u.known[i+1].From
+		}
+		if s.from, err = u.read(ctx, s, u.known[i], 2*u.options.ChunkBytes, write); len(s.from) > 0 {
+			rests[i] = s.split(u.group.snapshot.Splits)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	spans := slices.Concat(rests...)
+	return each(ctx, u.options.Workers, len(spans), func(ctx context.Context, i int) (err error) {
+		for s := spans[i]; len(s.from) > 0; {
+			s.from, err = u.read(ctx, s, chunk{}, u.options.ChunkBytes, write)
+		}
+		return err
+	})
 }
 
 func (s span) split(keys [][]byte) (parts []span) {
@@ -135,7 +154,7 @@ func (s span) split(keys [][]byte) (parts []span) {
 }
 
 // read adds the first chunk of a span. It returns where the rest begins, or nil if there is none or it has failed.
-func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int) (next []byte, err error) {
+func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int, write pageWriter) (next []byte, err error) {
 	hash, _ := hex.DecodeString(path.Base(known.Object.Name))
 	page, err := u.cut.grid.Snapshot(ctx, &apiv1.SnapshotRequest{
 		Group: uint32(u.group.id), Replica: u.group.holding()[0], Cut: u.cut.number, Step: apiv1.SnapshotRequest_STEP_READ,
@@ -144,33 +163,40 @@ func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int) (n
 	if err != nil {
 		return nil, setback{err}
 	}
-	c, added := known, int64(0)
-	if !page.Unchanged {
-		if c, err = u.store(ctx, s.from, page.Pairs); err != nil {
-			return nil, err
+	readBytes := len(page.Pairs)
+	if page.Unchanged {
+		if !bytes.Equal(page.Version, known.Version) {
+			readBytes, known.Version = known.Bytes, page.Version
 		}
-		added = c.Object.Bytes
+		u.add(known, 0)
+	} else {
+		err = write(s.from, page)
 	}
-	if c.Version = page.Version; c.Bytes > 0 {
-		u.mu.Lock()
-		u.chunks, u.added = append(u.chunks, c), u.added+added
-		u.mu.Unlock()
+	if err == nil && u.pace != nil {
+		err = u.pace.WaitN(ctx, min(readBytes, u.pace.Burst()))
 	}
-	if wasRead := !bytes.Equal(page.Version, known.Version); wasRead && u.pace != nil {
-		if err := u.pace.WaitN(ctx, min(c.Bytes, u.pace.Burst())); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
 	return page.Next, nil
 }
 
-func (u *upload) store(ctx context.Context, from, pairs []byte) (chunk, error) {
-	sums, claims, err := store.SumPage(pairs)
-	if err != nil || len(pairs) == 0 {
-		return chunk{}, err
+func (u *upload) store(ctx context.Context, from []byte, page *apiv1.SnapshotResponse) error {
+	sums, claims, err := store.SumPage(page.Pairs)
+	if err != nil || len(page.Pairs) == 0 {
+		return err
 	}
-	o, err := writeObject(ctx, u.place, u.id, pairs)
-	return chunk{From: from, Object: o, Bytes: len(pairs), Sums: totalsOf(sums), Claims: totalsOf(claims)}, err
+	o, err := writeObject(ctx, u.place, u.id, page.Pairs)
+	if err == nil {
+		u.add(chunk{From: from, Object: o, Bytes: len(page.Pairs), Version: page.Version, Sums: totalsOf(sums), Claims: totalsOf(claims)}, o.Bytes)
+	}
+	return err
+}
+
+func (u *upload) add(c chunk, addedBytes int64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.chunks, u.added = append(u.chunks, c), u.added+addedBytes
 }
 
 func (u *upload) finish(ctx context.Context, x *index) (Group, error) {

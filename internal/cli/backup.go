@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	defaultBackupRate = 256 << 20
+	defaultBackupRate = 320 << 20
 	// backupRetry is the longest that a schedule waits after a backup has failed.
 	backupRetry = time.Minute
 	// backupGrace is added to two intervals of a schedule, for the age at which the last backup is overdue.

@@ -179,11 +179,14 @@ func codecs() connect.Option {
 
 func (c codec) Name() string { return c.name }
 
-func (c codec) Marshal(message any) ([]byte, error) {
+func (c codec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend lets Connect reuse its buffers.
+func (c codec) MarshalAppend(b []byte, message any) ([]byte, error) {
 	if c.name == "proto" {
-		return proto.Marshal(message.(proto.Message))
+		return proto.MarshalOptions{}.MarshalAppend(b, message.(proto.Message))
 	}
-	return protojson.Marshal(message.(proto.Message))
+	return protojson.MarshalOptions{}.MarshalAppend(b, message.(proto.Message))
 }
 
 func (c codec) Unmarshal(data []byte, message any) error {

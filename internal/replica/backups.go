@@ -75,7 +75,11 @@ func (b *backups) serve(q *apiv1.SnapshotRequest, done func(*control.Report)) {
 	case pinned == nil || m.LastCut() < s.cut || q.Step == apiv1.SnapshotRequest_STEP_PREPARE:
 		done(b.progress(q))
 	case q.Step == apiv1.SnapshotRequest_STEP_READ:
-		b.reader.Do(func() { done(b.read(pinned, q)) })
+		b.reader.Do(func() {
+			report := b.read(pinned, q)
+			done(report)
+			(&store.Page{Pairs: report.Snapshot.GetPairs()}).Release()
+		})
 	default:
 		b.a.onceVerified(done)(&control.Report{Snapshot: &apiv1.SnapshotResponse{Snapshot: s.description}})
 	}
@@ -147,7 +151,7 @@ func (b *backups) describe() *apiv1.GroupSnapshot {
 	return d
 }
 
-// splitBytes is the size from which a table's keys are worth reading beside the others.
+// splitBytes is the size from which a range of keys is worth reading beside the others.
 const splitBytes = 8 << 20
 
 // onSaved follows each checkpoint.

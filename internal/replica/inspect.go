@@ -93,6 +93,7 @@ func (r *Replica) onAsk(from sender, content []byte) {
 }
 
 // Ask answers a question, and calls done on some lane. It may be called from any goroutine.
+// A backup's page is valid only until done returns.
 func (r *Replica) Ask(q *control.Question, done func(*control.Report)) {
 	r.control.Do(func() { r.ask(q, done) })
 }

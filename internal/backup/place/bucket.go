@@ -37,8 +37,13 @@ func openBucket(name string) (Place, error) {
 	case id == "" || secret == "":
 		return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to the keys for the bucket")
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // so that every writer keeps its connection
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewStaticV4(id, secret, variable("AWS_SESSION_TOKEN")),
+		Creds: credentials.NewStaticV4(id, secret, variable("AWS_SESSION_TOKEN")), Transport: transport,
 		Secure: endpoint.Scheme == "https", Region: cmp.Or(variable("AWS_REGION"), variable("AWS_DEFAULT_REGION")),
 	})
 	return &bucket{client, name, strings.TrimLeft(path.Clean("/"+prefix)+"/", "/")}, err
@@ -47,6 +52,9 @@ func openBucket(name string) (Place, error) {
 func variable(name string) string { return strings.TrimSpace(os.Getenv(name)) }
 
 func (b *bucket) String() string { return strings.TrimSuffix("s3://"+b.name+"/"+b.prefix, "/") }
+
+// Writers allows for a tenth of a second for each object.
+func (*bucket) Writers() int { return 32 }
 
 func (b *bucket) explain(name string, err error) error {
 	if err == nil {

@@ -18,6 +18,9 @@ type folder struct {
 
 func (f *folder) String() string { return f.root }
 
+// Writers is low, since a log on the same disk waits behind all that is being written.
+func (*folder) Writers() int { return 4 }
+
 // path keeps a name from a manifest inside the folder.
 func (f *folder) path(name string) string { return filepath.Join(f.root, filepath.Clean("/"+name)) }
 
@@ -38,7 +41,9 @@ func (f *folder) Put(ctx context.Context, name string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	err = errors.Join(err, file.Sync())
+	uncache(file)
+	if err = errors.Join(err, file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

@@ -18,6 +18,9 @@ type memoryObject struct {
 
 func (*Memory) String() string { return "memory" }
 
+// Writers implements Place.
+func (*Memory) Writers() int { return 1 }
+
 // Put implements Place.
 func (m *Memory) Put(_ context.Context, name string, data []byte) error {
 	m.objects.Store(name, memoryObject{data, time.Now()})

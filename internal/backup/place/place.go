@@ -22,6 +22,8 @@ type Place interface {
 	List(ctx context.Context, folder string) ([]Object, error)
 	// Delete succeeds for an object that isn't there.
 	Delete(ctx context.Context, name string) error
+	// Writers returns how many objects of a MiB must be put at once to store a few hundred a second.
+	Writers() int
 	fmt.Stringer
 }
 

@@ -56,13 +56,16 @@ func (p *Snapshot) ReadRange(from, end []byte, maxBytes int) (Page, error) {
 	}
 }
 
-// smallSpaceBytes is how much of a space is read through the block cache. Going past that means opening its tables.
-const smallSpaceBytes = 64 << 10
+// smallSpaceBytes is how much of a space is read through the block cache. Going past that means a seek in each of its tables.
+const smallSpaceBytes = 32 << 10
 
 // readSmallSpaces adds to a page, until it comes to a space that is not small. It returns the key at which it has then stopped.
 func (p *Snapshot) readSmallSpaces(page *Page, r pebble.KeyRange, maxBytes int) (rest []byte, err error) {
 	err = p.read(func(it *pebble.Iterator) {
 		if r = pastCopy(it, r); it.Error() != nil {
+			return
+		} else if _, _, inside := cutDataKey(r.Start); inside && !bytes.Equal(r.Start, r.End) { // a page has ended there, so the space is probably large
+			rest = r.Start
 			return
 		}
 		it.SetBounds(r.Start, r.End)
@@ -98,7 +101,7 @@ func (p *Snapshot) Version(salt uint64, from, end []byte) (version []byte, err e
 			if bytes.Compare(keys.Start, keys.End) >= 0 {
 				continue
 			}
-			if touches, err := s.touches(table.path, keys); err != nil {
+			if touches, err := p.tables.touches(table.path, keys); err != nil {
 				s.fail(fmt.Errorf("%w: %w", ErrDamaged, &tableError{table.path, err}))
 				return
 			} else if touches {
@@ -111,10 +114,10 @@ func (p *Snapshot) Version(salt uint64, from, end []byte) (version []byte, err e
 }
 
 // touches reports whether a table sets or deletes any key of a range.
-func (s *Store) touches(path string, keys pebble.KeyRange) (bool, error) {
+func (p *tablePool) touches(path string, keys pebble.KeyRange) (bool, error) {
 	c := cursor{path: path, key: keys.Start, end: keys.End}
 	defer c.close()
-	if err := c.open(fuse{s.pebbleFS, s}, s.readOptions); err != nil || c.key != nil {
+	if err := c.open(p); err != nil || c.key != nil {
 		return true, err
 	}
 	deletions, err := c.reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
@@ -126,14 +129,17 @@ func (s *Store) touches(path string, keys pebble.KeyRange) (bool, error) {
 	return span != nil && bytes.Compare(span.Start, keys.End) < 0, err
 }
 
-// Splits returns, in order, the first key of each table of at least so many bytes.
-func (p *Snapshot) Splits(tableBytes int64) (keys [][]byte) {
-	for _, table := range p.runs {
-		if info, err := p.store.fs.Stat(table.path); err == nil && info.Size() >= tableBytes && contains(sharedRange, table.keys.Start) {
-			keys = append(keys, table.keys.Start)
+// Splits returns, in order, keys at which tables begin. The tables that begin between two of them have at least so many bytes.
+func (p *Snapshot) Splits(partBytes int64) (keys [][]byte) {
+	passed := int64(0)
+	for _, table := range slices.SortedFunc(slices.Values(p.runs), func(a, b run) int { return bytes.Compare(a.keys.Start, b.keys.Start) }) {
+		if passed >= partBytes && contains(sharedRange, table.keys.Start) {
+			keys, passed = append(keys, table.keys.Start), 0
+		}
+		if info, err := p.store.fs.Stat(table.path); err == nil {
+			passed += info.Size()
 		}
 	}
-	slices.SortFunc(keys, bytes.Compare)
 	return slices.CompactFunc(keys, bytes.Equal)
 }
 

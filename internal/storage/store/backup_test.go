@@ -64,3 +64,46 @@ func TestARangeKeepsItsVersionOnlyWhileItKeepsItsPairs(t *testing.T) {
 		t.Errorf("only %d ranges kept their version, and %d didn't", spared, len(pairsOf))
 	}
 }
+
+func TestABackupsPagesAddUpToTheStoreWhereverTheyEnd(t *testing.T) {
+	s, err := Open(vfs.NewMem(), "store", Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	r := rand.New(rand.NewPCG(3, 4))
+	for sp := range SpaceID(keptTables + 8) { // each has a table of its own
+		for i := range 1 + r.IntN(3)*40 {
+			s.Set(sp, fmt.Appendf(nil, "key %02d", i), make([]byte, 1000))
+		}
+		checkpoint := s.Cut(uint64(sp)+1, nil)
+		if err := checkpoint.Write(); err != nil {
+			t.Fatal(err)
+		}
+		s.Finish(checkpoint)
+	}
+	snapshot, err := s.Pin()
+	if err != nil {
+		t.Fatal(err)
+	}
+	whole, err := snapshot.ReadPage(nil, 1<<30)
+	if err != nil {
+		t.Fatal(err)
+	}
+	bounds := [][]byte{nil, appendDataKey(nil, 7, []byte("key 00")), appendDataKey(nil, 7, []byte("key 50")), appendDataKey(nil, 20, []byte("z")), nil}
+	for _, maxBytes := range []int{1, 7000, 50_000, 1 << 20} {
+		var pairs []byte
+		for i, end := range bounds[1:] {
+			for from, more := bounds[i], true; more; more = from != nil {
+				page, err := snapshot.ReadRange(from, end, maxBytes)
+				if err != nil {
+					t.Fatal(err)
+				}
+				pairs, from = append(pairs, page.Pairs...), page.Next
+			}
+		}
+		if !bytes.Equal(pairs, whole.Pairs) {
+			t.Errorf("pages of %d bytes add up to %d, and the store has %d", maxBytes, len(pairs), len(whole.Pairs))
+		}
+	}
+}

@@ -30,15 +30,18 @@ func (r run) equal(o run) bool {
 
 // A merger reads the newest change of each key in a range, in order.
 type merger struct {
-	fs      vfs.FS
-	options sstable.ReaderOptions
+	tables  *tablePool
 	cursors cursorHeap
 	sought  []byte
 }
 
 // newMerger is given the runs newest first. They must have no deletion of a range that covers any of the keys.
 func (s *Store) newMerger(fsys vfs.FS, runs []run, keys pebble.KeyRange) *merger {
-	m := &merger{fs: fsys, options: s.readOptions}
+	return (&tablePool{fs: fsys, options: s.readOptions}).newMerger(runs, keys)
+}
+
+func (p *tablePool) newMerger(runs []run, keys pebble.KeyRange) *merger {
+	m := &merger{tables: p}
 	for age, r := range runs {
 		start, end := maxKey(r.keys.Start, keys.Start), minKey(r.keys.End, keys.End)
 		if bytes.Compare(start, end) < 0 {
@@ -79,7 +82,7 @@ func (m *merger) seek(key []byte) (*cursor, error) {
 			c.key = nil
 		case c.iter == nil:
 			c.key = maxKey(c.key, key)
-			err = c.open(m.fs, m.options)
+			err = c.open(m.tables)
 		default:
 			err = c.seek(key)
 		}
@@ -92,13 +95,17 @@ func (m *merger) seek(key []byte) (*cursor, error) {
 
 // merge visits all that a merger would read, until visit returns false.
 func (s *Store) merge(fsys vfs.FS, runs []run, keys pebble.KeyRange, visit func(key, value []byte, present bool) bool) error {
-	m := s.newMerger(fsys, runs, keys)
+	return s.newMerger(fsys, runs, keys).visitAll(visit)
+}
+
+// visitAll also closes the merger.
+func (m *merger) visitAll(visit func(key, value []byte, present bool) bool) error {
 	defer m.close()
 	for visited := []byte(nil); len(m.cursors) > 0; {
 		var err error
 		switch c := m.cursors[0]; {
 		case c.iter == nil:
-			err = c.open(m.fs, m.options)
+			err = c.open(m.tables)
 		case bytes.Equal(c.key, visited):
 			err = c.next()
 		case visit(c.key, c.value, c.present):
@@ -137,15 +144,17 @@ type cursor struct {
 	key, value []byte
 	present    bool
 
+	tables  *tablePool
 	reader  *sstable.Reader
 	iter    sstable.Iterator
 	buffers block.BufferPool
 }
 
-func (c *cursor) open(fsys vfs.FS, o sstable.ReaderOptions) (err error) {
-	if c.reader, err = openTable(fsys, c.path, o); err != nil {
+func (c *cursor) open(tables *tablePool) (err error) {
+	if c.reader, err = tables.get(c.path); err != nil {
 		return err
 	}
+	c.tables = tables
 	c.buffers.Init(4) // two levels of index, a block of data, and the next
 	c.iter, err = c.reader.NewPointIter(context.Background(), sstable.IterOptions{
 		Upper:                c.end,
@@ -191,7 +200,7 @@ func (c *cursor) close() {
 		_ = c.iter.Close()
 	}
 	if c.reader != nil {
-		_ = c.reader.Close()
+		c.tables.put(c.path, c.reader)
 		c.buffers.Release()
 	}
 }

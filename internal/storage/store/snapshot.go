@@ -27,8 +27,9 @@ type Snapshot struct {
 	runs       []run // the tables that iter pins, newest first
 	lasting    bool  // it is for more than one page, so compactions must reckon with it
 
-	mu   sync.Mutex
-	iter *pebble.Iterator // nil once closed
+	mu     sync.Mutex
+	iter   *pebble.Iterator // nil once closed
+	tables tablePool
 }
 
 // Pin takes a snapshot. Closing or restoring the store closes it.
@@ -47,7 +48,7 @@ func (s *Store) pin(keys pebble.KeyRange, lasting bool) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Snapshot{store: s, era: s.era, iter: it, runs: runs, lasting: lasting}
+	p := &Snapshot{store: s, era: s.era, iter: it, runs: runs, lasting: lasting, tables: tablePool{fs: fuse{s.pebbleFS, s}, options: s.readOptions}}
 	if it.SeekPrefixGE(savedKey) {
 		p.index, p.stateBytes, err = decodeSaved(it.Value())
 	} else {
@@ -61,6 +62,7 @@ func (s *Store) pin(keys pebble.KeyRange, lasting bool) (*Snapshot, error) {
 	defer s.mu.Unlock()
 	if s.snapshots[p] = struct{}{}; lasting {
 		s.compactions.images.Add(1)
+		p.tables.keep = keptTables
 	}
 	return p, nil
 }
@@ -194,7 +196,7 @@ func (p *Snapshot) scan(sp SpaceID, from []byte, visit func(key, value []byte) b
 			}
 			return
 		}
-		err := s.merge(fuse{s.pebbleFS, s}, p.runs, keys, func(key, value []byte, present bool) bool {
+		err := p.tables.newMerger(p.runs, keys).visitAll(func(key, value []byte, present bool) bool {
 			return !present || visit(key[dataPrefixBytes:], value)
 		})
 		if err != nil { // the fuse has seen any I/O error first
@@ -269,6 +271,7 @@ func (p *Snapshot) Close() {
 	if p.iter == nil {
 		return
 	}
+	p.tables.trim(0)
 	p.store.fail(p.iter.Close())
 	p.iter = nil
 	p.store.mu.Lock()

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica"
@@ -318,7 +320,7 @@ func (s *simulation) hasDivergedSource(g *group) bool {
 // ask puts a question to the replica directly. The report is nil if there is none within a second.
 func (m *member) ask(q *control.Question) (report *control.Report) {
 	if m.running() {
-		m.replica.Ask(q, func(r *control.Report) { report = r })
+		m.replica.Ask(q, func(r *control.Report) { report = proto.CloneOf(r) })
 		for deadline := m.s.Now() + time.Second; report == nil && m.s.Now() < deadline; {
 			m.s.pass(200 * time.Microsecond)
 		}
