@@ -30,9 +30,7 @@ func build(t *testing.T) builds {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := shell(root, `git cat-file -e "$1"`, releaseCommit); err != nil && os.Getenv("CI") == "" {
-		t.Skipf("this needs a clone with its history: %v", err)
-	}
+	needHistory(t)
 	dir := t.TempDir()
 	b := builds{filepath.Join(dir, "release"), filepath.Join(dir, "bridge"), gridtest.Binary(t), filepath.Join(dir, "callers")}
 	var both errgroup.Group
@@ -47,6 +45,12 @@ func build(t *testing.T) builds {
 		t.Fatal(err)
 	}
 	return b
+}
+
+func needHistory(t *testing.T) {
+	if err := shell(root, `git cat-file -e "$1"`, releaseCommit); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("this needs a clone with its history: %v", err)
+	}
 }
 
 func buildCommit(commit, path string) error {

@@ -34,17 +34,32 @@ type oldGrid struct {
 }
 
 func startOldGrid(t *testing.T, flags string) *oldGrid {
-	g := &oldGrid{T: t, builds: build(t), home: t.TempDir(), logs: t.ArtifactDir()}
+	return startGrid(t, build(t), "up --detach --port 0 "+flags)
+}
+
+// startGrid is given the release's command that makes the grid.
+func startGrid(t *testing.T, b builds, command string) *oldGrid {
+	g := &oldGrid{T: t, builds: b, home: t.TempDir(), logs: t.ArtifactDir()}
 	t.Cleanup(g.end)
-	g.run(g.release, "up --detach --port 0 %s", flags)
+	g.run(g.release, "%s", command)
+	g.connect()
+	return g
+}
+
+func (g *oldGrid) connect() {
 	var err error
 	g.local, err = localgrid.Open(g.dir())
 	g.must(err)
 	c, err := client.New(client.Config{Gateways: g.local.Gateways(), Token: g.local.Token()})
 	g.must(err)
-	t.Cleanup(func() { c.Close() })
+	g.Cleanup(func() { c.Close() })
 	g.api = c.Grid()
-	return g
+}
+
+func (g *oldGrid) crash() {
+	for _, n := range g.local.Nodes() {
+		g.must(n.Kill())
+	}
 }
 
 func (g *oldGrid) dir() string { return filepath.Join(g.home, "grid") }

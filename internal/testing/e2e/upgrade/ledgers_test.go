@@ -26,9 +26,13 @@ type ledgers struct {
 }
 
 func (g *oldGrid) deployLedgers(groups, each int) *ledgers {
-	l := &ledgers{oldGrid: g, sums: map[string]string{}}
 	g.must(os.CopyFS(filepath.Join(g.home, "ledger"), os.DirFS("testdata/ledger")))
-	g.run(g.release, "deploy ./ledger --address first --group 0 --timeout %v", timeout)
+	return g.deployLedgersFrom("./ledger", groups, each)
+}
+
+func (g *oldGrid) deployLedgersFrom(code string, groups, each int) *ledgers {
+	l := &ledgers{oldGrid: g, sums: map[string]string{}}
+	g.run(g.release, "deploy %s --address first --group 0 --timeout %v", code, timeout)
 	deploy := &apiv1.DeployRequest{Module: &apiv1.Module{Hash: g.where("first").Module}}
 	for i := range groups * each {
 		l.addresses = append(l.addresses, fmt.Sprint("ledger-", i))

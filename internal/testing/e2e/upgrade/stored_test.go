@@ -17,11 +17,7 @@ func TestAllThatTheReleaseStoredOpensAfterACleanStop(t *testing.T) {
 }
 
 func TestAllThatTheReleaseStoredOpensAfterACrash(t *testing.T) {
-	upgradeStopped(t, func(g *oldGrid) {
-		for _, n := range g.local.Nodes() {
-			g.must(n.Kill())
-		}
-	})
+	upgradeStopped(t, (*oldGrid).crash)
 }
 
 func upgradeStopped(t *testing.T, stopGrid func(*oldGrid)) {
@@ -29,49 +25,76 @@ func upgradeStopped(t *testing.T, stopGrid func(*oldGrid)) {
 	g := startOldGrid(t, "--groups 3 --replicas 3")
 	l := g.deployLedgers(2, 12)
 	stopCallers := l.startCallers()
-
-	// Each ledger keeps an outcome that nobody has acknowledged, and owes a client and another ledger a reply.
-	firstSent := time.Now().UnixMilli()
-	identified := func(session string, number uint64, address, method, body string) *apiv1.CallRequest {
-		identity := &apiv1.CallIdentity{Session: session, Number: number, FirstSentUnixMs: firstSent}
-		return &apiv1.CallRequest{Address: address, Method: method, Body: []byte(body), Identity: identity}
-	}
-	replies := map[*apiv1.CallRequest]string{}
-	for i, address := range l.addresses {
-		saved := identified("saved", 1, address, "add", "saved")
-		held, relayed := identified("held", 1, address, "hold", "client"), identified("relayed", 1, address, "relay", l.peerOf(i)+" hold service")
-		replies[saved], replies[held], replies[relayed] = "1", "client", "service"
-		ask(g, g.api.Call, saved)
-		go g.api.Call(t.Context(), connect.NewRequest(held))
-		go g.api.Call(t.Context(), connect.NewRequest(relayed))
-	}
-	for _, address := range l.addresses {
-		g.awaitCount(address, "holds", 2)
-		g.call(address, "alarm", fmt.Sprint(alarms))
-	}
+	d := l.runUpDebts(alarms)
 	moves := l.holdMovesInEachPhase()
 
 	stopGrid(g)
 	g.rollOut()
 	g.awaitPresentBuild()
 
-	for _, address := range l.addresses {
-		g.call(address, "release", "client")
-		g.call(address, "release", "service")
-	}
-	for call, want := range replies {
-		if got := string(ask(g, g.api.Call, call).Body); got != want {
-			t.Errorf("a resend of %v got %q, and not %q", call, got, want)
-		}
-	}
-	for _, address := range l.addresses {
-		if got := string(ask(g, g.api.Call, identified("saved", 2, address, "add", "saved")).Body); got != "2" {
-			t.Errorf("the second call of a session with %s got %q", address, got)
-		}
-		g.awaitCount(address, "holds", 2)
-		g.awaitCount(address, "rings", alarms)
-	}
+	l.collectReplies(d)
+	l.awaitAlarms(d)
 	l.finish(moves)
 	stopCallers()
 	l.audit()
+}
+
+// debts are what each ledger owes: an outcome that nobody has acknowledged, a reply to a client and to another ledger, and its alarms.
+type debts struct {
+	FirstSent time.Time
+	Alarms    int
+}
+
+func (d debts) call(session string, number uint64, address, method, body string) *apiv1.CallRequest {
+	identity := &apiv1.CallIdentity{Session: session, Number: number, FirstSentUnixMs: d.FirstSent.UnixMilli()}
+	return &apiv1.CallRequest{Address: address, Method: method, Body: []byte(body), Identity: identity}
+}
+
+// calls returns those of one ledger, by their replies.
+func (d debts) calls(address, peer string) map[string]*apiv1.CallRequest {
+	return map[string]*apiv1.CallRequest{
+		"1":       d.call("saved", 1, address, "add", "saved"),
+		"client":  d.call("held", 1, address, "hold", "client"),
+		"service": d.call("relayed", 1, address, "relay", peer+" hold service"),
+	}
+}
+
+func (l *ledgers) runUpDebts(alarms int) debts {
+	d := debts{time.Now(), alarms}
+	for i, address := range l.addresses {
+		calls := d.calls(address, l.peerOf(i))
+		ask(l.oldGrid, l.api.Call, calls["1"])
+		go l.api.Call(l.Context(), connect.NewRequest(calls["client"]))
+		go l.api.Call(l.Context(), connect.NewRequest(calls["service"]))
+	}
+	for _, address := range l.addresses {
+		l.awaitCount(address, "holds", 2)
+		l.call(address, "alarm", fmt.Sprint(alarms))
+	}
+	return d
+}
+
+func (l *ledgers) collectReplies(d debts) {
+	for _, address := range l.addresses {
+		l.call(address, "release", "client")
+		l.call(address, "release", "service")
+	}
+	for i, address := range l.addresses {
+		for want, call := range d.calls(address, l.peerOf(i)) {
+			if got := string(ask(l.oldGrid, l.api.Call, call).Body); got != want {
+				l.Errorf("a resend of %v got %q, and not %q", call, got, want)
+			}
+		}
+		if got := string(ask(l.oldGrid, l.api.Call, d.call("saved", 2, address, "add", "saved")).Body); got != "2" {
+			l.Errorf("the second call of a session with %s got %q", address, got)
+		}
+	}
+}
+
+// awaitAlarms also checks that no held call has run again.
+func (l *ledgers) awaitAlarms(d debts) {
+	for _, address := range l.addresses {
+		l.awaitCount(address, "holds", 2)
+		l.awaitCount(address, "rings", d.Alarms)
+	}
 }

@@ -1,0 +1,106 @@
+//go:build slow
+
+package upgrade
+
+import (
+	"archive/zip"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/replica/formats"
+)
+
+// A recording is a zip file with the disks of a grid that has crashed, a backup from just before, and these notes.
+type recording struct {
+	Crashed   time.Time
+	Addresses []string
+	Sums      map[string]string
+	Debts     debts
+	Moves     []uint64
+
+	path string
+	dir  string // where it has been unpacked
+}
+
+const (
+	recordedDisks, recordedBackup, recordedNotes = "data", "backup", "notes.json"
+	// tenantsLedger is called once before the backup and once after it, so the second call is only in a log.
+	tenantsLedger = "acme:ledger"
+)
+
+func recordingPath(formats string) string { return filepath.Join("testdata/recorded", formats+".zip") }
+
+// startSmallGrid gives each group one replica, since one with peers would quietly fetch what it can't read.
+func startSmallGrid(t *testing.T, release string) *oldGrid {
+	return startGrid(t, builds{release: release, bridge: release, present: gridtest.Binary(t)}, "up --detach --port 0 --groups 3 --replicas 1")
+}
+
+// record writes the recording of this build's formats.
+func record(t *testing.T) {
+	g, dir := startSmallGrid(t, gridtest.Binary(t)), t.TempDir()
+	code := filepath.Join(g.home, "ledger.wasm")
+	g.must(shell(".", `clang --target=wasm32 -Os -nostdlib -fno-builtin -mbulk-memory -Wl,--no-entry,--strip-all -o "$1" testdata/recorded/ledger.c`, code))
+	l := g.deployLedgersFrom(code, 2, 12)
+	g.run(g.present, "tenant create acme --services 1")
+	g.run(g.present, "deploy %s --address %s --group 1", code, tenantsLedger)
+	g.call(tenantsLedger, "add", "calls")
+	for _, n := range append(g.local.Group(0), g.local.Group(1)...) {
+		g.must(n.DelayFlushes(20 * time.Millisecond)) // or a move's phases would be too short to catch
+	}
+	r := recording{Addresses: l.addresses, Sums: l.sums, Debts: l.runUpDebts(5), Moves: l.holdMovesInEachPhase()}
+	g.run(g.present, "backup %s", filepath.Join(dir, recordedBackup))
+	g.call(tenantsLedger, "add", "calls")
+	g.crash()
+	r.Crashed = time.Now().UTC()
+
+	notes, err := json.MarshalIndent(r, "", "  ")
+	var packed bytes.Buffer
+	archive := zip.NewWriter(&packed)
+	g.must(cmp.Or(err, os.WriteFile(filepath.Join(dir, recordedNotes), notes, 0o644),
+		os.Rename(filepath.Join(g.dir(), recordedDisks), filepath.Join(dir, recordedDisks)),
+		shell(dir, `find . -name 'owner-*' -delete`), // so it fits any grid's keys, and needs none
+		archive.AddFS(os.DirFS(dir)), archive.Close()))
+	g.must(os.WriteFile(recordingPath(formats.Current.String()), packed.Bytes(), 0o644))
+}
+
+func eachRecording(t *testing.T, test func(*testing.T, recording)) {
+	paths, _ := filepath.Glob(recordingPath("*"))
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".zip"), func(t *testing.T) {
+			r := recording{path: path, dir: t.TempDir()}
+			archive, err := zip.OpenReader(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer archive.Close()
+			err = os.CopyFS(r.dir, archive)
+			notes, _ := os.ReadFile(filepath.Join(r.dir, recordedNotes))
+			if err := cmp.Or(err, json.Unmarshal(notes, &r)); err != nil {
+				t.Fatal(err)
+			}
+			test(t, r)
+		})
+	}
+}
+
+// program returns a build that can run the recording's logs: this one, or else that of the commit that has recorded them.
+func (r recording) program(t *testing.T) string {
+	if r.path == recordingPath(formats.Current.String()) {
+		return gridtest.Binary(t)
+	}
+	needHistory(t)
+	path := filepath.Join(t.TempDir(), "release")
+	commit, err := exec.Command("git", "log", "-1", "--format=%H", "--", r.path).Output()
+	if err := cmp.Or(err, buildCommit(strings.TrimSpace(string(commit)), path)); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
