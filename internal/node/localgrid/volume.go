@@ -105,7 +105,11 @@ func (n *Node) FillDisk(leave int64) error {
 	return n.withVolume(func(v *volume) error {
 		zeros := make([]byte, 1<<20)
 		for excess := n.FreeBytes() - leave; excess > 0; excess = n.FreeBytes() - leave {
-			if _, err := v.filler.Write(zeros[:min(excess, int64(len(zeros)))]); diskspace.Full(err) {
+			_, err := v.filler.Write(zeros[:min(excess, int64(len(zeros)))])
+			if err == nil && leave > 0 {
+				err = syncVolume(v.filler) // until then btrfs reports the space as free
+			}
+			if diskspace.Full(err) {
 				break
 			} else if err != nil {
 				return err

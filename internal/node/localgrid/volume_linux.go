@@ -98,16 +98,23 @@ func mountImage(kind, dir string, bytes int64) error {
 func bindFolder(folder, dir string) error { return unix.Mount(folder, dir, "", unix.MS_BIND, "") }
 
 func resizeVolume(dir string, bytes int64) error {
+	if os.Getenv(fileSystemVariable) != "" {
+		return errors.ErrUnsupported
+	}
 	return unix.Mount("", dir, "", unix.MS_REMOUNT, fmt.Sprintf("size=%d", bytes))
 }
 
 // limitFiles lets a volume have so many more files and folders than it has now.
 func limitFiles(dir string, more uint64) error {
 	var stat unix.Statfs_t
-	if err := unix.Statfs(dir, &stat); err != nil || stat.Type != unix.TMPFS_MAGIC {
+	if err := unix.Statfs(dir, &stat); err != nil || stat.Type != unix.TMPFS_MAGIC && more > 0 {
 		return err
+	} else if stat.Type != unix.TMPFS_MAGIC {
+		return errors.ErrUnsupported
 	}
 	return unix.Mount("", dir, "", unix.MS_REMOUNT, fmt.Sprintf("nr_inodes=%d", stat.Files-stat.Ffree+more))
 }
+
+func syncVolume(file *os.File) error { return unix.Syncfs(int(file.Fd())) }
 
 func unmountVolume(dir string) error { return unix.Unmount(dir, unix.MNT_DETACH) }

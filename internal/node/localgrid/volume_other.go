@@ -2,7 +2,10 @@
 
 package localgrid
 
-import "errors"
+import (
+	"errors"
+	"os"
+)
 
 // EnterMountNamespace does nothing outside Linux.
 func EnterMountNamespace() {}
@@ -15,3 +18,5 @@ func bindFolder(string, string) error  { return errors.ErrUnsupported }
 func resizeVolume(string, int64) error { return errors.ErrUnsupported }
 func limitFiles(string, uint64) error  { return errors.ErrUnsupported }
 func unmountVolume(string) error       { return nil }
+
+func syncVolume(*os.File) error { return nil }

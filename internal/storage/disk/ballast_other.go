@@ -8,5 +8,3 @@ import (
 )
 
 func fallocate(*os.File, int64, int64) error { return errors.ErrUnsupported }
-
-func grainOf(string) int64 { return 0 }

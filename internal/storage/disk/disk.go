@@ -54,7 +54,8 @@ func FS() vfs.FS { return &disk{FS: vfs.Default} }
 
 type disk struct {
 	vfs.FS
-	reaper reaper
+	reaper    reaper
+	reclaimer reclaimer
 
 	mu        sync.Mutex
 	inflow    float64 // bytes a second that checkpoints have written
@@ -63,8 +64,9 @@ type disk struct {
 }
 
 // Hurry implements diskspace.Hurrier: it frees what has been removed, and lifts the tables' pace for a moment.
-func (d *disk) Hurry() {
+func (d *disk) Hurry(dir string) {
 	d.reaper.finish()
+	d.reclaimer.reclaim(dir)
 	d.liftPace(hurryMemory)
 	process.Hurry()
 }

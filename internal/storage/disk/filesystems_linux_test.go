@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -16,10 +17,10 @@ import (
 	"meridian/internal/storage/wal"
 )
 
-func mountImage(t *testing.T, kind string) string {
+func mountImage(t *testing.T, kind, options string) string {
 	image, dir := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	script := `truncate -s 320M "$1" && "mkfs.$0" -q "$1" && mount -o loop "$1" "$2"`
-	if output, err := exec.Command("sh", "-c", script, kind, image, dir).CombinedOutput(); err != nil {
+	script := `truncate -s 320M "$1" && "mkfs.$0" -q "$1" && mount -o "loop,$3" "$1" "$2"`
+	if output, err := exec.Command("sh", "-c", script, kind, image, dir, options).CombinedOutput(); err != nil {
 		t.Skipf("this needs root, loop devices and mkfs.%s: %s", kind, output)
 	}
 	t.Cleanup(func() { must(t, unix.Unmount(dir, unix.MNT_DETACH)) })
@@ -31,7 +32,7 @@ func TestMostOfTheReserveCanBeWrittenWhileAnotherProgramTakesAllThatIsFree(t *te
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			const reserve = 16 << 20
-			dir := mountImage(t, kind)
+			dir := mountImage(t, kind, "defaults")
 			ballast, err := OpenBallast(filepath.Join(dir, "reserve"))
 			must(t, err)
 			space := diskspace.New(FS(), dir, reserve, ballast)
@@ -65,5 +66,23 @@ func TestMostOfTheReserveCanBeWrittenWhileAnotherProgramTakesAllThatIsFree(t *te
 			}
 			must(t, table.Sync())
 		})
+	}
+}
+
+func TestSpaceThatIsFreedOnBtrfsIsSeenBeforeItsNextCommit(t *testing.T) {
+	t.Parallel()
+	dir := mountImage(t, "btrfs", "commit=300")
+	filler, err := os.Create(filepath.Join(dir, "filler"))
+	must(t, err)
+	defer filler.Close()
+	const reserve = 16 << 20
+	space := diskspace.New(FS(), dir, reserve, nil)
+	must(t, fallocate(filler, 0, space.FreeBytes()-reserve))
+	must(t, unix.Syncfs(int(filler.Fd())))
+	must(t, filler.Truncate(0))
+	for began := time.Now(); space.Measure().Low(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("only %d bytes are free", space.FreeBytes())
+		}
 	}
 }

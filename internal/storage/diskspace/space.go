@@ -44,8 +44,8 @@ type Ballast interface {
 
 // A Hurrier is a file system that deletes and compacts slowly, for the sake of latency, unless it is told otherwise.
 type Hurrier interface {
-	// Hurry says that space is low.
-	Hurry()
+	// Hurry says that space is low on the disk that holds a folder.
+	Hurry(dir string)
 	// Idle says that nobody is waiting for the log just now.
 	Idle()
 }
@@ -126,7 +126,7 @@ func (s *Space) Claim(bytes int64) { s.claim.Store(bytes) }
 // Measure looks at the disk, after it has put whatever has become free back into the reserve.
 func (s *Space) Measure() Usage {
 	if fs, ok := s.fs.(Hurrier); ok && s.look().Low() {
-		fs.Hurry()
+		fs.Hurry(s.dir)
 	}
 	s.soundQuota()
 	for s.refill() {

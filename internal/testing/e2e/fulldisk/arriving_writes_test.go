@@ -4,6 +4,7 @@ package fulldisk
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -20,7 +21,13 @@ func TestAServiceThatGrowsDuringItsMoveDoesNotStopTheDestination(t *testing.T) {
 	f.store("resident", 1)
 	f.awaitEnd(f.move("resident", 0), apiv1.Phase_PHASE_DONE)
 	f.store("mover", 1)
-	f.each(0, func(n *localgrid.Node) error { return n.ResizeDisk(4 * *diskMiB << 20) }) // so that the source has space, also for the mirror
+	for _, n := range f.grid.Group(0) {
+		err := n.ResizeDisk(4 * *diskMiB << 20) // so that the source has space, also for the mirror
+		if errors.Is(err, errors.ErrUnsupported) {
+			t.Skip("this needs disks that can be resized")
+		}
+		f.must(err)
+	}
 	leader, err := f.grid.Leader(t.Context(), 1)
 	f.must(err)
 	f.each(1, func(n *localgrid.Node) error { return n.FillDisk(*diskMiB << 20 * 9 / 64) }) // an eighth is enough for services to grow

@@ -11,6 +11,7 @@ import (
 
 func TestAGroupThatFillsItsOwnDisksServesAndFreesThem(t *testing.T) {
 	f := start(t, "hog", "neighbour")
+	atFirst := slices.Min(f.freeMiB()[0])
 	f.store("neighbour", 8)
 	hog := f.flood("hog", 0, 0)
 	f.awaitStatus("its disks are full, so no service may grow: delete or move")
@@ -23,7 +24,7 @@ func TestAGroupThatFillsItsOwnDisksServesAndFreesThem(t *testing.T) {
 	f.read("neighbour", 7)
 	hog.stop()
 	f.delete("hog")
-	f.awaitFree(0, *diskMiB*3/4)
+	f.awaitFree(0, min(*diskMiB*3/4, atFirst-*diskMiB/16)) // a small btrfs begins with only three quarters
 }
 
 // An overwritten value stays on the disk until a compaction, which needs space too.

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package disk
+
+func grainOf(string) int64 { return 0 }
+
+type reclaimer struct{}
+
+func (*reclaimer) reclaim(string) {}
