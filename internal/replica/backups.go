@@ -31,6 +31,7 @@ type cutSnapshot struct {
 	askedAt     time.Duration
 	reader      world.Lane
 	waits       bool                 // the machine is at the cut, and an earlier checkpoint is still being written
+	checkpoints int                  // that have been written since it was asked for
 	description *apiv1.GroupSnapshot // nil until the machine has reached the cut
 	pinned      *store.Snapshot      // nil until its checkpoint is on disk
 }
@@ -73,7 +74,7 @@ func (b *backups) serve(q *apiv1.SnapshotRequest, done func(*control.Report)) {
 		b.release(s)
 		done(&control.Report{Error: "this replica has missed the cut"})
 	case pinned == nil || m.LastCut() < s.cut || q.Step == apiv1.SnapshotRequest_STEP_PREPARE:
-		done(b.progress(q))
+		done(b.progress(s, q))
 	case q.Step == apiv1.SnapshotRequest_STEP_READ:
 		b.reader.Do(func() {
 			report := b.read(pinned, q)
@@ -102,12 +103,16 @@ func (b *backups) prepare(q *apiv1.SnapshotRequest) *control.Report {
 	return &control.Report{Snapshot: &apiv1.SnapshotResponse{Busy: true}}
 }
 
+// awaitedCheckpoints are the one that was being written when a backup began, and the one that it has asked for. A replica
+// that is still busy after those writes one after another, and would never be found at rest.
+const awaitedCheckpoints = 2
+
 // progress answers for a snapshot that is not pinned. A read must fail, or its range would be taken for empty.
-func (b *backups) progress(q *apiv1.SnapshotRequest) *control.Report {
+func (b *backups) progress(s *cutSnapshot, q *apiv1.SnapshotRequest) *control.Report {
 	if q.Step == apiv1.SnapshotRequest_STEP_READ {
 		return &control.Report{Error: "this replica has lost its snapshot"}
 	}
-	return &control.Report{Snapshot: &apiv1.SnapshotResponse{Busy: b.a.writing || b.a.tidying}}
+	return &control.Report{Snapshot: &apiv1.SnapshotResponse{Busy: (b.a.writing || b.a.tidying) && s.checkpoints < awaitedCheckpoints}}
 }
 
 // waitsForCut is asked before each entry. It has the state saved if that is wanted, and reports true while it can't be yet.
@@ -158,7 +163,7 @@ const splitBytes = 8 << 20
 func (b *backups) onSaved(index uint64) {
 	for _, s := range b.wanted {
 		description := s.description
-		if description.GetIndex() != index {
+		if s.checkpoints++; description.GetIndex() != index {
 			continue
 		}
 		b.a.pin(func(snapshot *store.Snapshot) {

@@ -34,7 +34,7 @@ func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequ
 	leftOut := unfinished(page)
 	switch {
 	case page.Importing:
-		return errorf(connect.CodeFailedPrecondition, "%q is still being imported, and has only part of its state: run that import again", address)
+		return errorf(connect.CodeFailedPrecondition, "%q is still being imported or revived, and has only part of its state: run that command again", address)
 	case leftOut != nil && !r.Msg.DataOnly:
 		return errorf(connect.CodeFailedPrecondition, "an export of %q would leave out %s: ask for the data only (--data-only) to do without", address, leftOut.Words())
 	}

@@ -236,7 +236,7 @@ func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes in
 	switch {
 	case head.deleted:
 		return nil, errDeleted
-	case head.importing:
+	case head.importing && !head.loaded:
 		return &control.ExportPage{Importing: true}, nil
 	}
 	start := from
