@@ -376,12 +376,12 @@ func (f *observations) reportCopies() {
 		f.reportedOn = heard
 		return
 	}
-	stalled, own := task{}, f.statuses[f.r.cfg.Self.Index]
+	stalled := task{}
 	for _, c := range copies {
 		next := task{move: c.Move, stage: nextStage(c)}
 		if movingFrom[c.Source] {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
-		} else if _, agreed := f.agreed[next]; !agreed && !c.Paused && stalled.move == 0 && own != nil && reached(c.Move, next.stage)(own) {
+		} else if _, agreed := f.agreed[next]; !agreed && !c.Paused && stalled.move == 0 && f.liveReplicas(reached(c.Move, next.stage)) != 0 {
 			stalled = next
 		}
 	}

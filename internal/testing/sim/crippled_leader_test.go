@@ -97,6 +97,27 @@ func TestALeaderThatHearsTooFewCopiersGivesWay(t *testing.T) {
 	}
 }
 
+// S602: here it is the leader itself that gets no page from the source.
+func TestALeaderThatCannotCopyAndHearsTooFewCopiersGivesWay(t *testing.T) {
+	scenario(t, calm(2, 5), func(s *simulation) {
+		mover, g := s.deployOn(0)[0], s.groups[1]
+		s.fill(mover, 100<<10)
+		s.awaitCalls()
+		leader := g.leader()
+		beyond := except(g.members, leader)[2:]
+		s.sever(func(from, to grid.NodeID) bool { return from == leader.id && among(beyond, to) })
+		s.pass(time.Second)
+		s.Forge = func(from, _ grid.NodeID, frame []byte) []byte {
+			if from == leader.id && frame[0] == byte(grid.FrameFetch) {
+				return frame[:1] // which gets no answer
+			}
+			return frame
+		}
+		s.move(mover, g.id)
+		s.Forge = nil
+	})
+}
+
 // Here the others are dead, so no leader would do better. Trying them must neither put off the abort nor hold up calls.
 func TestAMoveThatNoLeaderHasCopiersForIsAborted(t *testing.T) {
 	scenario(t, calm(2, 5), func(s *simulation) {
