@@ -280,6 +280,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S531](S531-a-replica-left-behind-lost-ground.md): a replica that was left behind lost ground for as long as moves kept coming.
 - [S532](S532-an-order-kept-its-slow-start.md): beside a paused move, or after the registry was down, an order kept its slow start to the end.
 - [S601](S601-a-move-waited-for-a-chaser-without-space.md): a move stayed committed for three minutes, for a replica that had no space for a state.
+- [S602](S602-a-leader-that-could-not-copy-stayed.md): a leader that could not fetch a copy, and heard too few that could, let the move be aborted.
+- [S603](S603-a-diverged-leaders-seal.md): a leader that diverged at a freeze had a sound move aborted.
 - [S560](S560-a-held-copy-stayed-held.md): a copy that had been held stayed so while its source was cut from the registry.
 
 ### A node acted on an old view of the grid

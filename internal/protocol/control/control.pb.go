@@ -2566,11 +2566,10 @@ func (x *Seal) GetKeys() int64 {
 	return 0
 }
 
-// Frozen names the state in which a move has frozen its service.
+// Frozen names a move that has frozen its service.
 type Frozen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2608,13 +2607,6 @@ func (*Frozen) Descriptor() ([]byte, []int) {
 func (x *Frozen) GetMove() uint64 {
 	if x != nil {
 		return x.Move
-	}
-	return 0
-}
-
-func (x *Frozen) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
 	}
 	return 0
 }
@@ -6983,10 +6975,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\fsource_index\x18\x01 \x01(\x04R\vsourceIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04keys\x18\x04 \x01(\x03R\x04keys\"4\n" +
+	"\x04keys\x18\x04 \x01(\x03R\x04keys\"\"\n" +
 	"\x06Frozen\x12\x12\n" +
-	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"w\n" +
+	"\x04move\x18\x01 \x01(\x04R\x04moveJ\x04\b\x02\x10\x03\"w\n" +
 	"\bPrepared\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.meridian.control.SealR\x04seal\x12+\n" +

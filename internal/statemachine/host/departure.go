@@ -333,13 +333,12 @@ func (e *sourceEnd) awaitSeal(d *departure) (wake grid.Time) {
 	return e.env.Now
 }
 
-// sendSeals lets moves be committed. Each digest is that of the leader which logged it. If that one had diverged, the writes that a majority
-// has let out don't add up to it, and the destination has the move aborted. A new leader may log it again, and the destination ignores a second seal.
+// sendSeals lets moves be committed. A seal leaves only once a majority has run this entry to the same hash, so its digest is
+// theirs, even if the leader that logged it had diverged. A new leader may log it again, and the destination ignores a second seal.
 func (e *sourceEnd) sendSeals(frozen []*control.Frozen) {
 	for _, f := range frozen {
 		if d := e.departures[grid.MoveID(f.Move)]; d != nil && d.state.IsFrozen() {
 			seal := e.describe(d.service.sum)
-			seal.Digest = f.Digest
 			d.state.Enter(movestate.Sealed)
 			batch := &control.Changes{Move: f.Move, Through: e.env.Index, Seal: seal, RecordBytes: int64(d.service.account.Total())}
 			e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Changes{Changes: batch}})

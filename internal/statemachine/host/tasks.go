@@ -125,7 +125,7 @@ func (h *Host) Tasks() *Tasks {
 			continue
 		}
 		if c.Reach = append(c.Reach, grid.Registry, d.destination); d.state.IsFrozen() {
-			c.Frozen = append(c.Frozen, &control.Frozen{Move: uint64(move), Digest: d.service.sum.Digest})
+			c.Frozen = append(c.Frozen, &control.Frozen{Move: uint64(move)})
 		}
 	}
 	for _, move := range inOrder(h.arrivals) {
