@@ -77,3 +77,18 @@ It stands as it was, unless each unready replica has passed one late takeover in
 
 One wide seed in about 4,000 had lowered `Host.HoldUp` to 20 ms, and gave a service two handlers of nearly a second. It rested for 37 and 30 s, as that limit says, where the default gives 7.
 A wait now doesn't end during such a rest, if that is over 10 s and the seed has drawn the limit. The simulation works the rest out from the handler's length, and doesn't ask the host.
+
+## A leap that never came
+
+In seed 1702086 a service could save one outcome, so 207 calls waited for the simulation to let their records' lifetime pass. That waited for all replicas to be ready. But a follower that could have one entry of one call in flight
+never caught up with the resends of those calls. Once the faults have ended, the leap now waits 20 s at most. No demand has changed.
+
+## Two seeds that had not been traced
+
+Wide seeds 21 and 24 had failed on builds that were never kept. At `a32aa662` they draw a revival, and 163 limits, which fits what was noted of them. So each was run there with its setup as drawn, and up to 100 different courses of events.
+
+| | |
+|---|---|
+| 21, promise 1 | 4 of the first 81 runs. Each time a revived service had said `expired`, rightly, 2 to 16 ms before the simulated operator learnt which services were revived. `e9dc6429` had since mended the check. |
+| 21, other failures | 3 took a refused export for an empty one, which `5535d9ba` had mended. 2 were [S603](S603-a-diverged-leaders-seal.md). |
+| 24, slow moves | None of 100 runs failed, and the longest took 47 s. Its slowest move took 15 s, of which 11 were the copy, with 17 of the limits on transfers lowered. |

@@ -124,15 +124,15 @@ func (s *simulation) awaitOutcomes(pending func() string) {
 
 // expireRecords helps a service that is at its limit of sessions or saved outcomes, which refuses calls until its
 // records expire. In a run that has come to that, their lifetime passes whenever a call has waited for seconds.
-// That ends all leases too, so it waits for the catch-ups.
+// That ends all leases too, so it waits for the catch-ups. It doesn't for ever: the refused calls' resends may be what keeps a follower behind.
 func (s *simulation) expireRecords() {
 	if !s.operator.expiring {
 		s.operator.expiring = true
-		s.leapForWaitingCalls()
+		s.leapForWaitingCalls(0)
 	}
 }
 
-func (s *simulation) leapForWaitingCalls() {
+func (s *simulation) leapForWaitingCalls(putOff time.Duration) {
 	wait := min(3*time.Second, s.shared.Client.OutcomeTTL.Get()/2) // or the call would expire first
 	// No leap helps a call whose reply will never be given. Each is an outage, which doesn't count toward the time for that reply.
 	waiting := func(c *session) bool {
@@ -140,10 +140,16 @@ func (s *simulation) leapForWaitingCalls() {
 			return s.Now()-p.sentAt >= wait && !(p.forgotten && s.handled[callID{c.name, p.number}])
 		})
 	}
-	if s.ranInto("Host.RecordBytes", "Host.MaxSavedBytes") && (s.operator.impaired || s.unreadyReplicas() == "") && slices.ContainsFunc(s.clients.sessions, waiting) {
+	switch {
+	case !s.ranInto("Host.RecordBytes", "Host.MaxSavedBytes") || !slices.ContainsFunc(s.clients.sessions, waiting):
+		putOff = 0
+	case s.operator.impaired || s.unreadyReplicas() == "" || putOff >= waitLimit/3:
 		s.Leap(s.shared.Client.OutcomeTTL.Get() + s.shared.Client.SessionTTL.Get())
+		putOff = 0
+	case s.operator.attending:
+		putOff += wait
 	}
-	s.After(wait, s.leapForWaitingCalls)
+	s.After(wait, func() { s.leapForWaitingCalls(putOff) })
 }
 
 // excusable reports whether the run has given the platform this reason to reject a call. A reject for a deadline
