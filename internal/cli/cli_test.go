@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -115,6 +116,20 @@ func TestADryRunIsAPlanInBothForms(t *testing.T) {
 			if want := dryRun.Moves[i]; m.Address != want.Address || *m.Source != want.Source || *m.Destination != want.Destination {
 				t.Errorf("move %d is wrong in\n%s", i, text)
 			}
+		}
+	}
+}
+
+func TestAPlanMayHaveNoMovesButMustSaySo(t *testing.T) {
+	for text, want := range map[string]string{
+		"":                     "no list of moves",
+		`{"move": []}`:         "no list of moves",
+		"{\n\"moves\": [],\n}": "line 3",
+		`{"moves": []}`:        "<nil>",
+		string(planText(new(apiv1.OrderResponse))): "<nil>",
+	} {
+		if _, err := parsePlan([]byte(text)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q gave %v, want %s", text, err, want)
 		}
 	}
 }

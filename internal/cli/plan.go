@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/textfile"
 )
 
 // A plan is a file of moves, one to a line, that a person can review and edit.
@@ -42,8 +43,14 @@ func parsePlan(text []byte) (p plan, err error) {
 		line, _ := wrong.Position()
 		return p, fmt.Errorf("line %d: %w", line, err)
 	}
+	if wrong, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return p, fmt.Errorf("line %d: %w", 1+bytes.Count(text[:wrong.Offset], []byte("\n")), err)
+	}
 	if err != nil {
 		return p, err
+	}
+	if p.Moves == nil { // as in the empty file that a failed dry run leaves
+		return p, errors.New("it has no list of moves")
 	}
 	for i, m := range p.Moves {
 		if m.Address == "" || m.Destination == nil {
@@ -56,7 +63,7 @@ func parsePlan(text []byte) (p plan, err error) {
 // loadPlan checks a plan against the grid, and waits for those of its moves that are under way, so a plan that was interrupted
 // can be applied again. It returns the whole plan: what is in place must shut out older orders too.
 func (o *ordering) loadPlan(ctx context.Context, r *remote, path string) (*apiv1.OrderRequest, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

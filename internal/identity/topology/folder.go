@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/textfile"
 )
 
 // A Folder is the path of one node's folder.
@@ -145,7 +146,7 @@ func (o ClockOffset) Duration() time.Duration { return time.Duration(o.Millis) *
 
 // ReadJSON decodes a file, and refuses keys that v doesn't have.
 func ReadJSON(path string, v any) error {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}

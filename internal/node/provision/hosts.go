@@ -10,9 +10,7 @@ import (
 	"unicode"
 
 	"meridian/internal/identity/topology"
-
-	encoding "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"meridian/internal/protocol/textfile"
 )
 
 // A HostLine is a line of a hosts file: a host, and the words after it.
@@ -25,10 +23,11 @@ type HostLine struct {
 // ParseHostLines returns the lines of a hosts file that name a host. A # begins a comment. Spaces, commas and semicolons
 // separate words, and quotes are dropped, so a spreadsheet's export reads like a typed list.
 func ParseHostLines(text string) (lines []HostLine, err error) {
-	if text, _, err = transform.String(encoding.BOMOverride(transform.Nop), text); err != nil {
+	decoded, err := textfile.Decode([]byte(text))
+	if err != nil {
 		return nil, err
 	}
-	for i, line := range lineEnd.Split(text, -1) {
+	for i, line := range lineEnd.Split(string(decoded), -1) {
 		line, _, _ = strings.Cut(line, "#")
 		words := strings.FieldsFunc(line, func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune(`,;"`, c) })
 		if len(words) == 0 {

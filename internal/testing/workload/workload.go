@@ -8,12 +8,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"meridian/internal/protocol/textfile"
 )
 
 // A Workload is the content of a workload file. docs/bench.md describes each key.
@@ -98,7 +99,7 @@ const Outside = "client"
 
 // Read parses the workload file at path.
 func Read(path string) (*Workload, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
