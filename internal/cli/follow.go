@@ -138,6 +138,9 @@ func tally(moves []*apiv1.Move) totals {
 		t.freeze = max(t.freeze, m.Receipt.GetFreeze().AsDuration())
 		for _, step := range m.Timeline {
 			at := step.At.AsTime()
+			if ordered := m.OrderedAt.AsTime(); at.Before(ordered) { // it was staged by an earlier order
+				at = ordered
+			}
 			if t.first.IsZero() || at.Before(t.first) {
 				t.first = at
 			}
