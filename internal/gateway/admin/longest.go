@@ -34,6 +34,8 @@ const (
 	// maxExplained calls are explained in each recordEvery, maxExplaining at a time. That bounds the cost of a large order.
 	maxExplained  = 100
 	maxExplaining = 2
+	// explainOver is the time over which those are spread. Each takes tens of milliseconds, so together they would delay calls.
+	explainOver = time.Second
 	// keptShares is how many of an explanation's shares are kept with their nodes and details.
 	keptShares = 8
 )
@@ -166,7 +168,11 @@ func (w *waitRecorder) explain(x *explainer) {
 	ids = slices.DeleteFunc(ids, func(id uint64) bool { return !w.moves[id].pending })
 	var explaining errgroup.Group
 	explaining.SetLimit(maxExplaining)
-	for _, id := range ids[:min(len(ids), maxExplained)] {
+	ids = ids[:min(len(ids), maxExplained)]
+	for i, id := range ids {
+		if i > 0 && !process.Sleep(x.ctx, explainOver/time.Duration(len(ids))) {
+			break
+		}
 		m := w.moves[id]
 		explaining.Go(func() error {
 			m.call = abridge(x.explainSlowCall(m.longest, m.others, grid.GroupID(m.view.Destination)))
