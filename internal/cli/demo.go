@@ -32,8 +32,8 @@ const (
 // demoRelief is how many times shorter than their peak the waits must end, to count as having fallen.
 const demoRelief = 10
 
-// demoWorkload offers group 0 a little more work than the one core that a replica has. The calls are few and
-// long, so that two cores can carry them after the moves, with all else. The work is calibrated to the machine.
+// demoWorkload offers group 0 a little more than it can do on the one core that a replica has. The work is calibrated to the machine.
+// The handlers are short, since on one core each step of a commit waits for one. See journal/the-demo-on-two-cores.md.
 const demoWorkload = `
 seed = 1
 duration = "%[1]ds"
@@ -44,19 +44,28 @@ services = [
 ]
 traffic = [
 	{from = "shop", to = "shop", rate = 400, skew = 0.5, payload = "32B..256B", writes = 1},
-	{from = "shop", to = "tickets", rate = 450, skew = 0.1, payload = "64B", writes = 1, work = "1200us", burst = 4, at = "%[3]ds"},
-	{from = "client", to = "tickets", rate = 450, skew = 0.1, payload = "64B", writes = 1, work = "1200us", at = "%[3]ds"},
+	{from = "shop", to = "tickets", rate = %[7]d, payload = "64B", writes = 1, work = "300us", at = "%[3]ds"},
+	{from = "client", to = "tickets", rate = %[7]d, payload = "64B", writes = 1, work = "300us", at = "%[3]ds"},
 ]
 moves = [{at = "%[4]ds", class = "tickets", count = %[6]d, from = 0, to = "spread"}]
 `
 
 // plan has the surge begin in a given second.
 func (d *demo) plan(hot int) (*workload.Plan, error) {
-	w, err := workload.Parse(fmt.Appendf(nil, demoWorkload, demoEnd, d.replicas, hot, demoOrder, d.groups, d.moves()))
+	w, err := workload.Parse(fmt.Appendf(nil, demoWorkload, demoEnd, d.replicas, hot, demoOrder, d.groups, d.moves(), d.surge()/2))
 	if err != nil {
 		return nil, err
 	}
 	return workload.NewPlan(w), nil
+}
+
+// surge is the busy services' calls a second. Their handlers need 1.08 cores. Two cores must also carry the gateway and
+// the callers, and there 0.9 is already too much for one group.
+func (d *demo) surge() int {
+	if d.groups == 2 {
+		return 3000
+	}
+	return 3600
 }
 
 // moves is how many of the eight busy services leave the groups about equally busy.

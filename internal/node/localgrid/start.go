@@ -308,10 +308,14 @@ func (n *Node) found() error {
 	return nil
 }
 
-// assignCPUs gives each replica its own, if there are enough for all.
+// assignCPUs gives each replica its own, if there are enough for all, or for all but the registry's, which do little.
+// Left to itself, Linux may keep two busy replicas that wake each other on one CPU, while another is idle.
 func (g *Grid) assignCPUs() {
 	cores, cpus := g.options.Cores, allowedCPUs()
 	replicas := slices.DeleteFunc(g.Nodes(), func(n *Node) bool { return n.ID.Group == grid.Gateways })
+	if len(cpus) < cores*len(replicas) {
+		replicas = slices.DeleteFunc(replicas, func(n *Node) bool { return n.ID.Group == grid.Registry })
+	}
 	if cores <= 0 || len(cpus) < cores*len(replicas) {
 		return
 	}
