@@ -22,6 +22,7 @@ import (
 	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox/guestbuild"
+	"meridian/internal/testing/slow"
 )
 
 // waitLimit only keeps a broken test from hanging. The simulation holds recovery to its deadlines.
@@ -152,6 +153,7 @@ func (r *rig) restartWithClocks(offset time.Duration, nodes ...*localgrid.Node) 
 }
 
 func TestWrongClocksCostOnlyTime(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	r := newRig(t, localgrid.Options{Groups: 1, Replicas: 7, Gateways: 2})
 	group := r.grid.Group(0)

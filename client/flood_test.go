@@ -18,6 +18,7 @@ import (
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/sandbox/guestbuild"
+	"meridian/internal/testing/slow"
 )
 
 var chain uint64 // keeps the compiler from dropping the work
@@ -41,6 +42,7 @@ func stepsIn(d time.Duration) int {
 // machine is, the service must work only on calls that someone waits for, and the rest must be refused. A machine that is so fast
 // that the handler would need over two thirds of its fuel gets shorter calls, and as many more.
 func TestAFloodIsRefusedAndLeavesNothingRunning(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	const offered, capacity, seconds, mostSteps = 300, 185, 20, 6_000_000
 	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 3})

@@ -15,10 +15,12 @@ import (
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/sandbox/guestbuild"
+	"meridian/internal/testing/slow"
 )
 
 // The service runs without a pause, so nothing is stalled, and its backlog is at a gateway other than the one that is asked.
 func TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 3, Gateways: 2})
 	dial := func(gateway int) *client.Client {

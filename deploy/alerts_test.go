@@ -21,6 +21,7 @@ import (
 	"meridian/internal/node/provision"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox/guestbuild"
+	"meridian/internal/testing/slow"
 )
 
 // A drill is a grid that a real Prometheus watches. The bank east, on group 0, transfers to west, on group 1, all
@@ -33,6 +34,7 @@ type drill struct {
 }
 
 func TestTheAlertsPageForRealFailuresAndNothingElse(t *testing.T) {
+	slow.Only(t)
 	if _, err := exec.LookPath("prometheus"); err != nil {
 		t.Skip("prometheus is not on PATH")
 	}

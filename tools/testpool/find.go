@@ -10,7 +10,9 @@ import (
 	"go/token"
 	"go/types"
 	"os/exec"
+	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,6 +33,7 @@ func (t test) String() string { return t.pkg + " " + t.name }
 type goPackage struct {
 	ImportPath, Dir           string
 	TestGoFiles, XTestGoFiles []string
+	TestImports, XTestImports []string
 }
 
 // findTests builds the packages' test programs in dir, and lists their tests.
@@ -54,7 +57,7 @@ func findTests(ctx context.Context, o options, patterns []string, dir string) ([
 	var builds errgroup.Group
 	builds.SetLimit(o.serial)
 	for i, p := range packages {
-		if except := untagged[p.ImportPath]; !slices.Equal(p.testFiles(), except.testFiles()) {
+		if except := untagged[p.ImportPath]; !slices.Equal(p.testFiles(), except.testFiles()) || p.imports(o.tag) {
 			builds.Go(func() (err error) {
 				found[i], err = p.tests(ctx, o, filepath.Join(dir, strconv.Itoa(i), filepath.Base(p.Dir)+".test"), except)
 				return err
@@ -66,7 +69,7 @@ func findTests(ctx context.Context, o options, patterns []string, dir string) ([
 }
 
 func listPackages(ctx context.Context, tag string, args []string) (packages []goPackage, err error) {
-	listed, err := output(ctx, "", "go", append([]string{"list", "-tags=" + tag, "-json=ImportPath,Dir,TestGoFiles,XTestGoFiles"}, args...)...)
+	listed, err := output(ctx, "", "go", append([]string{"list", "-tags=" + tag, "-json=ImportPath,Dir,TestGoFiles,XTestGoFiles,TestImports,XTestImports"}, args...)...)
 	for in := json.NewDecoder(strings.NewReader(listed)); err == nil && in.More(); {
 		var p goPackage
 		err = in.Decode(&p)
@@ -77,46 +80,76 @@ func listPackages(ctx context.Context, tag string, args []string) (packages []go
 
 func (p goPackage) testFiles() []string { return slices.Concat(p.TestGoFiles, p.XTestGoFiles) }
 
-// tests builds the test program, and returns all that it lists but the tests in the files of except.
+// imports reports whether the tests import a package of this name.
+func (p goPackage) imports(name string) bool {
+	return slices.ContainsFunc(slices.Concat(p.TestImports, p.XTestImports), func(i string) bool { return path.Base(i) == name })
+}
+
+// tests builds the test program, and returns all that it lists but the tests in the files of except that the tag doesn't change.
 func (p goPackage) tests(ctx context.Context, o options, binary string, except goPackage) (tests []test, err error) {
 	if _, err := output(ctx, "", "go", "test", "-c", "-ldflags=-s -w", "-tags="+o.tag, fmt.Sprint("-race=", o.race), "-o", binary, p.ImportPath); err != nil {
 		return nil, err
 	}
-	parallel, err := p.functions()
+	functions, err := p.functions(o.tag)
 	if err != nil {
 		return nil, err
 	}
-	excepted, err := except.functions()
+	excepted, err := except.functions(o.tag)
 	if err != nil {
 		return nil, err
 	}
 	names, err := output(ctx, p.Dir, binary, "-test.list="+o.run)
 	for name := range strings.FieldsSeq(names) {
-		if _, skip := excepted[name]; !skip && !strings.HasPrefix(name, "Benchmark") {
-			tests = append(tests, test{p.ImportPath, name, p.Dir, binary, parallel[name]})
+		if f, untagged := excepted[name]; (!untagged || f.asksForTag) && !strings.HasPrefix(name, "Benchmark") {
+			tests = append(tests, test{p.ImportPath, name, p.Dir, binary, functions[name].parallel})
 		}
 	}
 	return tests, err
 }
 
-// functions says of each function in the package's test files whether one of its own statements is t.Parallel().
-func (p goPackage) functions() (map[string]bool, error) {
-	parallel := map[string]bool{}
+// A function is what the source says of a test.
+type function struct {
+	parallel   bool // one of its own statements is t.Parallel()
+	asksForTag bool // it uses the package that has the tag's name, as in slow.Only(t)
+}
+
+// functions describes those in the package's test files. Only tests may use the tag's package, since a helper's callers would be missed.
+func (p goPackage) functions(tag string) (map[string]function, error) {
+	functions := map[string]function{}
 	for _, name := range p.testFiles() {
-		file, err := parser.ParseFile(token.NewFileSet(), filepath.Join(p.Dir, name), nil, parser.SkipObjectResolution)
+		positions := token.NewFileSet()
+		file, err := parser.ParseFile(positions, filepath.Join(p.Dir, name), nil, parser.SkipObjectResolution)
 		if err != nil {
 			return nil, err
 		}
+		imported := slices.ContainsFunc(file.Imports, func(i *ast.ImportSpec) bool { return path.Base(i.Path.Value) == tag+`"` })
 		for _, d := range file.Decls {
-			if f, ok := d.(*ast.FuncDecl); ok && f.Recv == nil && f.Body != nil {
-				parallel[f.Name.Name] = slices.ContainsFunc(f.Body.List, func(s ast.Stmt) bool {
-					call, ok := s.(*ast.ExprStmt)
-					return ok && types.ExprString(call.X) == "t.Parallel()"
-				})
+			asks := imported && selectsFrom(d, tag)
+			f, ok := d.(*ast.FuncDecl)
+			if ok && f.Recv == nil && testName.MatchString(f.Name.Name) && f.Name.Name != "TestMain" {
+				functions[f.Name.Name] = function{slices.ContainsFunc(f.Body.List, callsParallel), asks}
+			} else if asks {
+				return nil, fmt.Errorf("%v: only a test's own function may use package %s", positions.Position(d.Pos()), tag)
 			}
 		}
 	}
-	return parallel, nil
+	return functions, nil
+}
+
+var testName = regexp.MustCompile(`^(Test|Fuzz|Example)`)
+
+func selectsFrom(d ast.Decl, name string) bool {
+	for n := range ast.Preorder(d) {
+		if s, ok := n.(*ast.SelectorExpr); ok && types.ExprString(s.X) == name {
+			return true
+		}
+	}
+	return false
+}
+
+func callsParallel(s ast.Stmt) bool {
+	call, ok := s.(*ast.ExprStmt)
+	return ok && types.ExprString(call.X) == "t.Parallel()"
 }
 
 func output(ctx context.Context, dir, program string, args ...string) (string, error) {

@@ -32,7 +32,7 @@ type options struct {
 func main() {
 	var o options
 	cores := runtime.GOMAXPROCS(0)
-	flag.StringVar(&o.tag, "tag", "", "run only the tests that this build tag adds")
+	flag.StringVar(&o.tag, "tag", "", "run only the tests that this build tag adds, or that use a package of its name")
 	flag.StringVar(&o.run, "run", ".", "run only the tests whose names match this regular expression")
 	flag.BoolVar(&o.race, "race", false, "use the race detector")
 	flag.BoolVar(&o.background, "background", false, "keep the tests in this session, so that nice lowers their priority")

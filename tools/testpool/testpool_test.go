@@ -30,6 +30,12 @@ func meet(own, other string) {
 	for os.Mkdir(own, 0o700); os.Remove(other) != nil; { time.Sleep(time.Millisecond) }
 }`)},
 	"broken/slow_test.go": {Data: []byte("//go:build slow\n\npackage broken\nvar _ = oops\n")},
+	"slow/slow.go":        {Data: []byte("package slow\nfunc Only() {}\n")},
+	"sized/sized_test.go": {Data: []byte(`package sized
+import ("sample/slow"; "testing")
+func TestQuick(t *testing.T) {}
+func TestSized(t *testing.T) { t.Run("part", func(*testing.T) { slow.Only() }) }`)},
+	"hidden/hidden_test.go": {Data: []byte("package hidden\nimport \"sample/slow\"\nfunc helper() { slow.Only() }\n")},
 }
 
 func TestAPoolReportsEveryTest(t *testing.T) {
@@ -41,6 +47,8 @@ func TestAPoolReportsEveryTest(t *testing.T) {
 		{"no tag", "", ".", ".", `TestQuick.*\n1 passed, 0 failed, 0 skipped\n$`},
 		{"both kinds at once", "slow", "Quick|Meets", ".", `\n2 passed, 0 failed, 0 skipped\n$`},
 		{"the longest first", "slow", "s$", ".", `TestExits.*did not run.*TestPasses.*no browser.*the reason.*the slowest.*\n1 passed, 2 failed, 1 skipped\nerror`},
+		{"a test that asks for the tag", "slow", ".", "./sized", `TestSized.*\n1 passed, 0 failed, 0 skipped\n$`},
+		{"a helper that does", "slow", ".", "./hidden", `error: .*hidden_test.go:3:1: only a test's own function`},
 		{"no test", "slow", "Nothing", ".", `error: found no test`},
 		{"a broken package", "slow", ".", "./broken", `error: .*undefined: oops`},
 	} {

@@ -8,6 +8,7 @@ import (
 	"meridian/client"
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/testing/slow"
 )
 
 type localGrid struct {
@@ -30,6 +31,7 @@ func (l localGrid) client() client.Config {
 }
 
 func TestNoCallFailsInARolloutWithEqualFormatsOrNewOnes(t *testing.T) {
+	slow.Only(t)
 	l := startLocal(t, 1)
 	pids := map[*localgrid.Node]int{}
 	for _, n := range l.grid.Nodes() {

@@ -24,6 +24,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/formats"
+	"meridian/internal/testing/slow"
 	"meridian/internal/upgrade"
 )
 
@@ -110,6 +111,7 @@ func (s *site) wantNoFence() {
 }
 
 func TestARolloutOnProvisionedMachines(t *testing.T) {
+	slow.Only(t)
 	s, dead := startSite(t), grid.NodeID{Index: 2}
 	s.fails("the new program is missing: put it at "+s.launcher+".next", s.next, "rollout")
 	s.install(s.edited(s.next, flipABit), s.launcher+".next")
@@ -134,6 +136,7 @@ func TestARolloutOnProvisionedMachines(t *testing.T) {
 }
 
 func TestNodesRunOnlyWhatTheAuthorityHasSignedAndWhatHasRehearsed(t *testing.T) {
+	slow.Only(t)
 	s := startSite(t)
 	c := must(client.New(s.config))
 	defer c.Close()

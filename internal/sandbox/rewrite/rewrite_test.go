@@ -14,6 +14,7 @@ import (
 
 	"meridian/internal/sandbox/native"
 	"meridian/internal/sandbox/wasm"
+	"meridian/internal/testing/slow"
 )
 
 const plenty = 1 << 40
@@ -100,7 +101,7 @@ func memoryOf(m api.Module) []byte {
 }
 
 func FuzzAgainstTheOriginal(f *testing.F) {
-	for seed := range uint64(400) {
+	for seed := range slow.Size[uint64](100, 400) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

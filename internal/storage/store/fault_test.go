@@ -14,6 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian/internal/testing/slow"
 )
 
 var smallOptions = Options{CacheBytes: 16 << 10, BlockCacheBytes: 64 << 10, IngestBytes: 16 << 10}
@@ -80,6 +82,7 @@ func scenario(fs vfs.FS, source *Store) (saved uint64, copied bool) {
 // Each file operation in turn fails, then the power goes. The process must survive, and the disk
 // must hold a whole checkpoint no older than the last that was confirmed.
 func TestEveryFileOperationFails(t *testing.T) {
+	slow.Only(t)
 	source := sourceStore(t)
 	rng := rand.New(rand.NewPCG(1, 1))
 	for target, reached := int32(1), true; reached; target++ {

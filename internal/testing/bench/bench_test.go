@@ -16,6 +16,7 @@ import (
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/history"
+	"meridian/internal/testing/slow"
 	"meridian/internal/testing/testservice"
 	"meridian/internal/testing/workload"
 )
@@ -59,6 +60,7 @@ func TestSmoke(t *testing.T) {
 }
 
 func TestPausedGroupAndLongFreezeShowInTheStall(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	const paused, longer = time.Second, 200 * ms
 	plan := planOf(t, `

@@ -18,6 +18,7 @@ import (
 
 	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/slow"
 )
 
 // A series is a prepared folder, whose hosts are all names of this machine.
@@ -119,6 +120,7 @@ traffic = [{from = "client", to = "app", rate = 100}]`
 )
 
 func TestPlayOnSeveralHosts(t *testing.T) {
+	slow.Only(t)
 	const faulty = `
 duration = "5s"
 grid = {groups = 2, replicas = 3, cores = 2}
@@ -196,6 +198,7 @@ func TestPlayRefusesHostsThatDiffer(t *testing.T) {
 }
 
 func TestPlayEndsEverywhereWithOneHost(t *testing.T) {
+	slow.Only(t)
 	s := prepare(t, threeHosts, false, strings.Replace(brief, `"1s"`, `"10m"`, 1))
 	for _, quitter := range []string{"127.0.0.4", "127.0.0.2"} {
 		errs := s.play(s.script.Hosts, func(p *Player, interrupt func()) {
@@ -211,6 +214,7 @@ func TestPlayEndsEverywhereWithOneHost(t *testing.T) {
 }
 
 func TestARunOutlivesAHostAndItsReportOutlivesItsControl(t *testing.T) {
+	slow.Only(t)
 	s := prepare(t, "127.0.0.2 generator gateway registry\n127.0.0.3\n127.0.0.4\n127.0.0.5", true, strings.Replace(brief, "replicas = 1", "replicas = 3", 1))
 	const quitter = "127.0.0.4"
 	errs := s.play(s.script.Hosts, func(p *Player, interrupt func()) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/node/localgrid"
+	"meridian/internal/testing/slow"
 )
 
 // testSlack keeps the time limits from depending on the machine. A grid that is stuck misses them all the same.
@@ -19,6 +20,7 @@ func TestMain(m *testing.M) {
 func TestPromisesHoldOnRealProcesses(t *testing.T) { shortRun(t, Options{Duration: 15 * time.Second}) }
 
 func TestASteadyRunTrimsLedgersAndSamplesTheGrid(t *testing.T) {
+	slow.Only(t)
 	report := shortRun(t, Options{Duration: 15 * time.Second, Steady: true})
 	if report.Record.Services["anchor-0"].Dropped == 0 {
 		t.Error("no entry was dropped")

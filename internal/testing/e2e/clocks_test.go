@@ -11,9 +11,11 @@ import (
 
 	"meridian/internal/node/localgrid"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/slow"
 )
 
 func TestAGroupTakesNoJumpOnItsReplicasWordAlone(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	const jump = 48 * time.Hour
 	u := newWarmUser(t)

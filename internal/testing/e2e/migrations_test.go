@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"meridian/internal/testing/slow"
 )
 
 // newTallyUser has a running grid, and two versions of a service in ./v1 and ./v2.
@@ -25,6 +27,7 @@ func newTallyUser(t *testing.T) user {
 }
 
 func TestARevivalBringsBackTheCodeThatItsDataNeeds(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	u := newTallyUser(t)
 	u.run("deploy ./v1 --address tally --group 1")

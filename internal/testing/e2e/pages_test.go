@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/testing/slow"
 )
 
 // pages are those whose sh blocks are run, each page as one script in a new folder. In a page:
@@ -85,6 +86,9 @@ func TestThePagesCommandsWork(t *testing.T) {
 	t.Parallel()
 	for _, page := range pages { // one at a time, as each wants the usual port
 		t.Run(filepath.Base(page), func(t *testing.T) {
+			if page == "docs/runbook.md" || page == "docs/backups.md" {
+				slow.Only(t)
+			}
 			text, err := os.ReadFile(filepath.Join("../../..", page))
 			if err != nil {
 				t.Fatal(err)

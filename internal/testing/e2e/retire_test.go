@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian/internal/node/localgrid"
+	"meridian/internal/testing/slow"
 )
 
 func (u user) healthy() bool {
@@ -20,6 +21,7 @@ func (u user) pipe(line, body string) string {
 }
 
 func TestADeadGroupIsRetired(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	u := newWarmUser(t)
 	u.run("up --detach --groups 2 --replicas 3 --port 0")

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/testing/slow"
 )
 
 // A party is a tenant, or those who have none, with a token that may deploy and a service whose address the others must not learn.
@@ -108,6 +109,7 @@ func (p party) usage(u user) tenantUsage {
 }
 
 func TestTenantsTryEveryDoorOnEachOther(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	u := newWarmUser(t)
 	u.must(os.CopyFS(filepath.Join(u.home, "notebook"), os.DirFS("testdata/notebook")))

@@ -3,9 +3,12 @@ package e2e
 import (
 	"fmt"
 	"testing"
+
+	"meridian/internal/testing/slow"
 )
 
 func TestAnOperatorSeesWhichZonesTheGridCanLose(t *testing.T) {
+	slow.Only(t)
 	u := newWarmUser(t)
 	u.run("up --detach --groups 1 --replicas 3 --zones 3 --leader-zone B --port 0")
 	gateway := u.manifest().Gateways[0]

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"meridian/internal/testing/model"
+	"meridian/internal/testing/slow"
 )
 
 // This is a model of who holds the copy of a moving service, from its first page to its release. The destination's
@@ -23,12 +24,13 @@ import (
 // entries may lead. A cut link is a step that isn't taken. A part of a copy is worth no more than none.
 
 func TestAMoveNeverCostsAGroupItsState(t *testing.T) {
-	searches := []holders{
-		{replicas: 3, lose: 1, restarts: true, failures: true, badCopies: true},
+	searches := slow.Also([]holders{
 		{replicas: 3, lose: 1, failures: true, badCopies: true, sourceFaults: true},
 		{replicas: 3, lose: 1, failures: true, rot: true},
-		{replicas: 3, lose: 1, restarts: true, failures: true, sourceDown: true},
-	}
+	},
+		holders{replicas: 3, lose: 1, restarts: true, failures: true, badCopies: true},
+		holders{replicas: 3, lose: 1, restarts: true, failures: true, sourceDown: true},
+	)
 	if *large {
 		searches = append(searches,
 			holders{replicas: 3, lose: 1, seal: true, restarts: true, failures: true, badCopies: true},

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"meridian/internal/testing/model"
+	"meridian/internal/testing/slow"
 )
 
 // This is a model of one group's switch to a build of other formats (package upgrade, replica/switchover.go). It begins
@@ -33,7 +34,8 @@ const (
 )
 
 func TestAGroupSwitchesWhateverFails(t *testing.T) {
-	for _, m := range []switching{{replicas: 3, crashes: 6}, {replicas: 5, crashes: 5}, {replicas: 7, crashes: 4, dead: 3}, {replicas: 7}} {
+	quick := []switching{{replicas: 3, crashes: 6}, {replicas: 7, crashes: 4, dead: 3}}
+	for _, m := range slow.Also(quick, switching{replicas: 5, crashes: 5}, switching{replicas: 7}) {
 		r := model.Search(m, m.start())
 		if t.Logf("%+v: %v", m, r); r.Finding != "" {
 			t.Fail()

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"meridian/internal/testing/model"
+	"meridian/internal/testing/slow"
 )
 
 // This is a model of running entries before they are committed (replica/tentative.go). Leaders change, logs are truncated,
@@ -19,7 +20,7 @@ import (
 // An entry is its term. A hash is the entries that were run, and whether any was run wrongly.
 
 func TestRunningAheadOfTheCommitReleasesOnlyCommittedResults(t *testing.T) {
-	searches := []runningAhead{{terms: 3, entries: 1, faulty: true}, {terms: 2, entries: 2}}
+	searches := slow.Also([]runningAhead{{terms: 3, entries: 1, faulty: true}}, runningAhead{terms: 2, entries: 2})
 	if *large {
 		searches = append(searches, runningAhead{terms: 2, entries: 2, faulty: true}, runningAhead{terms: 3, entries: 2})
 	}

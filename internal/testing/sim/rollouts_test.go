@@ -17,18 +17,20 @@ import (
 	"meridian/internal/storage/store"
 	"meridian/internal/testing/sim/simdisk"
 	"meridian/internal/testing/sim/testservice"
+	"meridian/internal/testing/slow"
 	"meridian/internal/upgrade"
 )
 
 func TestRolloutSeeds(t *testing.T) {
 	t.Parallel()
 	cores := runtime.GOMAXPROCS(0)
-	for _, r := range (Sweep{First: 1, Seeds: min(3*cores, 100), Rollouts: true, Workers: cores, MaxFailures: 3}).Run(t.Context()).Failures {
+	for _, r := range (Sweep{First: 1, Seeds: slow.Size(1, min(3*cores, 100)), Rollouts: true, Workers: cores, MaxFailures: 3}).Run(t.Context()).Failures {
 		t.Errorf("meridian sim --rollouts --seed %d --log\n%v", r.Seed, r.Err)
 	}
 }
 
 func TestARolloutSeedReplaysExactly(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	if first, second := RunRollouts(t.Context(), 1001, nil), RunRollouts(t.Context(), 1001, nil); first.Trace != second.Trace {
 		t.Error("it ran in two ways")

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"runtime"
 	"testing"
+
+	"meridian/internal/testing/slow"
 )
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
 	cores := runtime.GOMAXPROCS(0)
-	sweep := Sweep{First: 1, Seeds: min(15*cores, 400), Workers: cores, MaxFailures: 3}
+	sweep := Sweep{First: 1, Seeds: min(slow.Size(3, 15)*cores, 400), Workers: cores, MaxFailures: 3}
 	if testing.Short() {
 		sweep.Seeds = cores
 	}
@@ -22,7 +24,7 @@ func TestSeeds(t *testing.T) {
 func TestWideSeeds(t *testing.T) {
 	t.Parallel()
 	cores := runtime.GOMAXPROCS(0)
-	sweep := Sweep{First: 1, Seeds: min(8*cores, 200), Wide: true, Workers: cores, MaxFailures: 3}
+	sweep := Sweep{First: 1, Seeds: min(slow.Size(1, 8)*cores, 200), Wide: true, Workers: cores, MaxFailures: 3}
 	if testing.Short() {
 		sweep.Seeds = cores
 	}
@@ -52,7 +54,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	cores := runtime.GOMAXPROCS(0)
 	traces := map[uint64]uint64{}
-	sweep := Sweep{First: 1001, Seeds: 2 * cores, Workers: cores, Done: func(r Result) {
+	sweep := Sweep{First: 1001, Seeds: slow.Size(1, 2*cores), Workers: cores, Done: func(r Result) {
 		if first, ok := traces[r.Seed]; ok && first != r.Trace {
 			t.Errorf("seed %d ran in two ways", r.Seed)
 		}

@@ -6,9 +6,10 @@ import (
 	"testing"
 
 	"meridian/internal/sandbox"
+	"meridian/internal/testing/slow"
 )
 
-var stumblingSeeds = flag.Uint64("stumbling", 16, "how many seeds TestSeedsWithHandlersThatTrap runs")
+var stumblingSeeds = flag.Uint64("stumbling", 16, "how many seeds TestSeedsWithHandlersThatTrap runs with the tag slow")
 
 // A stumbler traps in one of 16 runs of a timer's or an outcome's handler.
 type stumbler struct{ sandbox.Program }
@@ -25,6 +26,9 @@ func TestSeedsWithHandlersThatTrap(t *testing.T) {
 	t.Parallel()
 	for seed := range *stumblingSeeds {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			if seed >= 4 {
+				slow.Only(t)
+			}
 			t.Parallel()
 			s := newSimulation(seed+1, nil)
 			s.wrap = func(p sandbox.Program) sandbox.Program { return stumbler{p} }

@@ -6,10 +6,13 @@ package gridtest
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -30,6 +33,10 @@ func Main(m *testing.M) {
 	}
 	defer os.RemoveAll(dir)
 	binaryDir = dir
+	// Parallel tests of grids mostly wait, so two at a time leave 2 cores idle. The command line overrides this.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(4, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 

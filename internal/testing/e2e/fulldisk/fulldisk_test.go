@@ -7,9 +7,11 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/node/localgrid"
+	"meridian/internal/testing/slow"
 )
 
 func TestAGroupThatFillsItsOwnDisksServesAndFreesThem(t *testing.T) {
+	slow.Only(t)
 	f := start(t, "hog", "neighbour")
 	atFirst := slices.Min(f.freeMiB()[0])
 	f.store("neighbour", 8)
@@ -29,6 +31,7 @@ func TestAGroupThatFillsItsOwnDisksServesAndFreesThem(t *testing.T) {
 
 // An overwritten value stays on the disk until a compaction, which needs space too.
 func TestOverwritingGoesOnOnAFullDisk(t *testing.T) {
+	slow.Only(t)
 	f := start(t, "hog", "churn")
 	f.store("churn", 16)
 	hog := f.flood("hog", 0, 0)
@@ -40,6 +43,7 @@ func TestOverwritingGoesOnOnAFullDisk(t *testing.T) {
 }
 
 func TestAGroupOutlivesAnotherProgramFillingItsDisks(t *testing.T) {
+	slow.Only(t)
 	f := start(t, "hog", "leaver")
 	f.store("leaver", 32)
 	hog := f.flood("hog", 0, 0)
@@ -60,6 +64,7 @@ func TestAGroupOutlivesAnotherProgramFillingItsDisks(t *testing.T) {
 }
 
 func TestAFullMinorityWaitsAndItsGroupDoesNot(t *testing.T) {
+	slow.Only(t)
 	f := start(t, "hog")
 	full, err := f.grid.Leader(t.Context(), 0)
 	f.must(err, full.FillDisk(0))

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meridian/internal/node/localgrid"
+	"meridian/internal/testing/slow"
 )
 
 // sevenShared is seven disks, each with a replica of the group under test and one of a nearly empty group.
@@ -13,6 +14,7 @@ var sevenShared = localgrid.Options{Replicas: 7, SharedDisks: true}
 // On full disks the log is short, so a replica that lags needs a peer's state. The peers pin that, and so can free
 // nothing for a while.
 func TestAGroupThatFillsItsDisksWhileReplicasLagHealsOnceItHasShrunk(t *testing.T) {
+	slow.Only(t)
 	f := startWith(t, sevenShared, "hog", "neighbour")
 	replicas := f.grid.Group(0)
 	f.store("neighbour", 2)
@@ -34,6 +36,7 @@ func TestAGroupThatFillsItsDisksWhileReplicasLagHealsOnceItHasShrunk(t *testing.
 
 // The other program never gives anything back, so the three have only the space of their own states to heal with.
 func TestAFullMinorityLetsAPeerRestartAndFreesItsOwnDisks(t *testing.T) {
+	slow.Only(t)
 	f := startWith(t, sevenShared, "hog", "neighbour")
 	full, healthy := f.grid.Group(0)[:3], f.grid.Group(0)[3]
 	f.store("neighbour", 2)

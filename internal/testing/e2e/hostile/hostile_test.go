@@ -12,6 +12,7 @@ import (
 	"meridian/internal/node/localgrid"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/pipeline"
+	"meridian/internal/testing/slow"
 )
 
 // The figures of this case are those to compare the others with.
@@ -21,6 +22,7 @@ func TestNoAttack(t *testing.T) {
 
 // Each call to an offender makes two more of 64 KiB.
 func TestBreeders(t *testing.T) {
+	slow.Only(t)
 	for _, offenders := range []int{6, 24} {
 		t.Run(strconv.Itoa(offenders), func(t *testing.T) {
 			try(t, 2, offenders, func(r *trial) {
@@ -77,6 +79,7 @@ func TestEarlyCalls(t *testing.T) {
 }
 
 func TestRepliesThatNeverCome(t *testing.T) {
+	slow.Only(t)
 	try(t, 2, 4, func(r *trial) {
 		r.flood(40_000, waitLimit, "ignore", nil)
 		time.Sleep(*attack)
@@ -86,6 +89,7 @@ func TestRepliesThatNeverCome(t *testing.T) {
 // Timers give the replies, and the client never says that it has them. In a short attack only the larger ones
 // reach the limit on a service's saved outcomes.
 func TestRepliesThatComeLate(t *testing.T) {
+	slow.Only(t)
 	for _, size := range []int{32 << 10, grid.MaxBodyBytes} {
 		t.Run(fmt.Sprint(size>>10, " KiB"), func(t *testing.T) {
 			try(t, 2, 1, func(r *trial) {
@@ -97,6 +101,7 @@ func TestRepliesThatComeLate(t *testing.T) {
 }
 
 func TestEverNewSessions(t *testing.T) {
+	slow.Only(t)
 	try(t, 2, 4, func(r *trial) {
 		r.forge(40_000, "count", nil, func(i int, c *pipeline.Call) { c.Session = fmt.Append(nil, i) })
 		time.Sleep(*attack)
@@ -113,6 +118,7 @@ func TestResends(t *testing.T) {
 
 // Each offender has 500 timers of 3 KB, which set themselves again at once.
 func TestTimersThatNeverRest(t *testing.T) {
+	slow.Only(t)
 	try(t, 2, 24, func(r *trial) {
 		r.flood(24, waitLimit, "arm", padded(3000, 500, 0, "again"))
 		time.Sleep(*attack)
