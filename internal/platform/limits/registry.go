@@ -72,8 +72,10 @@ type Registry struct {
 	RoomBytes DiskBytes `default:"256MiB" draw:"1B.."`
 	// RunningBytes is the same for the small moves that are being copied. A mirror lasts about as long as this takes to copy.
 	RunningBytes DiskBytes `default:"32MiB" draw:"1B.."`
-	// MaxSlowdown is by how much that is divided at first, and at most while a group's callers are delayed.
+	// MaxSlowdown is by how much that is divided for those that have just started: at first, and at most while a group's callers are delayed.
 	MaxSlowdown Count `default:"8" draw:"1..64"`
+	// StartInterval is for how long a move counts as just started. One that is larger than the slowest room counts for longer, in proportion.
+	StartInterval Duration `default:"150ms" draw:"1ms.."`
 	// HaltingAfter is how long a move may make no progress before it is no longer among those, and holds no large copy back.
 	HaltingAfter Duration `default:"1s" draw:"1ms.."`
 	// StagedBytes is how much may be staged on one group.

@@ -124,7 +124,7 @@ func TestAHotMoveThatHaltsHoldsNoLargeCopyBack(t *testing.T) {
 	h := newHarness(t, false)
 	h.found(3, 6)
 	o := shape(2, func(i uint32) (uint32, uint32) { return 3*i + 1, 1 + i })
-	o.Sizes[0].Load, o.Sizes[1].Bytes = 0.3, 1<<30
+	o.Sizes[0].Load, o.Sizes[0].Urgent, o.Sizes[1].Bytes = 0.3, true, 1<<30
 	must(0, h.do(orderOf(o), nil))(t)
 	h.apply(h.slice(nil, 0, begun(1, 2<<20)))
 	largeBegun := func() bool {

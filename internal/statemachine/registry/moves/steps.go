@@ -31,7 +31,7 @@ func (c *Coordinator) queue(m *record.Move) {
 // start goes on with a move that has been given room.
 func (c *Coordinator) start(m *record.Move) {
 	v := m.View
-	m.Admitted = true
+	m.Admitted, m.AdmittedAt = true, c.state.Clock
 	switch {
 	case m.Expected: // it has been held, or was staged
 		c.pace(m)

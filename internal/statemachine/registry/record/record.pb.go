@@ -970,6 +970,7 @@ type Move struct {
 	Precopied     bool                   `protobuf:"varint,320,opt,name=precopied,proto3" json:"precopied,omitempty"`                          // it was staged, and its copy has been verified
 	Urgent        bool                   `protobuf:"varint,321,opt,name=urgent,proto3" json:"urgent,omitempty"`                                // its source was overloaded when it was ordered
 	SteeredAsOf   uint64                 `protobuf:"varint,13,opt,name=steered_as_of,json=steeredAsOf,proto3" json:"steered_as_of,omitempty"`  // see registry/overtaking.go
+	AdmittedAt    int64                  `protobuf:"varint,560,opt,name=admitted_at,json=admittedAt,proto3" json:"admitted_at,omitempty"`      // the clock when it was last given room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1106,13 @@ func (x *Move) GetUrgent() bool {
 func (x *Move) GetSteeredAsOf() uint64 {
 	if x != nil {
 		return x.SteeredAsOf
+	}
+	return 0
+}
+
+func (x *Move) GetAdmittedAt() int64 {
+	if x != nil {
+		return x.AdmittedAt
 	}
 	return 0
 }
@@ -1853,7 +1861,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"BytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01\"\xd1\x03\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01\"\xf3\x03\n" +
 	"\x04Move\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.meridian.v1.MoveR\x04view\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1a\n" +
@@ -1870,7 +1878,9 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\flongest_wait\x18\f \x01(\v2\x18.meridian.v1.ExplanationR\vlongestWait\x12\x1d\n" +
 	"\tprecopied\x18\xc0\x02 \x01(\bR\tprecopied\x12\x17\n" +
 	"\x06urgent\x18\xc1\x02 \x01(\bR\x06urgent\x12\"\n" +
-	"\rsteered_as_of\x18\r \x01(\x04R\vsteeredAsOf\"\x86\x02\n" +
+	"\rsteered_as_of\x18\r \x01(\x04R\vsteeredAsOf\x12 \n" +
+	"\vadmitted_at\x18\xb0\x04 \x01(\x03R\n" +
+	"admittedAt\"\x86\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +

@@ -4,14 +4,16 @@
 // waiting for large ones, and those that bring relief from waiting for either. The rules:
 //
 //   - A small move is mirrored for as long as it runs, so only as many run as take a moment to copy. Each that ends lets another start.
-//     There are fewer still at first, and for as long as a group's callers are delayed.
+//   - At first, and for as long as a group's callers are delayed, they also start a few at a time. The next few don't wait for those to end:
+//     on a busy group a move spends most of its time on messages, which cost little.
 //   - One that has been copied, or has stopped getting on, no longer counts among those. It keeps its part of a larger room, so moves arrive
 //     no faster than their destination checks them, and few begin toward a group that is in trouble.
-//   - Of one order's busy services, those go first that bring the most relief for each byte.
+//   - Of one order's small moves, those go first that bring the most relief for each byte.
 //   - A move takes its room at both ends in one step, and keeping it depends on no other move. So swaps and cycles can't deadlock.
 //   - Later moves may pass one that has to wait, but not use the room that it waits for, so none starves. Only one waiter reserves
 //     any one room; if all did, a long queue at one group would close every other.
-//   - A large copy is held while a much better move needs either of its groups, and gets on.
+//   - A large copy starts at once, since it is its order's longest. It is held only while a much better move at either of its groups gets on,
+//     and that one is large too, or relieves an overloaded group.
 //
 // See journal/admitting-moves.md and journal/short-mirrors.md.
 package schedule
@@ -19,6 +21,7 @@ package schedule
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
@@ -29,6 +32,8 @@ const (
 	hotLoad = 0.005
 	// muchBetter is how many times the relief for each byte a move must bring, for a large copy to be held.
 	muchBetter = 4
+	// fixedCostBytes take about as much work to copy as a move's messages and flushes do.
+	fixedCostBytes = 256 << 10
 )
 
 // A Job is a move that has room, or waits for nothing else.
@@ -39,11 +44,12 @@ type Job struct {
 	Bytes               int64
 	Load                float64 // the share of a core that the service uses
 	State               State
-	Staged              bool // nobody waits for it
-	Precopied           bool // it was staged, so little is left to copy
-	Urgent              bool // its source is overloaded, so no slowdown counts
-	Throttled           bool // an operator has limited its rate, so it holds up no other
-	Halting             bool // it has room, and has lately not got on
+	Age                 time.Duration // since it was given room
+	Staged              bool          // nobody waits for it
+	Precopied           bool          // it was staged, so little is left to copy
+	Urgent              bool          // its source is overloaded, so no slowdown counts
+	Throttled           bool          // an operator has limited its rate, so it holds up no other
+	Halting             bool          // it has room, and has lately not got on
 }
 
 // A State is how far a job has got.
@@ -96,6 +102,11 @@ func (j *Job) toCopy() int64 {
 
 func (j *Job) relief() float64 { return grid.Relief(j.Load, j.toCopy()) }
 
+func (j *Job) justStarted(l *limits.Registry) bool {
+	rooms := max(1, float64(j.toCopy())*float64(l.MaxSlowdown.Get())/float64(l.RunningBytes.Get()))
+	return j.State == Waiting || !l.StartInterval.Reached(time.Duration(float64(j.Age)/rooms))
+}
+
 // Underrated reports whether a move is so much larger than its estimate that it has to ask for room again.
 func Underrated(l *limits.Registry, estimate, bytes int64) bool {
 	if l.SmallMoveBytes.Exceeded(bytes) && !l.SmallMoveBytes.Exceeded(estimate) {
@@ -108,6 +119,7 @@ func Underrated(l *limits.Registry, estimate, bytes int64) bool {
 type room struct {
 	moves          int
 	bytes, running int64 // of all, and of the small ones that are being copied
+	starting       int64 // of those, the ones that have just started
 	reserved       bool
 }
 
@@ -115,26 +127,32 @@ func (r *room) fits(l *limits.Registry, j *Job, slowdown int64) bool {
 	if j.Urgent {
 		slowdown = 0
 	}
+	joins := func(bytes, percent int64) bool {
+		return bytes == 0 || j.Precopied || !l.RunningBytes.Exceeded((bytes+j.toCopy())*percent/100)
+	}
 	return !l.RoomMoves.Reached(r.moves) && (r.moves == 0 || !l.RoomBytes.Exceeded(r.bytes+j.toCopy())) &&
-		(r.running == 0 || j.Precopied || !l.RunningBytes.Exceeded((r.running+j.toCopy())*(100+slowdown)/100))
+		joins(r.running, 100) && joins(r.starting, 100+slowdown)
 }
 
 func (r *room) take(l *limits.Registry, j *Job) {
 	if r.moves, r.bytes = r.moves+1, r.bytes+j.toCopy(); classOf(l, j) != large && j.State <= Copying && !j.Halting && !j.Throttled {
-		r.running += j.toCopy()
+		if r.running += j.toCopy(); j.justStarted(l) {
+			r.starting += j.toCopy()
+		}
 	}
 }
 
 type group struct {
 	leaving, arriving [large + 1]room
-	relief            float64 // the best of the hot moves that need it
+	relief            float64 // the best of the hot moves that need it, and are large or urgent
+	hotOrdered        bool    // any hot move needs it
 	largeOrdered      bool    // a large move that is not staged needs it
 }
 
 // outranks reports whether a large copy has to make way for the group's other moves.
 func (g *group) outranks(j *Job) bool {
 	if j.Staged {
-		return g.relief > 0 || g.largeOrdered
+		return g.hotOrdered || g.largeOrdered
 	}
 	return g.relief > muchBetter*j.relief()
 }
@@ -186,17 +204,18 @@ func Decide(l *limits.Registry, jobs []Job, slowdowns map[uint32]uint32) (hold, 
 	return hold, start
 }
 
-// inTurn returns the jobs that wait. The express ones come first, which costs the others nothing, since they have rooms of their own.
+// inTurn returns the jobs that wait. The large ones come first, which costs the others nothing, since they have rooms of their own.
 func inTurn(l *limits.Registry, jobs []Job) []*Job {
 	var first, rest []*Job
 	for i := range jobs {
-		if j := &jobs[i]; j.State == Waiting && classOf(l, j) == express {
+		if j := &jobs[i]; j.State == Waiting && classOf(l, j) == large {
 			first = append(first, j)
 		} else if j.State == Waiting {
 			rest = append(rest, j)
 		}
 	}
-	slices.SortStableFunc(first, func(a, b *Job) int { return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(b.relief(), a.relief())) })
+	worth := func(j *Job) float64 { return j.Load / float64(j.toCopy()+fixedCostBytes) }
+	slices.SortStableFunc(rest, func(a, b *Job) int { return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(worth(b), worth(a))) })
 	return append(first, rest...)
 }
 
@@ -210,7 +229,7 @@ func claims(l *limits.Registry, jobs []Job) (groups []group) {
 			}
 			if g := &groups[id]; !j.Staged && !j.Throttled && !j.Halting && j.State != Settling {
 				g.largeOrdered = g.largeOrdered || classOf(l, j) == large
-				if j.hot() {
+				if g.hotOrdered = g.hotOrdered || j.hot(); j.hot() && (j.Urgent || classOf(l, j) == large) {
 					g.relief = max(g.relief, j.relief())
 				}
 			}

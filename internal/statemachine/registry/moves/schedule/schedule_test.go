@@ -27,31 +27,38 @@ func TestRules(t *testing.T) {
 	}
 	waiting, copying, settling := job(Waiting, 1, mib, 0), job(Copying, 1, mib, 0), job(Settling, 1, mib, 0)
 	giant, hot := job(Copying, 2, 4000*mib, 0.01), job(Waiting, 1, 300*mib, 0.3)
-	halting := Job{State: Copying, Destination: 1, Bytes: 30 * mib, Load: 0.5, Halting: true}
+	halting := Job{State: Copying, Destination: 1, Bytes: 30 * mib, Load: 0.5, Urgent: true, Halting: true}
 	staging := Job{State: Copying, Destination: 2, Bytes: 100 * mib, Load: 0.5, Staged: true}
+	interval := l.StartInterval.Get()
 	for name, c := range map[string]struct {
 		jobs []Job
 		want string // held, and started
 	}{
-		"each slot is refilled":               {[]Job{copying, copying, copying, waiting, waiting}, "[] [3]"},
-		"few bytes are mirrored at a time":    {[]Job{job(Copying, 1, 20*mib, 0), job(Waiting, 2, 10*mib, 0), job(Waiting, 2, 10*mib, 0)}, "[] [1]"},
-		"but not those that are copied":       {[]Job{job(Finishing, 1, 30*mib, 0), job(Waiting, 1, 30*mib, 0)}, "[] [1]"},
-		"nor those that have halted":          {[]Job{halting, job(Waiting, 2, 30*mib, 0.1)}, "[] [1]"},
-		"which hold no large copy":            {[]Job{halting, job(Waiting, 2, 4000*mib, 0)}, "[] [1]"},
-		"relief has a room of its own":        {[]Job{copying, copying, copying, copying, waiting, job(Waiting, 1, mib, 0.1)}, "[] [5]"},
-		"the best relief goes first":          {[]Job{job(Waiting, 1, 30*mib, 0.2), job(Waiting, 2, 3*mib, 0.1)}, "[] [1]"},
-		"but not that of a later order":       {[]Job{job(Waiting, 1, 30*mib, 0.2), {Order: 1, Destination: 2, Bytes: 3 * mib, Load: 0.1}}, "[] [0]"},
-		"a delayed group takes fewer":         {[]Job{job(Copying, 3, 3*mib, 0), job(Waiting, 3, 3*mib, 0)}, "[] []"},
-		"as does one that has said nothing":   {[]Job{job(Copying, 4, 3*mib, 0), job(Waiting, 4, 3*mib, 0)}, "[] []"},
-		"but one at least":                    {[]Job{job(Waiting, 3, 30*mib, 0)}, "[] [0]"},
-		"and all that are urgent":             {[]Job{job(Copying, 3, 3*mib, 0), {Destination: 3, Bytes: 3 * mib, Urgent: true}}, "[] [1]"},
-		"a destination sets the pace":         {[]Job{settling, settling, settling, waiting, waiting, job(Waiting, 2, mib, 0)}, "[] [3 5]"},
-		"a hot move holds a cool one":         {[]Job{giant, hot}, "[0] [1]"},
-		"but not at its end":                  {[]Job{job(Finishing, 2, 4000*mib, 0), hot}, "[] []"},
-		"nor if it is throttled":              {[]Job{giant, {Destination: 1, Bytes: 300 * mib, Load: 0.3, Throttled: true}}, "[] []"},
-		"staging gives way to a large move":   {[]Job{staging, job(Waiting, 1, 4000*mib, 0)}, "[0] [1]"},
-		"but not to small ones that are idle": {[]Job{staging, waiting}, "[] [1]"},
-		"a staged move is finished at once":   {[]Job{job(Finishing, 1, 4000*mib, 0), {Destination: 1, Bytes: 4000 * mib, Precopied: true}}, "[] [1]"},
+		"each slot is refilled":                {[]Job{copying, copying, copying, waiting, waiting}, "[] [3]"},
+		"few bytes are mirrored at a time":     {[]Job{job(Copying, 1, 20*mib, 0), job(Waiting, 2, 10*mib, 0), job(Waiting, 2, 10*mib, 0)}, "[] [1]"},
+		"but not those that are copied":        {[]Job{job(Finishing, 1, 30*mib, 0), job(Waiting, 1, 30*mib, 0)}, "[] [1]"},
+		"nor those that have halted":           {[]Job{halting, job(Waiting, 2, 30*mib, 0.1)}, "[] [1]"},
+		"which hold no large copy":             {[]Job{halting, job(Waiting, 2, 4000*mib, 0)}, "[] [1]"},
+		"relief has a room of its own":         {[]Job{copying, copying, copying, copying, waiting, job(Waiting, 1, mib, 0.1)}, "[] [5]"},
+		"the best relief goes first":           {[]Job{job(Waiting, 1, 30*mib, 0.2), job(Waiting, 2, 3*mib, 0.1)}, "[] [1]"},
+		"but not that of a later order":        {[]Job{job(Waiting, 1, 30*mib, 0.2), {Order: 1, Destination: 2, Bytes: 3 * mib, Load: 0.1}}, "[] [0]"},
+		"a delayed group takes fewer":          {[]Job{job(Copying, 3, 3*mib, 0), job(Waiting, 3, 3*mib, 0)}, "[] []"},
+		"as does one that has said nothing":    {[]Job{job(Copying, 4, 3*mib, 0), job(Waiting, 4, 3*mib, 0)}, "[] []"},
+		"but doesn't wait for them to end":     {[]Job{{State: Copying, Destination: 3, Bytes: 3 * mib, Age: interval}, job(Waiting, 3, 3*mib, 0), job(Waiting, 3, 3*mib, 0)}, "[] [1]"},
+		"a larger one counts for longer":       {[]Job{{State: Copying, Destination: 3, Bytes: 8 * mib, Age: interval}, job(Waiting, 3, 3*mib, 0)}, "[] []"},
+		"of the cool ones the busier go first": {[]Job{job(Waiting, 3, 3*mib, 0), job(Waiting, 3, 3*mib, 0.002)}, "[] [1]"},
+		"a large copy runs beside hot ones":    {[]Job{giant, job(Waiting, 1, mib, 0.3)}, "[] [1]"},
+		"unless they are urgent":               {[]Job{giant, {Destination: 1, Bytes: mib, Load: 0.3, Urgent: true}}, "[0] [1]"},
+		"or it is only staged":                 {[]Job{staging, job(Waiting, 1, mib, 0.3)}, "[0] [1]"},
+		"but one at least":                     {[]Job{job(Waiting, 3, 30*mib, 0)}, "[] [0]"},
+		"and all that are urgent":              {[]Job{job(Copying, 3, 3*mib, 0), {Destination: 3, Bytes: 3 * mib, Urgent: true}}, "[] [1]"},
+		"a destination sets the pace":          {[]Job{settling, settling, settling, waiting, waiting, job(Waiting, 2, mib, 0)}, "[] [3 5]"},
+		"a hot move holds a cool one":          {[]Job{giant, hot}, "[0] [1]"},
+		"but not at its end":                   {[]Job{job(Finishing, 2, 4000*mib, 0), hot}, "[] []"},
+		"nor if it is throttled":               {[]Job{giant, {Destination: 1, Bytes: 300 * mib, Load: 0.3, Throttled: true}}, "[] []"},
+		"staging gives way to a large move":    {[]Job{staging, job(Waiting, 1, 4000*mib, 0)}, "[0] [1]"},
+		"but not to small ones that are idle":  {[]Job{staging, waiting}, "[] [1]"},
+		"a staged move is finished at once":    {[]Job{job(Finishing, 1, 4000*mib, 0), {Destination: 1, Bytes: 4000 * mib, Precopied: true}}, "[] [1]"},
 	} {
 		if got := fmt.Sprint(decide(l, c.jobs)); got != c.want {
 			t.Errorf("%s: held and started %s, want %s", name, got, c.want)
@@ -69,6 +76,7 @@ func TestEveryMoveGetsItsTurn(t *testing.T) {
 			return Job{
 				Source: from, Destination: (from + rapid.Uint32Range(1, 3).Draw(t, "step")) % 4, Bytes: 1 << rapid.IntRange(18, 32).Draw(t, "size"),
 				Load: rapid.SampledFrom([]float64{0, 0.01, 0.5}).Draw(t, "load"), Staged: rapid.Bool().Draw(t, "staged"), Throttled: rapid.Bool().Draw(t, "throttled"),
+				Urgent: rapid.Bool().Draw(t, "urgent"),
 			}
 		}), 1, 30).Draw(t, "jobs")
 		for len(jobs) > 0 {
