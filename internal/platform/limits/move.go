@@ -56,6 +56,8 @@ type Transfer struct {
 	// PagesAhead is how many pages those copies may have in flight together, beyond one each. With pages of 1 MiB and a round
 	// trip of 80 ms, it allows about 100 MiB a second. A copy with a second sender may have as many from that.
 	PagesAhead Count `default:"12" draw:"1.."`
+	// MaxPagers is for how many of its receivers' windows a sender keeps tables open between two pages.
+	MaxPagers Count `default:"16" draw:"1.."`
 	// RateInterval is the time over which a leader takes the mean of its entries' waits, and between two changes of the copies' rate.
 	RateInterval Duration `default:"100ms" draw:"1ms.."`
 	// UnnoticedWait is how much longer than usual that mean may be before copies slow down, if that is more than half the usual.

@@ -55,9 +55,11 @@ type Server struct {
 	unwritten atomic.Int64
 
 	// On Lane:
-	cursors map[reader]cursor
-	images  []*image // oldest first
-	waiting uint64   // the pin of the unshared image that is to be served once it is confirmed
+	cursors  map[reader]cursor
+	pagers   map[uint64]*pager // by their windows' nonces
+	splitter store.Splitter
+	images   []*image // oldest first
+	waiting  uint64   // the pin of the unshared image that is to be served once it is confirmed
 }
 
 // Stock replaces the shelf, from any lane. An offer must be withdrawn before a checkpoint can drop its
@@ -210,7 +212,7 @@ func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
 		f.end = s.stripeEnd(f, offer, p.changedBytes)
 	}
 	if p.end = f.end; f.since == 0 {
-		p.Page, err = s.Store.ReadStripe(offer.Space, f.from, f.end, f.maxBytes)
+		p.Page, err = s.readStripe(f, offer.Space)
 	} else {
 		p.Page, err = s.Store.ReadChanges(offer.Space, f.since, f.upTo, f.from, f.end, f.maxBytes)
 	}
@@ -238,6 +240,7 @@ func (s *Server) stripeEnd(f *fetch, offer host.Offer, changedBytes int64) []byt
 	if stripes < 2 {
 		return nil
 	}
-	end, _ := s.Store.SplitKey(offer.Space, f.from, int(offer.Bytes/stripes)) // reading the page meets any error again
+	s.splitter.Store = s.Store
+	end, _ := s.splitter.SplitKey(offer.Space, f.from, int(offer.Bytes/stripes)) // reading the page meets any error again
 	return end
 }

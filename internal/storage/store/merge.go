@@ -33,6 +33,7 @@ type merger struct {
 	tables  *tablePool
 	cursors cursorHeap
 	sought  []byte
+	visited []byte // the last key that each has passed
 }
 
 // newMerger is given the runs newest first. They must have no deletion of a range that covers any of the keys.
@@ -101,15 +102,20 @@ func (s *Store) merge(fsys vfs.FS, runs []run, keys pebble.KeyRange, visit func(
 // visitAll also closes the merger.
 func (m *merger) visitAll(visit func(key, value []byte, present bool) bool) error {
 	defer m.close()
-	for visited := []byte(nil); len(m.cursors) > 0; {
+	return m.each(visit)
+}
+
+// each goes on until visit returns false. The next call begins with that key again.
+func (m *merger) each(visit func(key, value []byte, present bool) bool) error {
+	for len(m.cursors) > 0 {
 		var err error
 		switch c := m.cursors[0]; {
 		case c.iter == nil:
 			err = c.open(m.tables)
-		case bytes.Equal(c.key, visited):
+		case bytes.Equal(c.key, m.visited):
 			err = c.next()
 		case visit(c.key, c.value, c.present):
-			visited = append(visited[:0], c.key...)
+			m.visited = append(m.visited[:0], c.key...)
 			err = c.next()
 		default:
 			return nil
@@ -226,7 +232,7 @@ const readAheadBytes = 64 << 10
 
 var readAheadBuffers = sync.Pool{New: func() any { return new([readAheadBytes]byte) }}
 
-// A readAhead file makes one system call for many blocks, once they are read in order.
+// A readAhead file makes one system call for many blocks, once they are read in order and few are skipped.
 type readAhead struct {
 	vfs.File
 	buffer     *[readAheadBytes]byte
@@ -235,7 +241,7 @@ type readAhead struct {
 }
 
 func (f *readAhead) ReadAt(p []byte, offset int64) (int, error) {
-	inOrder, end := offset == f.next, offset+int64(len(p))
+	inOrder, end := f.next <= offset && offset <= f.next+readAheadBytes/8, offset+int64(len(p))
 	if f.next = end; offset < f.start || end > f.end {
 		if !inOrder || len(p) > readAheadBytes/4 {
 			return f.File.ReadAt(p, offset)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -136,6 +137,8 @@ func (s *Store) checkTable(fsys vfs.FS, path string) error {
 
 const checkedAtOnceBytes = 256 << 10
 
+var checkBuffers = sync.Pool{New: func() any { return new([checkedAtOnceBytes]byte) }}
+
 // checkBlocks does what the reader's ValidateBlockChecksums does, with one read and no allocation for many blocks.
 func checkBlocks(reader *sstable.Reader) error {
 	l, err := reader.Layout()
@@ -151,8 +154,9 @@ func checkBlocks(reader *sstable.Reader) error {
 	}
 	blocks = append(append(blocks, l.Index...), l.TopIndex, l.RangeDel, l.RangeKey, l.Properties, l.MetaIndex)
 	file, checksum := reader.BlockReader().Readable(), reader.BlockReader().ChecksumType()
-	var buffer []byte
-	var start uint64
+	memory := checkBuffers.Get().(*[checkedAtOnceBytes]byte)
+	defer checkBuffers.Put(memory)
+	buffer, start := memory[:0], uint64(0)
 	for _, b := range blocks {
 		end, size := b.Offset+b.Length+block.TrailerLen, uint64(file.Size())
 		if b.Length == 0 {

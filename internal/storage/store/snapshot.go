@@ -14,7 +14,9 @@ import (
 // ReadPage returns a space's pairs from a key on, as of the last checkpoint or ingest: about
 // maxBytes of them, and at least one.
 func (s *Store) ReadPage(sp SpaceID, from []byte, maxBytes int) (Page, error) {
-	return s.ReadStripe(sp, from, nil, maxBytes)
+	r := Pager{Store: s}
+	defer r.Close()
+	return r.ReadStripe(sp, from, nil, maxBytes)
 }
 
 // A Snapshot is the whole store as of one checkpoint, with the ingests that had landed when it was
@@ -27,9 +29,10 @@ type Snapshot struct {
 	runs       []run // the tables that iter pins, newest first
 	lasting    bool  // it is for more than one page, so compactions must reckon with it
 
-	mu     sync.Mutex
-	iter   *pebble.Iterator // nil once closed
-	tables tablePool
+	mu       sync.Mutex
+	iter     *pebble.Iterator // nil once closed
+	tables   tablePool
+	scanning *merger // of a scan that may be resumed, or nil
 }
 
 // Pin takes a snapshot. Closing or restoring the store closes it.
@@ -166,43 +169,52 @@ func ResumeKey(cursor []byte, identical func(SpaceID) bool) []byte {
 
 // ReadSpace is [Store.ReadPage] as of the snapshot.
 func (p *Snapshot) ReadSpace(sp SpaceID, from []byte, maxBytes int) (Page, error) {
-	return p.readStripe(sp, from, nil, maxBytes)
-}
-
-// readStripe is [Store.ReadStripe] as of the snapshot.
-func (p *Snapshot) readStripe(sp SpaceID, from, end []byte, maxBytes int) (Page, error) {
 	page := Page{Index: p.index}
-	err := p.scan(sp, from, func(key, value []byte) bool {
-		return !page.endsBefore(key, end) && page.add(key, value, true, maxBytes)
-	})
+	err := p.scan(sp, from, func(key, value []byte) bool { return page.add(key, value, true, maxBytes) })
 	return page, err
 }
 
 // scan visits a space's pairs from a key on, past the block cache, until visit returns false.
 func (p *Snapshot) scan(sp SpaceID, from []byte, visit func(key, value []byte) bool) error {
-	s, keys := p.store, dataRange(sp, from)
 	return p.read(func(it *pebble.Iterator) {
-		// The merge ignores deletions of ranges, so a space with holes is left to Pebble. Otherwise only a drop makes one, and a dropped space
-		// is never written again; an ingest that starts over cuts the tables instead. So if Pebble finds one pair here, none covers any.
-		holes := hasHoles(it, sp)
-		if it.Error() != nil {
-			return
-		}
-		if it.SetBounds(keys.Start, keys.End); !it.First() {
-			return
-		}
-		if holes {
-			for visit(it.Key()[dataPrefixBytes:], it.Value()) && it.Next() {
-			}
-			return
-		}
-		err := p.tables.newMerger(p.runs, keys).visitAll(func(key, value []byte, present bool) bool {
-			return !present || visit(key[dataPrefixBytes:], value)
-		})
-		if err != nil { // the fuse has seen any I/O error first
-			s.fail(fmt.Errorf("%w: %w", ErrDamaged, err))
-		}
+		defer p.endScan()
+		p.beginScan(it, sp, from, visit)
 	})
+}
+
+// beginScan is scan within read. It may leave its tables open, for resumeScan.
+func (p *Snapshot) beginScan(it *pebble.Iterator, sp SpaceID, from []byte, visit func(key, value []byte) bool) {
+	keys := dataRange(sp, from)
+	p.endScan()
+	// The merge ignores deletions of ranges, so a space with holes is left to Pebble. Otherwise only a drop makes one, and a dropped space
+	// is never written again; an ingest that starts over cuts the tables instead. So if Pebble finds one pair here, none covers any.
+	holes := hasHoles(it, sp)
+	if it.Error() != nil {
+		return
+	}
+	if it.SetBounds(keys.Start, keys.End); !it.First() {
+		return
+	}
+	if holes {
+		for visit(it.Key()[dataPrefixBytes:], it.Value()) && it.Next() {
+		}
+		return
+	}
+	p.scanning = p.tables.newMerger(p.runs, keys)
+	p.resumeScan(visit)
+}
+
+func (p *Snapshot) resumeScan(visit func(key, value []byte) bool) {
+	_ = p.store.failAsDamaged(p.scanning.each(func(key, value []byte, present bool) bool { // read returns the store's error
+		return !present || visit(key[dataPrefixBytes:], value)
+	}))
+}
+
+func (p *Snapshot) endScan() {
+	if p.scanning != nil {
+		p.scanning.close()
+		p.scanning = nil
+	}
 }
 
 // Sum adds up about maxBytes of a space's pairs, from a key on, except those whose keys are in a set. Next is
@@ -271,6 +283,7 @@ func (p *Snapshot) Close() {
 	if p.iter == nil {
 		return
 	}
+	p.endScan()
 	p.tables.trim(0)
 	p.store.fail(p.iter.Close())
 	p.iter = nil

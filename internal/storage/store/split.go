@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"math/big"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -13,9 +15,18 @@ const (
 	maxBisections = 512
 )
 
-// SplitKey returns a key such that a space has about so many bytes between from and that key. It returns nil if the
+// A Splitter divides spaces into stripes. Each estimate of a range's size reads an index of every table, so it first tries a
+// stripe that is as wide as its last. That fits if the keys are spread evenly. One lane at a time may use it.
+type Splitter struct {
+	Store *Store
+
+	from, end []byte // of the last stripe
+}
+
+// SplitKey returns a key such that a space has about so many bytes between from and that key. It may return nil if the
 // space has little more than that left, or if no such key is found. The key need not be one of the space's.
-func (s *Store) SplitKey(sp SpaceID, from []byte, size int) ([]byte, error) {
+func (r *Splitter) SplitKey(sp SpaceID, from []byte, size int) (end []byte, err error) {
+	s := r.Store
 	if size <= estimateAbove {
 		page, err := s.ReadPage(sp, from, size)
 		page.Release()
@@ -26,17 +37,49 @@ func (s *Store) SplitKey(sp SpaceID, from []byte, size int) ([]byte, error) {
 	}
 	defer s.leave()
 	rest := dataRange(sp, from)
+	if guess := r.guess(from); bytes.Compare(guess, from) > 0 {
+		estimate, err := s.db.EstimateDiskUsage(rest.Start, appendDataKey(nil, sp, guess))
+		if err == nil && uint64(size)*3/4 <= estimate && estimate <= uint64(size)*5/4 { // the search meets any error again
+			return guess, nil
+		}
+	}
+	if end, err = s.searchSplit(rest, size); end != nil {
+		r.from, r.end = bytes.Clone(from), end
+	}
+	return end, err
+}
+
+// guess adds the last stripe's width to a key. It returns nil if the sum is no key.
+func (r *Splitter) guess(from []byte) []byte {
+	digits := max(len(from), len(r.from), len(r.end))
+	sum := fraction(from, digits)
+	if sum.Add(sum, fraction(r.end, digits)).Sub(sum, fraction(r.from, digits)).BitLen() > 8*digits {
+		return nil
+	}
+	return sum.FillBytes(make([]byte, digits))
+}
+
+func (s *Store) searchSplit(rest pebble.KeyRange, size int) ([]byte, error) {
 	low, high := rest.Start, rest.End
-	for key, step := high, 0; step < maxBisections; key, step = midpoint(low, high), step+1 {
-		switch estimate, err := s.db.EstimateDiskUsage(rest.Start, key); {
+	// The key shares some bytes with the first. To find how many by halving the range would take a step for each of their bits.
+	fewest, most := dataPrefixBytes+1, len(low)
+	for key, step := high, 0; step < maxBisections; step++ {
+		shared := (fewest + most) / 2
+		if step > 0 && fewest <= most {
+			key = afterPrefix(rest.Start[:shared])
+		} else if step > 0 {
+			key = midpoint(low, high)
+		}
+		switch estimate, err := s.db.EstimateDiskUsage(rest.Start, minKey(key, rest.End)); {
 		case err != nil:
 			return nil, s.fail(err)
-		case estimate > uint64(size)*5/4:
-			high = key
-		case step == 0:
+		case step == 0 && estimate <= uint64(size)*5/4:
 			return nil, nil
+		case step == 0:
+		case estimate > uint64(size)*5/4 || bytes.Compare(key, rest.End) >= 0:
+			high, most = minKey(key, high), min(most, shared-1)
 		case estimate < uint64(size)*3/4:
-			low = key
+			low, fewest = key, max(fewest, shared+1)
 		default:
 			return key[dataPrefixBytes:], nil
 		}
@@ -44,24 +87,25 @@ func (s *Store) SplitKey(sp SpaceID, from []byte, size int) ([]byte, error) {
 	return nil, nil
 }
 
-// midpoint reads two keys as fractions in base 256, and returns the one halfway between them.
-func midpoint(low, high []byte) []byte {
-	digits := max(len(low), len(high)) + 1
-	number := func(key []byte) *big.Int {
-		return new(big.Int).Lsh(new(big.Int).SetBytes(key), uint(8*(digits-len(key))))
+// afterPrefix returns the lowest key above all that begin with a prefix, which must have a byte below 0xff.
+func afterPrefix(prefix []byte) []byte {
+	key := bytes.Clone(prefix)
+	for key[len(key)-1] == 0xff {
+		key = key[:len(key)-1]
 	}
-	sum := number(low)
-	sum.Add(sum, number(high))
-	return bytes.TrimSuffix(sum.Rsh(sum, 1).FillBytes(make([]byte, digits)), []byte{0})
+	key[len(key)-1]++
+	return key
 }
 
-// ReadStripe is [Store.ReadPage] for the pairs before the key end. If the page reaches that, its Next is end.
-// A nil end is the end of the space.
-func (s *Store) ReadStripe(sp SpaceID, from, end []byte, maxBytes int) (Page, error) {
-	snapshot, err := s.pin(dataRange(sp, from), false)
-	if err != nil {
-		return Page{}, err
-	}
-	defer snapshot.Close()
-	return snapshot.readStripe(sp, from, end, maxBytes)
+// fraction reads a key as the first digits of a number in base 256.
+func fraction(key []byte, digits int) *big.Int {
+	return new(big.Int).Lsh(new(big.Int).SetBytes(key), uint(8*(digits-len(key))))
+}
+
+// midpoint returns the key that is halfway between two.
+func midpoint(low, high []byte) []byte {
+	digits := max(len(low), len(high)) + 1
+	sum := fraction(low, digits)
+	sum.Add(sum, fraction(high, digits))
+	return bytes.TrimSuffix(sum.Rsh(sum, 1).FillBytes(make([]byte, digits)), []byte{0})
 }

@@ -13,6 +13,7 @@ func TestStripesCoverASpaceInPiecesOfAboutTheirSize(t *testing.T) {
 	for name, keyOf := range map[string]func(n int) []byte{
 		"binary":           func(n int) []byte { return benchKey(nil, n) },
 		"decimal":          func(n int) []byte { return fmt.Appendf(nil, "accounts/by-number/%d", n) },
+		"of high bytes":    func(n int) []byte { return []byte{0xff, 0xff, byte(0xe0 + n>>8), byte(n), 0xff} },
 		"in two far parts": func(n int) []byte { return fmt.Appendf(nil, "%c%07d", "Az"[n%2], n) },
 	} {
 		s, err := Open(vfs.NewMem(), "store", Options{})
@@ -24,11 +25,11 @@ func TestStripesCoverASpaceInPiecesOfAboutTheirSize(t *testing.T) {
 		s.Set(2, []byte("a neighbour's"), make([]byte, valueBytes))
 		checkpoint(t, s, 1)
 		for _, size := range []int{estimateAbove / 4, estimateAbove + 1} {
-			read := 0
+			read, splitter := 0, Splitter{Store: s}
 			for from, more := []byte(nil), true; more; {
-				end, err := s.SplitKey(1, from, size)
+				end, err := splitter.SplitKey(1, from, size)
 				must(t, err)
-				page, err := s.ReadStripe(1, from, end, 1<<30)
+				page, err := (&Pager{Store: s}).ReadStripe(1, from, end, 1<<30)
 				must(t, err)
 				if got := len(page.Pairs); got > size*3/2 || end != nil && got < size/2 || !bytes.Equal(page.Next, end) {
 					t.Fatalf("%s keys: the stripe from %q to %q has %d bytes, not about %d, and is followed by %q", name, from, end, got, size, page.Next)
