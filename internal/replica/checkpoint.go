@@ -145,7 +145,7 @@ func (a *applier) dirtyLimit() int {
 
 func (a *applier) maybeCheckpoint() {
 	if a.machine != nil && len(a.tasks.Offers) > 0 {
-		a.r.server.SetUnwritten(int64(a.r.store.Dirty()) + a.writingBytes)
+		a.measureUnwritten()
 	}
 	if a.machine == nil || a.writing || a.cutDue {
 		return

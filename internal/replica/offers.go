@@ -36,5 +36,16 @@ func (a *applier) setAside(offer host.Offer) *store.Unwritten {
 	if offer.Mirrored == 0 || offer.InRounds && a.saved < offer.Since || a.leader != nil && a.r.cfg.Replicas > 1 {
 		return nil
 	}
-	return a.r.store.Unwritten(offer.Space, a.saved, a.machine.Index(), a.r.cfg.Limits.Transfer.UnwrittenBytes.Use())
+	return a.r.store.Unwritten(offer.Space, a.saved, a.machine.Index(), 2*a.r.cfg.Limits.Transfer.UnwrittenBytes.Use())
+}
+
+// measureUnwritten tells the server how much a round that ended now would leave behind.
+func (a *applier) measureUnwritten() {
+	bytes := map[grid.MoveID]int64{}
+	for move, offer := range a.tasks.Offers {
+		if offer.InRounds {
+			bytes[move] = a.r.store.UnwrittenBytes(offer.Space)
+		}
+	}
+	a.r.server.SetUnwritten(bytes)
 }

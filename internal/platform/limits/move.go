@@ -66,8 +66,8 @@ type Transfer struct {
 	MinBytesPerSecond DiskBytes `default:"32MiB" draw:"256KiB.."`
 	// MirrorLead is how long the rest of a copy may be expected to take when its mirror starts.
 	MirrorLead Duration `default:"100ms" draw:"1ms.."`
-	// UnwrittenBytes is how much of its state a replica may have unwritten, before a round makes it write a checkpoint.
-	// The last round must wait for that to be written, with the mirror running.
+	// UnwrittenBytes is how much of a moving service a replica may have unwritten, before a round makes it write a checkpoint.
+	// The last round has the mirror running, and waits for one only beyond twice as much.
 	UnwrittenBytes DiskBytes `default:"8MiB" draw:"1B.."`
 	// StagedInterval is the time between the rounds that keep a staged copy fresh.
 	StagedInterval Duration `default:"1s" draw:"20ms.."`

@@ -50,9 +50,9 @@ type Server struct {
 
 	mu        sync.Mutex
 	shelf     Shelf
+	unwritten map[grid.MoveID]int64
 	confirmed atomic.Uint64
 	lentAt    atomic.Int64
-	unwritten atomic.Int64
 
 	// On Lane:
 	cursors  map[reader]cursor
@@ -74,8 +74,18 @@ func (s *Server) Stock(shelf Shelf) {
 // is given to a peer, and no later page to a move that can wait.
 func (s *Server) Confirm(index uint64) { s.confirmed.Store(index) }
 
-// SetUnwritten says, from any lane, how many bytes of the state no checkpoint has yet.
-func (s *Server) SetUnwritten(bytes int64) { s.unwritten.Store(bytes) }
+// SetUnwritten says, from any lane, how many bytes no checkpoint has yet of each service that is copied in rounds.
+func (s *Server) SetUnwritten(bytes map[grid.MoveID]int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unwritten = bytes
+}
+
+func (s *Server) unwrittenBytes(move grid.MoveID) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unwritten[move]
+}
 
 func (s *Server) stocked() Shelf {
 	s.mu.Lock()
@@ -129,7 +139,7 @@ func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 		s.NeedCheckpoint(oldest)
 		s.NeedWitnesses()
 		return page{verdict: soon}
-	case f.since != 0 && f.atLeast == 0 && f.upTo == 0 && s.Limits.UnwrittenBytes.Exceeded(s.unwritten.Load()):
+	case f.since != 0 && f.atLeast == 0 && f.upTo == 0 && s.Limits.UnwrittenBytes.Exceeded(s.unwrittenBytes(f.move)):
 		// A round must leave little behind, or the last one would be long.
 		if s.NeedCheckpoint(shelf.Checkpoint + 1); shelf.Checkpoint == f.since {
 			s.NeedWitnesses()
@@ -225,7 +235,7 @@ func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
 	case !still || err != nil:
 		return page{verdict: unknown}
 	}
-	p.unwrittenBytes, p.strain = s.unwritten.Load(), s.Strain.get(s.Limits, s.World.Elapsed())
+	p.unwrittenBytes, p.strain = s.unwrittenBytes(f.move), s.Strain.get(s.Limits, s.World.Elapsed())
 	return p
 }
 

@@ -95,7 +95,7 @@ type page struct {
 	verdict        verdict
 	image          store.ImageID
 	changedBytes   int64          // of the changes that are kept since the index that was asked for
-	unwrittenBytes int64          // of the sender's whole state
+	unwrittenBytes int64          // of the service, at the sender
 	total          store.Sum      // with a round's first page: that of the space at the page's index, or empty
 	strain         control.Strain // of the sender's group
 	store.Page

@@ -42,6 +42,25 @@ func (s *Store) Unwritten(sp SpaceID, base, index uint64, maxBytes int64) *Unwri
 	return u
 }
 
+// UnwrittenBytes estimates the size of a space's changes from the latest few, on the machine lane.
+func (s *Store) UnwrittenBytes(sp SpaceID) (total int64) {
+	const samples = 32
+	c := s.partOf(sp).cache
+	for _, g := range [...]*generation{c.frozen, c.dirty} {
+		if g == nil {
+			continue
+		}
+		var bytes, n int64
+		for i := g.latest[sp].head; i != 0 && n < samples; i, n = g.changes[i].previous, n+1 {
+			if a := g.changes[i].address; a != 0 {
+				bytes += int64(c.at(a).keyLen) + int64(c.at(a).valueLen)
+			}
+		}
+		total += min(bytes*int64(g.latest[sp].length)/max(n, 1), int64(g.bytes))
+	}
+	return total
+}
+
 func (u *Unwritten) sortChanges() {
 	_ = EachChange(u.encoded, func(key, value []byte, _ bool) error { // they were encoded here
 		u.changes = append(u.changes, unwrittenChange{key, value})
