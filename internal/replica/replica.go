@@ -217,7 +217,7 @@ func (r *Replica) receive(from sender, frame []byte) {
 	case kind == grid.FrameFetch:
 		r.server.Lane.Do(func() { r.server.Receive(from.NodeID, content) })
 	case kind == grid.FramePage:
-		r.puller.Lane.Do(func() { r.puller.Receive(from.NodeID, content) })
+		r.puller.Lane.Do(func() { r.puller.Receive(from.NodeID, frame) })
 	default:
 		taken, admitted := r.nudges.admit(from.NodeID, kind, content)
 		if !admitted {

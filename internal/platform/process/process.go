@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian/internal/platform/bulk"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/tracing/timeline"
@@ -89,6 +90,9 @@ func (w *World) SendJoined(to grid.NodeID, channel grid.Channel, head, rest []by
 		world.SendJoined(w.network, to, channel, head, rest)
 	}
 }
+
+// Release serves world.Release.
+func (*World) Release(frame []byte) { bulk.Give(frame) }
 
 // RoundTrip implements world.World.
 func (w *World) RoundTrip(peer grid.NodeID) time.Duration { return w.network.RoundTrip(peer) }

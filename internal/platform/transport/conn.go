@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meridian/internal/identity/topology"
+	"meridian/internal/platform/bulk"
 )
 
 const recordBytes = 16 << 10 // of plain text, in the largest TLS record
@@ -122,7 +123,9 @@ func (c *conn) write(packets []packet) error {
 		if err := c.put(p); err != nil {
 			return err
 		}
-		packets[i] = packet{}
+		if packets[i] = (packet{}); c.decoder.bulk {
+			bulk.Give(p.data)
+		}
 		if pending += headerBytes + p.size(); pending >= writeBytes {
 			if _, err := c.socket.flush(true); err != nil {
 				return err

@@ -116,6 +116,7 @@ func (l *link) attach(c *conn) bool {
 	}
 	l.conn, l.backoff, l.nextDial = c, 0, time.Time{}
 	c.attached, c.writing = time.Now(), true
+	c.decoder.bulk = l.channel == grid.Bulk
 	c.begin()
 	welcome := c.membersPacket(kindMembers, t.config.Directory.Replacements(t.self.Group)...)
 	l.queue = append([]packet{welcome}, l.queue...)

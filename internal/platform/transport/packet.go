@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"meridian/internal/platform/bulk"
 	"meridian/internal/protocol/grid"
 )
 
@@ -46,6 +47,14 @@ type decoder struct {
 	header [headerBytes]byte
 	packet packet // has no kind until the header is whole
 	filled int    // of the header, and then of the packet's data
+	bulk   bool   // the frames are a copy's, whose receiver gives their memory back
+}
+
+func (d *decoder) allocate(size int) []byte {
+	if d.bulk {
+		return bulk.Take(size)
+	}
+	return make([]byte, size)
 }
 
 // next returns a packet with data of its own. After an error of r's it can be called again.
@@ -59,7 +68,7 @@ func (d *decoder) next(r io.Reader) (packet, error) {
 		if k < kindFrame || k > kindPong || length > grid.MaxFrameBytes || k != kindFrame && length > maxMembersBytes {
 			return packet{}, errDamaged
 		}
-		d.packet = packet{kind: k, data: make([]byte, length)}
+		d.packet = packet{kind: k, data: d.allocate(int(length))}
 	}
 	if err := d.fill(r, d.packet.data); err != nil {
 		return packet{}, err

@@ -57,7 +57,7 @@ type World interface {
 // A Sender sends frames.
 type Sender interface {
 	// Send never blocks. The frame may be lost, delayed or repeated, but not changed, so neither end may
-	// write to it afterwards.
+	// write to it afterwards. On the channel grid.Bulk, a frame from bulk.Take then belongs to the world.
 	Send(to grid.NodeID, channel grid.Channel, frame []byte)
 }
 
@@ -93,6 +93,13 @@ func HandOff(lane Lane, f func()) {
 func Hurry(w World) {
 	if w, ok := w.(interface{ Hurry() }); ok {
 		w.Hurry()
+	}
+}
+
+// Release says that nothing refers to a frame any more which has come on the channel grid.Bulk. Calling it is optional.
+func Release(w World, frame []byte) {
+	if w, ok := w.(interface{ Release([]byte) }); ok {
+		w.Release(frame)
 	}
 }
 

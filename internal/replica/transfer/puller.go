@@ -336,12 +336,13 @@ func (p *Puller) Lost(peer grid.NodeID) {
 	p.run()
 }
 
-// Receive takes a grid.FramePage without its first byte.
-func (p *Puller) Receive(from grid.NodeID, content []byte) {
-	got, err := decodePage(content)
+// Receive takes a grid.FramePage, which nobody else may use afterwards.
+func (p *Puller) Receive(from grid.NodeID, frame []byte) {
+	got, err := decodePage(frame[1:])
 	if err != nil {
 		return
 	}
+	got.memory = frame
 	if got.verdict == served && len(p.pulls) > 0 { // a page that is too late to be taken shows best what the link is like
 		p.end(from.Group).latency = p.World.Elapsed() - got.askedAt
 	}
@@ -378,6 +379,7 @@ func (p *Puller) take(l *pull, got page) {
 
 // write gives the ingest the page that comes next.
 func (p *Puller) write(l *pull, got page) {
+	defer world.Release(p.World, got.memory)
 	now := p.World.Elapsed()
 	l.heardAt, l.unknownTo, l.forgottenBy, l.turns = now, 0, 0, 0
 	if l.holdsUpGroup() {

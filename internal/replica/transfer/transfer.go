@@ -14,6 +14,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"meridian/internal/platform/bulk"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
@@ -99,6 +100,7 @@ type page struct {
 	total          store.Sum      // with a round's first page: that of the space at the page's index, or empty
 	strain         control.Strain // of the sender's group
 	store.Page
+	memory []byte // the frame in which it has come. Only the pairs point into that
 }
 
 // frame puts the pairs last, so that they are copied once, into memory that need not be cleared first.
@@ -109,14 +111,14 @@ func (p *page) frame() []byte {
 	head = wire.Uint(wire.Uint(wire.Fixed(head, p.total.Digest), p.total.Bytes), p.total.Keys)
 	head = wire.Uint(wire.Bytes(head, p.Next), p.Index)
 	sum := wire.Fixed([]byte{byte(grid.FramePage)}, xxh3.HashSeed(p.Pairs, xxh3.Hash(head)))
-	return bytes.Join([][]byte{sum, head, p.Pairs}, nil)
+	return append(append(append(bulk.Take(len(sum) + len(head) + len(p.Pairs))[:0], sum...), head...), p.Pairs...)
 }
 
 func decodePage(content []byte) (page, error) {
 	r := wire.Read(content)
 	sum := r.Fixed()
 	p := page{
-		nonce: r.Fixed(), number: r.Uint(), askedAt: time.Duration(r.Uint()), from: r.Bytes(), end: keyOrNil(r.Bytes()),
+		nonce: r.Fixed(), number: r.Uint(), askedAt: time.Duration(r.Uint()), from: bytes.Clone(r.Bytes()), end: keyOrNil(r.Bytes()),
 		verdict: verdict(r.Uint()), image: readImageID(&r), changedBytes: int64(r.Uint()), unwrittenBytes: int64(r.Uint()),
 		strain: control.Strain(r.Uint()), total: store.Sum{Digest: r.Fixed(), Bytes: int64(r.Uint()), Keys: int64(r.Uint())},
 		Page: store.Page{Next: keyOrNil(r.Bytes()), Index: r.Uint(), Pairs: r.Rest()},
@@ -127,10 +129,10 @@ func decodePage(content []byte) (page, error) {
 	return p, nil
 }
 
-// keyOrNil is for a key at which something ends, which can't be the empty one.
+// keyOrNil copies a key at which something ends, which can't be the empty one.
 func keyOrNil(key []byte) []byte {
 	if len(key) == 0 {
 		return nil
 	}
-	return key
+	return bytes.Clone(key)
 }
