@@ -23,7 +23,7 @@ type Splitter struct {
 	from, end []byte // of the last stripe
 }
 
-// SplitKey returns a key such that a space has about so many bytes between from and that key. It may return nil if the
+// SplitKey returns a key such that a space has about so many bytes between from and that key. It returns nil if the
 // space has little more than that left, or if no such key is found. The key need not be one of the space's.
 func (r *Splitter) SplitKey(sp SpaceID, from []byte, size int) (end []byte, err error) {
 	s := r.Store
@@ -37,6 +37,9 @@ func (r *Splitter) SplitKey(sp SpaceID, from []byte, size int) (end []byte, err 
 	}
 	defer s.leave()
 	rest := dataRange(sp, from)
+	if left, err := s.db.EstimateDiskUsage(rest.Start, rest.End); err != nil || left <= uint64(size)*5/4 {
+		return nil, s.fail(err)
+	}
 	if guess := r.guess(from); bytes.Compare(guess, from) > 0 {
 		estimate, err := s.db.EstimateDiskUsage(rest.Start, appendDataKey(nil, sp, guess))
 		if err == nil && uint64(size)*3/4 <= estimate && estimate <= uint64(size)*5/4 { // the search meets any error again
@@ -63,21 +66,16 @@ func (s *Store) searchSplit(rest pebble.KeyRange, size int) ([]byte, error) {
 	low, high := rest.Start, rest.End
 	// The key shares some bytes with the first. To find how many by halving the range would take a step for each of their bits.
 	fewest, most := dataPrefixBytes+1, len(low)
-	for key, step := high, 0; step < maxBisections; step++ {
-		shared := (fewest + most) / 2
-		if step > 0 && fewest <= most {
+	for range maxBisections {
+		shared, key := (fewest+most)/2, midpoint(low, high)
+		if fewest <= most {
 			key = afterPrefix(rest.Start[:shared])
-		} else if step > 0 {
-			key = midpoint(low, high)
 		}
-		switch estimate, err := s.db.EstimateDiskUsage(rest.Start, minKey(key, rest.End)); {
+		switch estimate, err := s.db.EstimateDiskUsage(rest.Start, key); {
 		case err != nil:
 			return nil, s.fail(err)
-		case step == 0 && estimate <= uint64(size)*5/4:
-			return nil, nil
-		case step == 0:
 		case estimate > uint64(size)*5/4 || bytes.Compare(key, rest.End) >= 0:
-			high, most = minKey(key, high), min(most, shared-1)
+			high, most = key, min(most, shared-1)
 		case estimate < uint64(size)*3/4:
 			low, fewest = key, max(fewest, shared+1)
 		default:
