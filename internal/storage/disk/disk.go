@@ -4,6 +4,7 @@ package disk
 import (
 	"bufio"
 	"errors"
+	"io/fs"
 	"math"
 	"slices"
 	"strings"
@@ -20,6 +21,9 @@ const (
 	// tableBufferBytes is how much of a table goes to the disk at a time. Pebble would make a system call for each
 	// block of 4 KiB, and the kernel would queue megabytes ahead of the log's flushes.
 	tableBufferBytes = 128 << 10
+	// copyBufferBytes is the same for a copy, whose rate follows the calls' waits. It has one buffer on its way at a time,
+	// so with less the disk's latency would be its limit.
+	copyBufferBytes = 512 << 10
 
 	// Tables share the disk with the log, whose every flush waits for whatever has been written before it.
 	// So they go slowly, but in proportion to what has lately been checkpointed: they must keep up.
@@ -121,7 +125,21 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 		process.RunInBackground() // Pebble starts a goroutine for each compaction
 	}
 	out := &trickle{file: f, yield: func() time.Duration { return d.yield(category) }}
-	return &table{File: f, disk: d, category: category, buffer: bufio.NewWriterSize(out, tableBufferBytes), pacedAt: time.Now()}, nil
+	buffer := buffersOf(category).Get().(*bufio.Writer)
+	buffer.Reset(out)
+	return &table{File: f, disk: d, category: category, buffer: buffer, pacedAt: time.Now()}, nil
+}
+
+var (
+	tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableBufferBytes) }}
+	copyBuffers  = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, copyBufferBytes) }}
+)
+
+func buffersOf(category vfs.DiskWriteCategory) *sync.Pool {
+	if category == store.CategoryIngest {
+		return &copyBuffers
+	}
+	return &tableBuffers
 }
 
 // A table is a file that is written once, from start to end.
@@ -148,7 +166,7 @@ func (t *table) Write(p []byte) (n int, _ error) {
 	t.unpaced += len(p)
 	// Only whole buffers go to the file. A half-filled page might be written back twice, and on btrfs the second time needs
 	// space that was never allocated.
-	for chunk := range slices.Chunk(p, tableBufferBytes) {
+	for chunk := range slices.Chunk(p, t.buffer.Size()) {
 		written, err := t.buffer.Write(chunk)
 		if n += written; err != nil {
 			return n, err
@@ -166,7 +184,16 @@ func (t *table) flushed(then func() error) error {
 
 func (t *table) Sync() error     { return t.flushed(t.File.Sync) }
 func (t *table) SyncData() error { return t.flushed(t.File.SyncData) }
-func (t *table) Close() error    { return errors.Join(t.buffer.Flush(), t.File.Close()) }
+
+func (t *table) Close() error {
+	if t.buffer == nil {
+		return fs.ErrClosed
+	}
+	err := errors.Join(t.buffer.Flush(), t.File.Close())
+	buffersOf(t.category).Put(t.buffer)
+	t.buffer = nil
+	return err
+}
 
 // SyncTo has nothing to add to what the trickle does.
 func (t *table) SyncTo(int64) (fullSync bool, err error) { return false, nil }
@@ -181,7 +208,7 @@ type trickle struct {
 }
 
 func (t *trickle) Write(p []byte) (n int, err error) {
-	for chunk := range slices.Chunk(p, tableBufferBytes) {
+	for chunk := range slices.Chunk(p, copyBufferBytes) {
 		began := time.Now()
 		if err := writeBack(t.file, t.written); err != nil {
 			return n, err
