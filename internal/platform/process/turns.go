@@ -16,6 +16,8 @@ const (
 	fewCores = 2
 	// A stint is as short as this while there is idle time.
 	shortestStint = 250 * time.Microsecond
+	// With a second core, which takes in frames meanwhile, it is this long. Each pause there costs two changes of thread.
+	shortestStintOfTwo = time.Millisecond
 	// Go would take the processor away after this long anyway.
 	longestStint = 10 * time.Millisecond
 	// longestRest is how long background work waits for idle time. Its next stint is an eighth of its rest.
@@ -23,6 +25,8 @@ const (
 	restPerStint = 8
 	// In a hurry it doesn't wait for that, and its stint is half of its rest.
 	hurriedRestPerStint = 2
+	// With a second core a yield returns at once, so there it does wait, for this long.
+	hurriedRestOfTwo = 4 * time.Millisecond
 	// hurryTime outlasts the pause between two pages of a copy.
 	hurryTime = 200 * time.Millisecond
 )
@@ -30,7 +34,7 @@ const (
 // turns shares a few cores between entries and background work.
 type turns struct {
 	born        time.Time
-	few         bool
+	few, two    bool         // cores
 	stintEndsAt atomic.Int64 // since born
 	hurriedTo   atomic.Int64
 
@@ -39,7 +43,10 @@ type turns struct {
 	idle      chan struct{} // to close when none is, or nil if nobody waits
 }
 
-var theTurns = sync.OnceValue(func() *turns { return &turns{born: time.Now(), few: runtime.GOMAXPROCS(0) <= fewCores} })
+var theTurns = sync.OnceValue(func() *turns {
+	cores := runtime.GOMAXPROCS(0)
+	return &turns{born: time.Now(), few: cores <= fewCores, two: cores == 2}
+})
 
 // GiveTurn lets calls go first. Background work calls it every 100 µs or so, and must hold no lock that they need.
 func GiveTurn() { theTurns().give(false) }
@@ -62,11 +69,18 @@ func (t *turns) give(hurried bool) {
 		return
 	}
 	if began := t.now(); began >= t.stintEndsAt.Load() {
-		if yield()(); t.rest(began, hurried) {
+		if yield()(); t.rest(began, hurried) && !t.two {
 			yield()() // the entry's results leave first
 			t.stintEndsAt.Store(t.now() + int64(shortestStint))
 		}
 	}
+}
+
+func (t *turns) shortestStint() time.Duration {
+	if t.two {
+		return shortestStintOfTwo
+	}
+	return shortestStint
 }
 
 // rest ends a pause that began with a yield, and sets the next stint. It reports whether it has waited for the last entry to end.
@@ -74,9 +88,11 @@ func (t *turns) rest(began int64, hurried bool) (idle bool) {
 	divisor := time.Duration(hurriedRestPerStint)
 	if !hurried && began >= t.hurriedTo.Load() {
 		idle, divisor = t.awaitIdle(longestRest-time.Duration(t.now()-began)), restPerStint
+	} else if t.two {
+		idle = t.awaitIdle(hurriedRestOfTwo - time.Duration(t.now()-began))
 	}
 	now := t.now()
-	t.stintEndsAt.Store(now + int64(min(max(time.Duration(now-began)/divisor, shortestStint), longestStint)))
+	t.stintEndsAt.Store(now + int64(min(max(time.Duration(now-began)/divisor, t.shortestStint()), longestStint)))
 	return idle
 }
 

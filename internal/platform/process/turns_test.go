@@ -28,3 +28,14 @@ func TestBackgroundWorkWaitsForIdleTimeButNotForEver(t *testing.T) {
 		rest("after the hurry", longestRest, longestRest/restPerStint)
 	})
 }
+
+func TestOnTwoCoresHurriedWorkGivesWayToEntriesToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := &turns{born: time.Now(), few: true, two: true}
+		turns.compute(1)
+		turns.rest(0, true)
+		if rest, stint := turns.now(), turns.stintEndsAt.Load()-turns.now(); rest == 0 || stint*hurriedRestPerStint != rest {
+			t.Errorf("it rested for %v and may work for %v", time.Duration(rest), time.Duration(stint))
+		}
+	})
+}
