@@ -74,6 +74,8 @@ type Transfer struct {
 	// FetchTimeout is the silence after which another replica is asked for a page. It doubles as they all fail,
 	// or as pages are seen to take longer.
 	FetchTimeout Duration `default:"500ms" draw:"100ms.."`
+	// LagTimeout is how long a sender is given to reach the start of a small copy's mirror, before another is asked.
+	LagTimeout Duration `default:"100ms" draw:"1ms.."`
 	// RetryInterval is the time before a fetch that was refused is tried again.
 	RetryInterval Duration `default:"10ms" draw:"1ms.."`
 	// CheckpointTimeout is how long one replica is given to write the checkpoint that a page needs.

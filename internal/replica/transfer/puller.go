@@ -66,7 +66,20 @@ type Puller struct {
 func (p *Puller) newPull(c host.Copy) *pull {
 	now := p.World.Elapsed()
 	// Each replica starts with its own counterpart, so the load is spread over the source.
-	return &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), partner: int(p.Self.Index) + 1, heardAt: now, turnedAt: now}
+	l := &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), partner: int(p.Self.Index) + 1, heardAt: now, turnedAt: now}
+	if c.Move == 0 {
+		return l
+	}
+	var willing []int
+	for i, until := range p.end(c.Source).avoidedUntil[:p.Replicas] {
+		if until <= now {
+			willing = append(willing, i)
+		}
+	}
+	if len(willing) > 0 && !slices.Contains(willing, l.replica) {
+		l.replica = willing[(uint64(c.Move)+uint64(l.replica))%uint64(len(willing))]
+	}
+	return l
 }
 
 // Want sets the copies to fetch.
@@ -313,6 +326,8 @@ func (p *Puller) refused(l *pull, v verdict) {
 		p.report()
 	case l.needed && (l.borrowing && askedAll || !l.borrowing && sourceFailed && (askedAll || !l.Unavailable)):
 		p.changeSenders(l)
+	case (v == soon || v == unknown) && p.lags(l):
+		p.turnAway(l)
 	case v == soon && !p.Limits.CheckpointTimeout.Reached((now-l.turnedAt)>>min(2, l.refusals/p.Replicas)):
 	case v == unknown && l.Copy.Move != 0 && !l.needed && !p.Limits.FetchTimeout.Reached(now-l.heardAt):
 		// A follower learns of a move a little after its leader. Were we to turn, all our peers would end up
@@ -320,10 +335,23 @@ func (p *Puller) refused(l *pull, v verdict) {
 	case l.image.Pin != 0:
 		p.seekImage(l)
 	default:
-		l.refusals, l.turns = l.refusals+1, l.turns+1
-		l.shunned = l.shunned || l.turns >= p.Replicas
-		p.turn(l)
+		p.turnAway(l)
 	}
+}
+
+// lags reports whether a sender that has no page yet seems to be behind its peers. A majority of them had started the mirror before
+// we heard of that. If two others have had no page either, they are all waiting for something.
+func (p *Puller) lags(l *pull) bool {
+	return l.Copy.Move != 0 && l.Until != 0 && l.at.Bytes == 0 && l.refusals < min(2, p.Replicas-2) && p.Limits.LagTimeout.Reached(p.World.Elapsed()-l.turnedAt)
+}
+
+func (p *Puller) turnAway(l *pull) {
+	if l.Copy.Move != 0 && !l.borrowing {
+		p.end(l.Source).avoidedUntil[l.replica] = p.World.Elapsed() + staleIntervals*p.Limits.LagTimeout.Get()
+	}
+	l.refusals, l.turns = l.refusals+1, l.turns+1
+	l.shunned = l.shunned || l.turns >= p.Replicas
+	p.turn(l)
 }
 
 // Lost says that the connection to a peer has ended, so that no fetch waits for its answer.
