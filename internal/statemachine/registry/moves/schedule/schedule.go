@@ -32,8 +32,6 @@ const (
 	hotLoad = 0.005
 	// muchBetter is how many times the relief for each byte a move must bring, for a large copy to be held.
 	muchBetter = 4
-	// fixedCostBytes take about as much work to copy as a move's messages and flushes do.
-	fixedCostBytes = 256 << 10
 )
 
 // A Job is a move that has room, or waits for nothing else.
@@ -214,7 +212,7 @@ func inTurn(l *limits.Registry, jobs []Job) []*Job {
 			rest = append(rest, j)
 		}
 	}
-	worth := func(j *Job) float64 { return j.Load / float64(j.toCopy()+fixedCostBytes) }
+	worth := func(j *Job) float64 { return j.Load / float64(j.toCopy()+l.MoveCostBytes.Use()) }
 	slices.SortStableFunc(rest, func(a, b *Job) int { return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(worth(b), worth(a))) })
 	return append(first, rest...)
 }
