@@ -232,7 +232,7 @@ const readAheadBytes = 64 << 10
 
 var readAheadBuffers = sync.Pool{New: func() any { return new([readAheadBytes]byte) }}
 
-// A readAhead file makes one system call for many blocks, once they are read in order and few are skipped.
+// A readAhead file makes one system call for many blocks, once they are read in order.
 type readAhead struct {
 	vfs.File
 	buffer     *[readAheadBytes]byte
@@ -241,7 +241,7 @@ type readAhead struct {
 }
 
 func (f *readAhead) ReadAt(p []byte, offset int64) (int, error) {
-	inOrder, end := f.next <= offset && offset <= f.next+readAheadBytes/8, offset+int64(len(p))
+	inOrder, end := offset == f.next, offset+int64(len(p))
 	if f.next = end; offset < f.start || end > f.end {
 		if !inOrder || len(p) > readAheadBytes/4 {
 			return f.File.ReadAt(p, offset)

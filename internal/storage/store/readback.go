@@ -32,7 +32,7 @@ func (in *Ingest) withoutReplaced(page Page) (changes []byte, err error) {
 	defer old.close()
 	changes = in.changes[:0]
 	err = EachChange(page.Pairs, func(key, value []byte, present bool) error {
-		sum, err := old.sumOf(in.space, key)
+		sum, err := in.sumOf(key, old)
 		if in.replaced = in.replaced.Plus(sum); present || sum.Keys > 0 {
 			changes = AppendChange(changes, key, value, present)
 		}
@@ -40,6 +40,17 @@ func (in *Ingest) withoutReplaced(page Page) (changes []byte, err error) {
 	})
 	in.changes = changes
 	return changes, s.failAsDamaged(err)
+}
+
+// sumOf asks the copy's cache before its tables. A later round's keys are scattered, so each would cost a block of each table.
+// If the cache were wrong, the copy wouldn't add up, and would be read whole.
+func (in *Ingest) sumOf(key []byte, tables *merger) (Sum, error) {
+	if in.cache != nil {
+		if p := in.cache.find(in.space, key); p.record != nil {
+			return p.sum(), nil
+		}
+	}
+	return tables.sumOf(in.space, key)
 }
 
 // sumOf returns the sum of a key's pair, which is empty if it has none. Keys must be asked for in order.
