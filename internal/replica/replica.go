@@ -146,7 +146,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	r.pull = &heldLane{lane: w.NewLane("pull", world.Background)}
 	r.verifier = &transfer.Verifier{
-		Store: r.store, Lane: w.NewLane("verify", world.Background), Limits: &r.cfg.Limits.Transfer, StepBytes: 4 * cfg.PageBytes, Event: cfg.Event,
+		Store: r.store, Lane: w.NewLane("verify", world.Background), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes, Event: cfg.Event,
 	}
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: r.pull,

@@ -1,10 +1,6 @@
 package store
 
-import (
-	"bytes"
-
-	"github.com/cockroachdb/pebble/v2"
-)
+import "bytes"
 
 // A Pager reads a space page by page. Opening the tables costs more than reading a page of them, so it keeps them open for the
 // page that follows, unless the store has changed by then. Their files stay on the disk until it is closed, or has read a stripe's
@@ -33,17 +29,9 @@ func (r *Pager) ReadStripe(sp SpaceID, from, end []byte, maxBytes int) (page Pag
 			return page, err
 		}
 	}
-	p := r.snapshot
-	page.Index = p.index
-	visit := func(key, value []byte) bool {
+	page.Index = r.snapshot.index
+	err = r.snapshot.scanOn(sp, from, func(key, value []byte) bool {
 		return !page.endsBefore(key, end) && page.add(key, value, true, maxBytes)
-	}
-	err = p.read(func(it *pebble.Iterator) {
-		if p.scanning == nil {
-			p.beginScan(it, sp, from, visit)
-		} else {
-			p.resumeScan(visit)
-		}
 	})
 	if r.changes, r.space, r.next = changes, sp, page.Next; err != nil || page.Next == nil || bytes.Equal(page.Next, end) {
 		r.Close()

@@ -182,7 +182,17 @@ func (p *Snapshot) scan(sp SpaceID, from []byte, visit func(key, value []byte) b
 	})
 }
 
-// beginScan is scan within read. It may leave its tables open, for resumeScan.
+// scanOn is scan for a reader that is likely to go on from where visit returns false. The tables stay open for that.
+func (p *Snapshot) scanOn(sp SpaceID, from []byte, visit func(key, value []byte) bool) error {
+	return p.read(func(it *pebble.Iterator) {
+		if m := p.scanning; m != nil && len(m.cursors) > 0 && bytes.Equal(m.cursors[0].key, appendDataKey(nil, sp, from)) {
+			p.resumeScan(visit)
+		} else {
+			p.beginScan(it, sp, from, visit)
+		}
+	})
+}
+
 func (p *Snapshot) beginScan(it *pebble.Iterator, sp SpaceID, from []byte, visit func(key, value []byte) bool) {
 	keys := dataRange(sp, from)
 	p.endScan()
@@ -223,7 +233,7 @@ func (p *Snapshot) endScan() {
 // It also checks all blocks of the space's own tables that start among those pairs. Damage to a copy must be found while
 // it can still be fetched again, also in the filters and the old records, which a scan doesn't read.
 func (p *Snapshot) Sum(sp SpaceID, from []byte, maxBytes int, except map[string]Sum) (sum Sum, next []byte, err error) {
-	err = p.scan(sp, from, func(key, value []byte) bool {
+	err = p.scanOn(sp, from, func(key, value []byte) bool {
 		if sum.Keys > 0 && sum.Bytes >= int64(maxBytes) {
 			next = bytes.Clone(key)
 			return false
