@@ -38,8 +38,9 @@ func (s *Server) order(ctx context.Context, o *request.Order) (*apiv1.OrderRespo
 		loads, _ := s.loadsOf(hurried, addressesIn(o.Request))
 		cancel()
 		for _, load := range loads {
+			urgent := balance.Reading{Busy: load.GetBusy(), Waiting: load.GetWaiting(), Refusing: len(load.GetRefused()) > 0}.Overloaded()
 			for _, service := range load.GetTop() {
-				o.Sizes = append(o.Sizes, &request.Size{Service: service.Service, Bytes: service.Bytes, Load: service.Busy, Urgent: load.Busy > balance.DefaultHot})
+				o.Sizes = append(o.Sizes, &request.Size{Service: service.Service, Bytes: service.Bytes, Load: service.Busy, Urgent: urgent})
 			}
 		}
 	}

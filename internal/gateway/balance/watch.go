@@ -52,5 +52,10 @@ func (w *Watch) Look(now time.Duration, r Reading, hot float64) bool {
 	return w.hot.lasts(now, r.Short || r.Busy > hot && !recovering, hotFor) || pressed
 }
 
+// Overloaded judges by one look whether a group fails to keep up.
+func (r Reading) Overloaded() bool {
+	return r.Busy >= flatOut || r.Busy > DefaultHot && (r.Refusing || r.Waiting >= minBacklog)
+}
+
 // Pressed reports whether the last look found that the group doesn't keep up.
 func (w *Watch) Pressed() bool { return w.pressed.on }

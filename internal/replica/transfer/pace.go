@@ -64,7 +64,7 @@ func (p *Puller) paces(l *pull) iter.Seq2[*time.Duration, int64] {
 			least = outrun * l.writeRate
 		}
 		if p.urgent(l) { // the destination's waits also rise with each service that arrives, which a slower copy doesn't mend
-			least = max(least, firstRate*p.Limits.MinBytesPerSecond.Get())
+			least = max(least, urgentRate*p.Limits.MinBytesPerSecond.Get())
 		}
 		follow := func(e *end) bool {
 			return yield(&e.pace, p.hastened(l, max(least, e.rate.BytesPerSecond(p.Limits, p.World.Elapsed()))))

@@ -70,16 +70,16 @@ type Rate struct {
 const (
 	// In each interval a rate falls or rises by this part of itself.
 	rateStep = 4
-	// A rate starts at so many times the least.
-	firstRate = 4
+	// An urgent copy goes at so many times the least rate, or faster.
+	urgentRate = 4
 	// After so many intervals without a page it starts afresh, and a verdict says nothing any more.
 	staleIntervals = 10
 )
 
-// BytesPerSecond is never below Limits.MinBytesPerSecond, so that every move ends.
+// BytesPerSecond is never below Limits.MinBytesPerSecond, so that every move ends. It starts there, since a first burst builds a backlog that outlasts it.
 func (r *Rate) BytesPerSecond(l *limits.Transfer, now time.Duration) int64 {
 	if r.bytesPerSecond == 0 || now-r.beganAt > staleIntervals*l.RateInterval.Get() {
-		*r = Rate{bytesPerSecond: firstRate * l.MinBytesPerSecond.Get(), beganAt: now}
+		*r = Rate{bytesPerSecond: l.MinBytesPerSecond.Get(), beganAt: now}
 	}
 	return r.bytesPerSecond
 }
