@@ -101,6 +101,9 @@ func (l *leader) tick() {
 		l.handOverTo(faster)
 	} else if holder, ok := l.observations.copyHolder(); ok {
 		l.handOverTo(holder)
+	} else if copier, ok := l.observations.quickerCopier(); ok {
+		r.cfg.Event("lead left to a replica that has the copy")
+		l.handOverTo(copier)
 	} else if copier, ok := l.observations.otherCopier(); ok {
 		l.handOverTo(copier)
 	} else if successor, ok := l.observations.reachesMoreSpace(); ok {

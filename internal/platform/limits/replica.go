@@ -173,6 +173,8 @@ type Replica struct {
 	ProgressInterval Duration `default:"400ms" draw:"10ms.."`
 	// ShortGrace is how long a majority that has a copy or a module waits for live replicas that the group can spare.
 	ShortGrace Duration `default:"25ms" draw:"1us..1s"`
+	// LeaderGrace is how long a large copy waits for its destination's leader alone, before another replica takes the lead.
+	LeaderGrace Duration `default:"2s" draw:"100ms.."`
 	// CopyGrace is how long it waits for those that the group can't.
 	CopyGrace Duration `default:"10s" draw:"1us.."`
 	// ApplyGrace is how long a majority that has applied an index does.

@@ -73,6 +73,21 @@ func TestAMoveDoesNotWaitForReplicasThatItsGroupCanSpare(t *testing.T) {
 	})
 }
 
+func TestALargeCopyDoesNotWaitLongForItsDestinationsLeaderAlone(t *testing.T) {
+	shape := calm(2, 7)
+	shape.limits = func(l *limits.Set) { l.Move.RoundsAboveBytes.Set(8 << 10) }
+	scenario(t, shape, func(s *simulation) {
+		mover, g := s.deployOn(0)[0], s.groups[1]
+		s.fill(mover, 100<<10)
+		s.awaitCalls()
+		mend, began := s.cutFromSource(g.leader()), s.Now()
+		s.move(mover, 1)
+		s.expect(s.Now()-began < 2*s.newLimits().Replica.LeaderGrace.Get(), "the move took %v", s.Now()-began)
+		s.expectServed(mover, testservice.Task{Writes: 1}, 100*time.Millisecond)
+		mend()
+	})
+}
+
 // Each of two sources is out of the reach of two replicas, for longer than either move takes.
 func TestTwoMovesDoNotLeaveAMajorityBehindBetweenThem(t *testing.T) {
 	scenario(t, calm(3, 7), func(s *simulation) {
