@@ -36,7 +36,7 @@ var fixed = map[string]string{
 		replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures replica.keptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `mailbox.MessageBytes mailbox.HoldBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes
 		budgets.TimerBytes budgets.CallBytes host.keptReplyBytes replica.readBytes`,
-	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.outrun transfer.rateStep transfer.firstRate transfer.catchUpBytesPerSecond replica.guessedSpeed`,
+	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.outrun transfer.rateStep transfer.urgentRate transfer.catchUpBytesPerSecond replica.guessedSpeed`,
 	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.usualIntervals transfer.usualIntervalsWhileCopying transfer.staleIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,
 	"tenants': a key's layout, the size of a list, or a weight": `host.rowKeyBytes host.ringQueues host.maxLead registry.maxAudience registry.maxOrigins registry.minCores registry.tokenShare`,

@@ -46,7 +46,7 @@ func (s *Store) Unwritten(sp SpaceID, base, index uint64, maxBytes int64) *Unwri
 func (s *Store) UnwrittenBytes(sp SpaceID) (total int64) {
 	const samples = 32
 	c := s.partOf(sp).cache
-	for _, g := range [...]*generation{c.frozen, c.dirty} {
+	for _, g := range [...]*generation{c.dirty, c.frozen} {
 		if g == nil {
 			continue
 		}
