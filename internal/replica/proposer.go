@@ -19,7 +19,7 @@ type proposer struct {
 	halted        bool      // the log has a halt entry, so no other may be proposed
 	wake          grid.Time // when the machine wants an entry
 	backlogged    bool      // the machine has calls waiting
-	urgent        bool      // some input is a request, or a move's message, and gets no gap
+	urgent        bool      // some input is a request, or a message that can't wait, and gets no gap
 	heldByCommit  bool      // the next entry has had to wait for a commit
 	pacer         pacing.Pacer
 	proposedBytes int
@@ -52,7 +52,7 @@ func (p *proposer) propose() bool {
 	if !due {
 		return false
 	}
-	hurried := p.urgent || p.l.observations.news != nil || len(p.l.queue.batches) > 1 || p.backlogged
+	hurried := p.urgent || !p.l.observations.news.CanWait() || len(p.l.queue.batches) > 1 || p.backlogged
 	gap := p.pacer.Gap(now, hurried, last > commit)
 	at = max(at, p.pacer.Due(gap))
 	if rate := p.l.observations.logRate(); rate > 0 {

@@ -14,7 +14,7 @@
 // An entry that is late lets the next be early. A leader that has been held up makes one as soon as it runs again, and what
 // has come meanwhile is then still in its sockets.
 //
-// A lone caller has nothing to gain from a gap, and a move's messages can't afford one. journal/pacing-entries.md has the figures.
+// A lone caller has nothing to gain from a gap, and a freeze's messages can't afford one. journal/pacing-entries.md has the figures.
 package pacing
 
 import (

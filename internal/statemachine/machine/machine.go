@@ -96,8 +96,9 @@ type Env struct {
 
 // Tell sends a control message to a group.
 func (e *Env) Tell(to grid.GroupID, m *control.Message) {
-	e.Streams.Send(to, m.Encode())
-	e.Streams.Hurry(to)
+	if e.Streams.Send(to, m.Encode()); !m.CanWait() {
+		e.Streams.Hurry(to)
+	}
 }
 
 // SendFor puts a service's message on a stream. One that waits for its slice is hashed at once, for a checkpoint may hold it.
