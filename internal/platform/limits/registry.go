@@ -76,8 +76,8 @@ type Registry struct {
 	MaxSlowdown Count `default:"8" draw:"1..64"`
 	// StartInterval is for how long a move counts as just started. One that is larger than the slowest room counts for longer, in proportion.
 	StartInterval Duration `default:"150ms" draw:"1ms.."`
-	// MoveCostBytes take about as much work to copy as a move's messages and flushes do. They count when an order's moves are ranked.
-	MoveCostBytes DiskBytes `default:"256KiB" draw:"1B.."`
+	// MoveCostBytes take about as much work to copy as a move's messages and flushes do. They count when moves are ranked or slowed down.
+	MoveCostBytes DiskBytes `default:"768KiB" draw:"1B.."`
 	// HaltingAfter is how long a move may make no progress before it is no longer among those, and holds no large copy back.
 	HaltingAfter Duration `default:"1s" draw:"1ms.."`
 	// StagedBytes is how much may be staged on one group.

@@ -118,6 +118,7 @@ type room struct {
 	moves          int
 	bytes, running int64 // of all, and of the small ones that are being copied
 	starting       int64 // of those, the ones that have just started
+	starts         int64 // how many those are
 	reserved       bool
 }
 
@@ -125,17 +126,17 @@ func (r *room) fits(l *limits.Registry, j *Job, slowdown int64) bool {
 	if j.Urgent {
 		slowdown = 0
 	}
-	joins := func(bytes, percent int64) bool {
-		return bytes == 0 || j.Precopied || !l.RunningBytes.Exceeded((bytes+j.toCopy())*percent/100)
-	}
+	starting := r.starting + j.toCopy()
+	starting += (starting + (r.starts+1)*l.MoveCostBytes.Get()) * slowdown / 100
 	return !l.RoomMoves.Reached(r.moves) && (r.moves == 0 || !l.RoomBytes.Exceeded(r.bytes+j.toCopy())) &&
-		joins(r.running, 100) && joins(r.starting, 100+slowdown)
+		(r.running == 0 || j.Precopied || !l.RunningBytes.Exceeded(r.running+j.toCopy())) &&
+		(r.starts == 0 || j.Precopied || !l.RunningBytes.Exceeded(starting))
 }
 
 func (r *room) take(l *limits.Registry, j *Job) {
 	if r.moves, r.bytes = r.moves+1, r.bytes+j.toCopy(); classOf(l, j) != large && j.State <= Copying && !j.Halting && !j.Throttled {
 		if r.running += j.toCopy(); j.justStarted(l) {
-			r.starting += j.toCopy()
+			r.starting, r.starts = r.starting+j.toCopy(), r.starts+1
 		}
 	}
 }

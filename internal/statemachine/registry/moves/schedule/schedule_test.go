@@ -50,6 +50,7 @@ func TestRules(t *testing.T) {
 		"a large copy runs beside hot ones":    {[]Job{giant, job(Waiting, 1, mib, 0.3)}, "[] [1]"},
 		"unless they are urgent":               {[]Job{giant, {Destination: 1, Bytes: mib, Load: 0.3, Urgent: true}}, "[0] [1]"},
 		"or it is only staged":                 {[]Job{staging, job(Waiting, 1, mib, 0.3)}, "[0] [1]"},
+		"and few even if they are tiny":        {slices.Repeat([]Job{job(Waiting, 3, 400<<10, 0)}, 4), "[] [0 1 2]"},
 		"but one at least":                     {[]Job{job(Waiting, 3, 30*mib, 0)}, "[] [0]"},
 		"and all that are urgent":              {[]Job{job(Copying, 3, 3*mib, 0), {Destination: 3, Bytes: 3 * mib, Urgent: true}}, "[] [1]"},
 		"a destination sets the pace":          {[]Job{settling, settling, settling, waiting, waiting, job(Waiting, 2, mib, 0)}, "[] [3 5]"},
