@@ -159,7 +159,7 @@ func (p *proposer) gatherObservations(gap time.Duration) *control.Observations {
 		f.WorkMicros = uint32(work.Microseconds())
 	}
 	if tasks := &p.r.state.tasks; len(tasks.Offers)+len(tasks.Copies) > 0 || tasks.Moving {
-		f.Strain = p.l.waits.Strain()
+		f.Strain = p.l.slowdown.verdict(p.l.waits.Strain())
 	}
 	if s := &p.l.slowdown; s.due {
 		f.Slowdown, s.due = new(s.percent), false

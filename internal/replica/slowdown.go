@@ -16,10 +16,11 @@ type slowdown struct {
 	percent    uint32 // of the time that moves would take at full speed, beyond that
 	steppedAt  time.Duration
 	movingAt   time.Duration
-	running    bool // there have lately been moves
-	wary       bool // calls have been delayed since those began
-	overloaded bool // it has been since before they did, so they are not the cause, and may be the cure
-	due        bool // the registry has yet to be told, with the next entry
+	keptUpAt   time.Duration // when it was last not overloaded, before the moves began
+	running    bool          // there have lately been moves
+	wary       bool          // calls have been delayed since those began
+	overloaded bool          // it has been since before they did, so they are not the cause, and may be the cure
+	due        bool          // the registry has yet to be told, with the next entry
 }
 
 const (
@@ -27,7 +28,17 @@ const (
 	slowdownStep = 4
 	// slowdownMemory is after how many intervals without a move the next starts afresh.
 	slowdownMemory = 10
+	// overloadedIntervals is after how many an overload is more than a hiccup.
+	overloadedIntervals = 3
 )
+
+// verdict is what copies are told. Those out of an overloaded group go faster, so an overload that they may have caused is only a delay.
+func (s *slowdown) verdict(strain control.Strain) control.Strain {
+	if strain == control.Strain_OVERLOADED && !s.overloaded {
+		return control.Strain_DELAYED
+	}
+	return strain
+}
 
 // step is called at each tick.
 func (s *slowdown) step(l *limits.Set, now time.Duration, strain control.Strain, moving bool) {
@@ -36,7 +47,10 @@ func (s *slowdown) step(l *limits.Set, now time.Duration, strain control.Strain,
 		s.movingAt = now
 	}
 	if !moving && (!s.running || interval.Reached((now-s.movingAt)/slowdownMemory)) {
-		*s = slowdown{overloaded: strain == control.Strain_OVERLOADED}
+		if strain != control.Strain_OVERLOADED || s.running {
+			s.keptUpAt = now
+		}
+		*s = slowdown{keptUpAt: s.keptUpAt, overloaded: interval.Reached((now - s.keptUpAt) / overloadedIntervals)}
 		return
 	}
 	if !s.running {
