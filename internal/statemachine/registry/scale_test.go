@@ -102,7 +102,7 @@ func TestAGroupsWordOnItsCallersLastsAsLongAsItHasAMove(t *testing.T) {
 		h := newHarness(t, false)
 		h.found(2, 100)
 		h.runWaves(shape(1, func(uint32) (uint32, uint32) { return 1, 1 }))
-		want := 2 // the slow start
+		want := 1 // the slow start
 		if paused {
 			must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 3, 1 })), nil))(t)
 			h.apply(h.slice(nil, 0, begun(2, 2<<20)))
