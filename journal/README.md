@@ -157,6 +157,7 @@ Older pages use [older words](#older-words).
 - [seeds-that-lost-their-aim](seeds-that-lost-their-aim.md): which mutants seeds still catch, and the trials that reach the rest again.
 - [checking-upgrades](checking-upgrades.md): taking the real old build through a rollout, under load and faults.
 - [outside-check](outside-check.md): judging the promises from what clients saw.
+- [what-checks-each-promise](what-checks-each-promise.md): today's promises, and what checks each on real processes.
 - [checking-progress](checking-progress.md): holding a real grid to time limits from outside, and what it took to make it stick.
 - [checking-in-bounded-memory](checking-in-bounded-memory.md): checking 300 million calls in a few MiB.
 - [limits-of-the-guarantees](limits-of-the-guarantees.md): whether a failed minority can reach each limit, and why those that stay can't be avoided.
@@ -485,7 +486,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [where the time goes on separate machines](where-time-goes-on-separate-machines.md): the questions that were put to a cluster, and its answers.
 - [earlier-figures](earlier-figures.md): all benchmarks of the builds up to the first release.
 - [earlier-full-grid](earlier-full-grid.md): 343 replicas on separate machines, on a build from before the first release.
-- [runs-of-the-outside-check](runs-of-the-outside-check.md): every run up to the first release, with the failures.
+- [runs-of-the-outside-check](runs-of-the-outside-check.md): every run, with the failures.
 - [results-by-promise](results-by-promise.md): what those runs showed of each promise.
 - [trying-fixes-tenants-and-zones](trying-fixes-tenants-and-zones.md): an outside trial of the fixes of wrong answers, of tenants, zones and rollouts.
 

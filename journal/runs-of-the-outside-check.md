@@ -1,10 +1,19 @@
 # Runs of the outside check
 
-All runs of [the check from outside](../docs/promises.md) up to the first release, d62a20c, newest first. "This page" below means that description, of which this record was a part.
+All runs of [the check from outside](../docs/promises.md) that were recorded, newest first. "This page" below means that description, of which this record was a part.
+
+## Since the first release
+
+Each had 3 groups of 7 and `--slack 3` unless it says otherwise, on a machine that was busy with other work.
+
+| commit | seed | what | result |
+|---|---|---|---|
+| 000ee26f | 5391 | the whole check | **Failed,** with no wrong answer. All 12 findings were `flip-last`, which missed its case: its copy stood still at a third while the source was cut off from the registry, and was aborted after 30 s. That was the product's fault: [S560](S560-a-held-copy-stayed-held.md). One recovery from `damage` took 108 s, beside a run of CI, and was not traced |
+| 610bd599 | 6203 | the whole check, on 4 cores | Stopped after 6 minutes, in the fifth drill, with no finding until then and no ledger judged. At 1,000 calls a second the cores were full, and `edges` alone took 224 s |
 
 ## The last runs
 
-These are the whole check on `3c0e5cd`. Up to eleven grids ran at a time, each on 2 to 6 of the 32 cores, and those without a tmpfs shared one disk. That was too much for it: for two minutes, while a grid of 47 groups ran, the cores of the others on it waited for it over half of the time.
+These are the last before the first release, d62a20c: the whole check on `3c0e5cd`. Up to eleven grids ran at a time, each on 2 to 6 of the 32 cores, and those without a tmpfs shared one disk. That was too much for it: for two minutes, while a grid of 47 groups ran, the cores of the others on it waited for it over half of the time.
 *The check* is this page's, at a rate of 40 to 80, with a largest service of 4 or 8 MiB. *Recorder* is a new checker of the kind that is [described below](#the-runs-of-52ab8fa), and is not in this repository. It deals faults to all groups, the registry and the gateways at once.
 Each was run once, and none was cut short. *Calls* are clients', and *moves* include the aborted ones.
 **In 658,856 calls, 227,692 calls between services, 9,497 moves and 652 faults, no answer was wrong, no confirmed call was lost, and no node diverged or panicked. Eight of the 24 runs failed:

@@ -113,14 +113,17 @@ type errorRule struct {
 	result    Result
 }
 
-const unknownAddress = "unknown_address"
+const (
+	unknownAddress = "unknown_address"
+	overloaded     = "overloaded"
+)
 
 // errorRules has the errors that this check's requests may get. It never earns the others.
 var errorRules = map[string]errorRule{
 	"rejected":        {"reject", 422, false, Reject},
 	"unavailable":     {"refusal", 503, true, Refusal},
 	"busy":            {"refusal", 503, true, Refusal},
-	"overloaded":      {"refusal", 503, true, Refusal},
+	overloaded:        {"refusal", 503, true, Refusal},
 	"rate_limited":    {"refusal", 429, true, Refusal},
 	"gap":             {"refusal", 409, true, Refusal},
 	"unknown_session": {"refusal", 409, false, Refusal},
@@ -154,7 +157,7 @@ func interpret(resp *http.Response, body []byte, identified bool) Attempt {
 		rule != (errorRule{problem.Kind, resp.StatusCode, problem.Retryable, rule.result}) {
 		return Attempt{Result: Garbled, Code: a.Code, Body: fmt.Sprint(resp.StatusCode, " ", a.Body)}
 	}
-	if a.Result, a.Body = rule.result, ""; a.Result == Reject {
+	if a.Result, a.Body = rule.result, ""; a.Result == Reject || a.Code == overloaded {
 		a.Body = problem.Detail
 	}
 	return a
@@ -162,6 +165,10 @@ func interpret(resp *http.Response, body []byte, identified bool) Attempt {
 
 // A tokenKey is the key of a context's value that is sent in place of the operator's token.
 type tokenKey struct{}
+
+func httpClient(token string) *http.Client {
+	return &http.Client{Transport: bearer{&http.Transport{MaxIdleConnsPerHost: 512}, token}}
+}
 
 // bearer adds the token to each request.
 type bearer struct {

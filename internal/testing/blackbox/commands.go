@@ -201,3 +201,16 @@ func (r *run) deployFresh(stop context.Context) {
 		}
 	}
 }
+
+// exportLedger returns the entries that a witness has now.
+func (t *target) exportLedger(address string) (entries []testservice.Entry) {
+	var pairs map[string][]byte
+	t.holds(t.await(waitLimit, func() bool { pairs, _ = t.readPairs(address); return pairs != nil }), Progress, "%s can't be exported", address)
+	for {
+		entry, err := testservice.ParseEntry(string(pairs[testservice.Key("e", len(entries)+1)]))
+		if err != nil {
+			return entries
+		}
+		entries = append(entries, entry)
+	}
+}

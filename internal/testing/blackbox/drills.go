@@ -41,6 +41,9 @@ var drills = []fault{
 	{"tokens", tokens},
 	{"full-faults", fullFaults},
 	{"staged", stagedMoves},
+	{"overload", overload},
+	{"tenants", tenants},
+	{"restore", backUpAndRestore},
 }
 
 // lastDrills change the grid's members, and so come after all that counts on its first shape.
@@ -51,7 +54,7 @@ func isDrill(name string) bool {
 }
 
 // crowdServices is as many as one round of drills deploys, or more.
-const crowdServices = 685
+const crowdServices = 690
 
 // holds reports a broken promise unless ok, and returns ok.
 func (t *target) holds(ok bool, p Promise, format string, args ...any) bool {
@@ -436,8 +439,8 @@ func stuckMoves(t *target) {
 	t.holds(m.GetReceipt().GetFreeze().AsDuration() < t.limit(leaderLimit), Progress, "a service was frozen for long: %v", m)
 }
 
-// rollingRestart restarts every replica in turn, as "meridian restart" does. Calls that are sent once, with no identity, must all get replies.
-func rollingRestart(t *target) {
+// callOnce makes calls that are sent once, with no identity, until end is called. They must all get replies.
+func (t *target) callOnce() (end func()) {
 	stop, cancel := context.WithCancel(t.alive)
 	var callers sync.WaitGroup
 	for _, address := range slices.Concat(t.byKind[kindAnchor], t.byKind[kindWitness][4:6]) {
@@ -449,6 +452,12 @@ func rollingRestart(t *target) {
 			}
 		})
 	}
+	return func() { cancel(); callers.Wait() }
+}
+
+// rollingRestart restarts every replica in turn, as "meridian restart" does. That must fail no call.
+func rollingRestart(t *target) {
+	defer t.callOnce()()
 	for _, group := range t.targets {
 		for _, n := range group.nodes() {
 			t.end("roll", []*node{n}, func(n *node) error {
@@ -461,8 +470,6 @@ func rollingRestart(t *target) {
 			t.mark(t.held, false, n)
 		}
 	}
-	cancel()
-	callers.Wait()
 }
 
 // oldMachine replaces a leader, and starts its old folder beside the new one. The old one must never be ready again, also

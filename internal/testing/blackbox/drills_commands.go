@@ -35,15 +35,19 @@ func (r *run) meridianUntil(ctx context.Context, args ...any) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
 	var words []string
+	binary := r.Binary
 	for _, arg := range args {
-		if list, ok := arg.([]string); ok {
-			words = append(words, list...)
-		} else {
+		switch arg := arg.(type) {
+		case program:
+			binary = string(arg)
+		case []string:
+			words = append(words, arg...)
+		default:
 			words = append(words, fmt.Sprint(arg))
 		}
 	}
 	first := int(r.asked.Add(1)) % len(r.gateways)
-	cmd := exec.CommandContext(ctx, r.Binary, words...)
+	cmd := exec.CommandContext(ctx, binary, words...)
 	cmd.Dir = r.Dir
 	cmd.Env = append(os.Environ(), "MERIDIAN_DIR="+r.grid.Dir(), "MERIDIAN_TOKEN="+r.grid.Token(), "MERIDIAN_ENDPOINT="+strings.Join(slices.Concat(r.gateways[first:], r.gateways[:first]), ","))
 	var stderr bytes.Buffer

@@ -46,6 +46,7 @@ var groupFaults = []fault{
 	{"old-minority", oldMinority},
 	{"trust-disks", trustDisks},
 	{"long-handlers", longHandlers},
+	{"slow-some", slowSome},
 	{intolerable, rewindAll},
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,8 +17,8 @@ import (
 )
 
 // rareFaults are dealt only in a thorough run, or when they are named. Each once cost data, an answer or a group.
-var rareFaults = []string{"pause-minority", "old-minority", "trust-disks", "long-handlers",
-	"full-restarts", "full-arrival", "flip-last", "foreign-disk", "long-pause", "long-freeze", "retire-dead"}
+var rareFaults = []string{"pause-minority", "old-minority", "trust-disks", "long-handlers", "slow-some",
+	"full-restarts", "full-arrival", "flip-last", "foreign-disk", "long-pause", "long-freeze", "retire-dead", "revive", "rollout"}
 
 // outage is longer than a service may take over a reply that it has put off.
 const outage = 135 * time.Second
@@ -30,6 +31,26 @@ func pauseMinority(t *target) {
 		t.pause(nodes...)
 		t.hold(1200 * time.Millisecond)
 		t.heal(nodes...)
+	}
+}
+
+// slowSome gives the leader and up to a minority with it a tenth of a processor, or a slow disk.
+func slowSome(t *target) {
+	leader, followers := t.roles()
+	ctx, cancel := context.WithCancel(t.alive)
+	var throttles sync.WaitGroup
+	nodes := append(followers[:t.rng.IntN(t.minority())], leader)
+	t.ambush()
+	if t.rng.IntN(2) == 0 {
+		t.strike("throttle", nodes, func(n *node) error { throttles.Go(func() { t.must(n.Throttle(ctx)) }); return nil })
+	} else {
+		t.strike("slow the disks of", nodes, func(n *node) error { return n.DelayFlushes(200 * time.Millisecond) })
+	}
+	t.hold(3 * spell)
+	cancel()
+	throttles.Wait()
+	for _, n := range nodes {
+		t.must(n.DelayFlushes(0))
 	}
 }
 

@@ -39,10 +39,18 @@ func (r *run) probeWithGoClient(stop context.Context) {
 
 // callWithGoClient records the call as one attempt, since the client hides its resends.
 func (r *run) callWithGoClient(session *client.Session, c *Call) {
-	sent := r.now()
-	c.Attempts = []Attempt{{Sent: sent, Result: Doubt}}
+	reply, err := session.Call(r.alive, c.Service, c.Method, r.beginGoCall(c))
+	r.endGoCall(c, reply, err)
+}
+
+// beginGoCall enters a call in the record, and returns its body.
+func (r *run) beginGoCall(c *Call) []byte {
+	c.Attempts = []Attempt{{Sent: r.now(), Result: Doubt}}
 	r.keep(c)
-	reply, err := session.Call(r.alive, c.Service, c.Method, []byte(c.ID+" 0"))
+	return []byte(c.ID + " 0 " + c.Args)
+}
+
+func (r *run) endGoCall(c *Call, reply client.Reply, err error) {
 	a := Attempt{Result: Reply, Body: string(reply.Body), Group: uint32(reply.Group), Epoch: reply.Epoch}
 	if e, ok := errors.AsType[*client.Error](err); ok {
 		a = Attempt{Result: errorRules[e.Code].result, Code: e.Code, Body: e.Detail, Group: uint32(e.Group), Epoch: e.Epoch}
@@ -54,6 +62,6 @@ func (r *run) callWithGoClient(session *client.Session, c *Call) {
 	} else if err != nil {
 		a = Attempt{Result: Garbled, Body: err.Error()}
 	}
-	a.Sent, a.Ended = sent, r.now()
+	a.Sent, a.Ended = c.sent(), r.now()
 	r.write(func(*Record) { c.Attempts[0] = a })
 }

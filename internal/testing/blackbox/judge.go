@@ -25,18 +25,25 @@ type judge struct {
 	moving     map[uint64]Period
 }
 
-// Judge checks a record against the promises.
-func Judge(r *Record) []Violation {
+// newJudge indexes a record's calls and ledgers.
+func newJudge(r *Record) *judge {
 	j := &judge{Record: r, counts: map[Promise]int{}, calls: map[string][]*Call{}, ledgers: map[string]*ledger{}}
 	for _, c := range r.Calls {
 		j.calls[c.Service] = append(j.calls[c.Service], c)
-		j.responses(c)
 	}
-	addresses := slices.Sorted(maps.Keys(r.Services))
-	for _, address := range addresses {
+	for _, address := range slices.Sorted(maps.Keys(r.Services)) {
 		if s := r.Services[address]; s.Read && s.hasLedger() {
 			j.ledgers[address] = j.index(address, s)
 		}
+	}
+	return j
+}
+
+// Judge checks a record against the promises.
+func Judge(r *Record) []Violation {
+	j, addresses := newJudge(r), slices.Sorted(maps.Keys(r.Services))
+	for _, c := range r.Calls {
+		j.responses(c)
 	}
 	for _, address := range addresses {
 		if l := j.ledgers[address]; l != nil {
@@ -69,7 +76,7 @@ func (j *judge) responses(c *Call) {
 		if !(Period{c.sent(), c.end()}).overlapsAny(j.WrongClocks) {
 			j.broken(Progress, "refused for its stamp, though all clocks had been right for a minute: %v", c)
 		}
-	} else if first == nil && c.Session != "" && !c.Ancient && !slices.ContainsFunc(c.Attempts, Attempt.isLast) {
+	} else if first == nil && c.Session != "" && !c.Ancient && !c.shed() && !slices.ContainsFunc(c.Attempts, Attempt.isLast) {
 		j.broken(OneOutcome, "no outcome, though it was resent until long after the last fault: %v", c)
 	}
 	for _, a := range c.Attempts {
@@ -107,6 +114,11 @@ func (j *judge) lackedRoom(c *Call) bool {
 // diskExcuses reports whether a call was under way while disks were full, writes, and was rejected for that reason.
 func (j *judge) diskExcuses(method, reason string, call Period) bool {
 	return method != "peek" && method != "get" && strings.Contains(reason, "disk") && call.overlapsAny(j.FullDisks)
+}
+
+// quotaExcuses reports whether a call was under way while its tenant had a quota of bytes, writes, and was rejected for that reason.
+func (j *judge) quotaExcuses(method, reason string, call Period) bool {
+	return method != "peek" && strings.Contains(reason, "quota") && call.overlapsAny(j.Quotas)
 }
 
 // floodExcuses reports whether a handler was refused a call to a service of a dead group, for which its own group had been filled.

@@ -140,7 +140,8 @@ func (j *judge) outcome(caller string, callee *ledger, id, method string, result
 		j.broken(Atomic, "a handler that failed left its entry at %d: %v", position, call)
 	case result == Reject && position != 0:
 		j.broken(HonestError, "rejected, and ran at %d: %v", position, call)
-	case result == Reject && !missed && !(doomed && strings.Contains(body, excuse)) && !j.diskExcuses(method, body, during) && !j.retirementExcuses(body, during, caller, callee.address):
+	case result == Reject && !missed && !(doomed && strings.Contains(body, excuse)) && !j.diskExcuses(method, body, during) &&
+		!j.quotaExcuses(method, body, during) && !j.retirementExcuses(body, during, caller, callee.address):
 		j.broken(NoReject, "rejected, and not by the service: %v", call)
 	case result == Reject:
 	case position == 0:

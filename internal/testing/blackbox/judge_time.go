@@ -26,7 +26,7 @@ const never = time.Duration(math.MaxInt64)
 func (c *Call) end() time.Duration {
 	end := never
 	for _, a := range c.Attempts {
-		if a.isLast() || c.refusedForGood() {
+		if a.isLast() || c.refusedForGood() || c.shed() {
 			end = min(end, a.Ended)
 		}
 	}
@@ -37,6 +37,11 @@ func (c *Call) end() time.Duration {
 // and the call was never accepted, so no outcome is owed. The HTTP clients do resend.
 func (c *Call) refusedForGood() bool {
 	return c.Client == GoProbe && c.Attempts[0].Result == Refusal && c.Attempts[0].Code == "bad_stamp"
+}
+
+// shed reports whether the Go client has returned a flood's call as refused for overload. No outcome is owed for that either.
+func (c *Call) shed() bool {
+	return c.Client == GoFlood && c.Attempts[0].Result == Refusal && c.Attempts[0].Code == overloaded
 }
 
 // awaited reports whether the call's client resends it until it ends, and its service means to answer it.

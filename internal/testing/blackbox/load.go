@@ -28,6 +28,7 @@ type load struct {
 	client  Client
 	window  int           // calls under way
 	gap     time.Duration // the mean time between two calls
+	tricky  bool          // it plays the tricks of the steady traffic, through all gateways
 	script  func(*rand.Rand) (method, args string)
 }
 
@@ -41,7 +42,7 @@ func (t *target) startLoad(l load) (stop func()) {
 	ctx, stop := context.WithCancel(t.alive)
 	t.undo = append(t.undo, stop)
 	s := &session{run: t.run, name: fmt.Sprint(l.service, ".load", t.asked.Add(1)), service: l.service, client: l.client,
-		window: l.window, acknowledges: true, plain: true, script: l.script, ahead: map[uint64]bool{}}
+		window: l.window, acknowledges: true, plain: !l.tricky, script: l.script, ahead: map[uint64]bool{}}
 	t.clients.Go(func() { s.drive(ctx, l.gap) })
 	return stop
 }

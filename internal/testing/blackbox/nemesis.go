@@ -27,6 +27,8 @@ type nemesis struct {
 	stuck   atomic.Bool // a replica hasn't recovered, so one more blow might be too many
 
 	hoardsUsed, moversUsed, sparesUsed, crowdUsed int // by the scenarios so far, which run one at a time
+	scenariosSeen                                 int
+	rolledOut                                     bool
 
 	mu      sync.Mutex
 	held    map[grid.NodeID]bool // down on purpose

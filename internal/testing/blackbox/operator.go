@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -52,7 +53,7 @@ func (r *run) operate(stop context.Context) {
 			rng := r.random(fmt.Sprint("operator", i))
 			for n := 0; sleep(stop, upTo(rng, 600*time.Millisecond)); n++ {
 				r.orders.RLock()
-				r.order(rng, fmt.Sprint("order-", i, "-", n))
+				r.order(rng, fmt.Sprint(r.prefix, "order-", i, "-", n))
 				r.orders.RUnlock()
 			}
 		})
@@ -177,10 +178,15 @@ func (r *run) watch(stop context.Context) {
 func (r *run) glimpse(moves []*apiv1.Move) {
 	r.write(func(rec *Record) {
 		for _, m := range moves {
-			rec.Glimpses = append(rec.Glimpses, Glimpse{m.Id, m.Phase, r.now()})
+			if r.owns(m) {
+				rec.Glimpses = append(rec.Glimpses, Glimpse{m.Id, m.Phase, r.now()})
+			}
 		}
 	})
 }
+
+// owns reports whether a move belongs in the record. A side run has only those of its own services.
+func (r *run) owns(m *apiv1.Move) bool { return strings.HasPrefix(m.Address, r.prefix) }
 
 func (r *run) lookUp(ctx context.Context, address string, version *uint64) error {
 	sent := r.now()

@@ -24,6 +24,7 @@ type Record struct {
 
 	Deadlines   []Deadline
 	FullDisks   []Period   // in which some group's disks were made to be nearly full
+	Quotas      []Period   // in which the services' tenant had a quota of bytes
 	Shortages   []Shortage // of a thorough run
 	Retirements []Retirement
 	Floods      []Flood
@@ -101,6 +102,7 @@ const (
 	GoProbe    Client = "go"    // the client package, with all gateways to choose from
 	ReadProbe  Client = "read"  // like HTTPProbe, and only reads
 	RelayProbe Client = "relay" // like HTTPProbe, and each call waits for one to another group
+	GoFlood    Client = "flood" // no probe: the client package, which is given calls whether or not earlier ones have ended
 )
 
 // An Attempt is one request and its response.

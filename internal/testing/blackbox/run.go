@@ -39,9 +39,11 @@ import (
 type Options struct {
 	Dir              string // an empty folder, for the grid; the caller removes it
 	Binary           string // the meridian program; the default is to build it
+	Successor        string // the program that the drill rollout ends on; the default is this one with the next format
 	Seed             uint64 // fixes what each client and fault chooses, though not how they interleave
 	Duration         time.Duration
 	Rounds           int     // how often each timed scenario is run, before the faults that overlap
+	Part, Parts      int     // if Parts is set, those are dealt out over so many runs, and this is the run with that index
 	Slack            float64 // multiplies each time limit, for a machine that is busy with other work; the default is 1
 	Groups, Replicas int
 	Rate             int      // clients' calls a second, while nothing holds them up
@@ -67,6 +69,7 @@ type run struct {
 	Options
 	alive       context.Context // done when the check has given up
 	giveUp      context.CancelFunc
+	prefix      string // of a side run's addresses and keys
 	start       time.Time
 	lastSilence atomic.Int64 // no call after this time is left unanswered, lest the run have to wait for it
 
@@ -95,7 +98,9 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if err := o.checkFaults(); err != nil {
 		return nil, err
 	}
-	o.Slack = cmp.Or(o.Slack, 1)
+	if o.Slack, o.Parts = cmp.Or(o.Slack, 1), cmp.Or(o.Parts, 1); o.Part < 0 || o.Part >= o.Parts {
+		return nil, fmt.Errorf("the part must be from 0 to %d", o.Parts-1)
+	}
 	r := &run{Options: o, start: time.Now(), byKind: map[string][]string{}, steps: make(chan *apiv1.Move),
 		record: &Record{Services: map[string]*Service{}}}
 	r.record.Start, r.record.Thorough, r.record.StatusLimit = r.start, o.Thorough, r.limit(statusLimit)
@@ -143,12 +148,15 @@ func (r *run) open() (err error) {
 	if r.grid, err = localgrid.Start(ctx, o); err != nil {
 		return err
 	}
-	r.gateways = r.grid.Gateways()
-	r.http = &http.Client{Transport: bearer{&http.Transport{MaxIdleConnsPerHost: 512}, r.grid.Token()}}
+	r.connect()
+	return nil
+}
+
+func (r *run) connect() {
+	r.gateways, r.http, r.api = r.grid.Gateways(), httpClient(r.grid.Token()), nil
 	for _, url := range r.gateways {
 		r.api = append(r.api, apiv1connect.NewGridClient(r.http, url))
 	}
-	return nil
 }
 
 // defaultOldDisks asks the program how many old disks its grids tolerate. The grid is made by this build, whose default may differ.
@@ -188,7 +196,7 @@ func (r *run) storm(h *nemesis) {
 		all.Go(func() { r.watchDisks(load) })
 	}
 	var aging sync.WaitGroup
-	if r.Rounds > 0 && h.wants(fault{name: oldCalls}) {
+	if r.Rounds > 0 && r.Part == 0 && h.wants(fault{name: oldCalls}) {
 		aging.Go(r.ageCalls)
 	}
 	h.runScenarios(drills)
@@ -246,7 +254,7 @@ func (r *run) settle(ctx context.Context) {
 		promise Promise
 		do      func() error
 	}{
-		{Recovery, r.awaitMoves}, {Freed, r.awaitFreeing}, {OneOutcome, r.quiet},
+		{Recovery, r.awaitMoves}, {Freed, r.awaitFreeing}, {OneOutcome, func() error { return r.quiet(r.talkers()) }},
 		{Recovery, r.readMoves}, {Recovery, func() error { return r.eachService(r.readBack) }},
 	} {
 		if ctx.Err() != nil {

@@ -48,14 +48,15 @@ var scenarios = slices.Concat([]fault{
 
 // lastScenarios come after the faults that overlap. They leave a grid that rightly doesn't call itself healthy for a long
 // time, in which no other fault could show that it does so wrongly.
-var lastScenarios = []fault{{"retire-dead", retireDead}, {"clocks-all-ahead", clocksAllAhead}}
+var lastScenarios = []fault{{"retire-dead", retireDead}, {"revive", reviveGroup}, {"rollout", rollOut}, {"clocks-all-ahead", clocksAllAhead}}
 
 // runScenarios runs each wanted scenario Rounds times, each on a random group.
 func (h *nemesis) runScenarios(list []fault) {
 	rng := h.random("scenarios")
 	for _, f := range list {
+		h.scenariosSeen++
 		for range h.Rounds {
-			if t := pick(rng, h.targets[:h.Groups]); h.wants(f) {
+			if t := pick(rng, h.targets[:h.Groups]); h.wants(f) && h.scenariosSeen%h.Parts == h.Part {
 				t.timed = true
 				t.suffer(h.alive, f, &h.turn)
 				t.timed = false

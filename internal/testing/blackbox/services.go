@@ -85,7 +85,7 @@ func (r *run) deploy() error {
 // plan enters so many services in the record, dealt out over the groups.
 func (r *run) plan(kind string, count int) (services []*apiv1.NewService) {
 	for i := range count {
-		address, s := fmt.Sprint(kind, "-", i), &Service{Kind: kind, Home: uint32(i % r.Groups)}
+		address, s := fmt.Sprint(r.prefix, kind, "-", i), &Service{Kind: kind, Home: uint32(i % r.Groups)}
 		if kind == kindWitness && i < 4 {
 			s.Blocks = r.Largest / testservice.BlockSize >> (2 * i)
 		}
@@ -128,11 +128,16 @@ func (r *run) endow(address string, s *Service) error {
 	return nil
 }
 
-// quiet waits until no witness expects an outcome or a timer, and none has changed between two rounds of asking.
-func (r *run) quiet() error {
+// talkers returns the witnesses that may have calls and timers under way when their clients have ended.
+func (r *run) talkers() []string {
+	return slices.Concat(r.byKind[kindAnchor], r.byKind[kindBulk], r.byKind[kindWitness])
+}
+
+// quiet waits until none of the witnesses expects an outcome or a timer, and none has changed between two rounds of asking.
+func (r *run) quiet(witnesses []string) error {
 	for last := ""; ; {
 		heads, waiting := "", ""
-		for _, address := range slices.Concat(r.byKind[kindAnchor], r.byKind[kindBulk], r.byKind[kindWitness]) {
+		for _, address := range witnesses {
 			for method, into := range map[string]*string{"pending": &waiting, "peek": &heads} {
 				c, err := r.ask(address, method, "")
 				if err != nil {

@@ -17,7 +17,7 @@ func (r *run) stageSome(stop context.Context) {
 	rng := r.random("staging")
 	for n := 0; sleep(stop, upTo(rng, 2*time.Second)); n++ {
 		r.orders.RLock()
-		r.stage(rng, fmt.Sprint("stage-", n))
+		r.stage(rng, fmt.Sprint(r.prefix, "stage-", n))
 		r.orders.RUnlock()
 	}
 }
@@ -43,6 +43,20 @@ func (r *run) stage(rng *rand.Rand, key string) {
 		r.broken(Decisions, "cancelling the staged moves %v failed: %v", staged, err)
 	} else {
 		r.glimpse(resp.Moves)
+	}
+}
+
+// finishStaged orders every move that is staged, whoever staged it.
+func (r *run) finishStaged() {
+	list, _ := invoke(r.alive, r, apiv1connect.GridClient.ListMoves, &apiv1.ListMovesRequest{Active: true})
+	q := &apiv1.OrderRequest{Key: fmt.Sprint("finish-", r.asked.Add(1))}
+	for _, m := range list.GetMoves() {
+		if m.Staged {
+			q.Moves = append(q.Moves, &apiv1.Placement{Address: m.Address, Group: m.Destination})
+		}
+	}
+	if len(q.Moves) > 0 {
+		r.give(q)
 	}
 }
 

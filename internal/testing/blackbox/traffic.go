@@ -113,7 +113,7 @@ func (s *session) errand(rng *rand.Rand, depth int) (method, args string) {
 	case n < 25 && depth < 2:
 		method, args = s.errand(rng, depth+1)
 		kind := kindWitness
-		if n < 3 {
+		if n < 3 && len(s.byKind[kindMortal]) > 0 {
 			kind = kindMortal
 		}
 		return "relay", fmt.Sprint(pick(rng, s.byKind[kind]), " ", 1+rng.IntN(4), " ", method, " ", args)

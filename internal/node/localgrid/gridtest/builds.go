@@ -13,7 +13,10 @@ import (
 	"testing"
 )
 
-var buildSuccessor = sync.OnceValues(func() (string, error) {
+var buildSuccessor = sync.OnceValues(func() (string, error) { return BuildSuccessor(binaryDir) })
+
+// BuildSuccessor builds this program with the next format of entries in a folder, and returns its path.
+func BuildSuccessor(binaryDir string) (string, error) {
 	dir, err := exec.Command("go", "list", "-f", "{{.Dir}}", "meridian/internal/statemachine/machine").Output()
 	if err != nil {
 		return "", err
@@ -30,7 +33,7 @@ var buildSuccessor = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("building a successor: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 // Successor returns the path of this program with the next format of entries, which it builds the first time.
 func Successor(t testing.TB) string {

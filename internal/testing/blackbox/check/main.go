@@ -28,6 +28,8 @@ func main() {
 	var o blackbox.Options
 	flag.DurationVar(&o.Duration, "duration", 2*time.Minute, "how long the faults that overlap go on")
 	flag.IntVar(&o.Rounds, "rounds", 1, "how often each timed scenario is run before that")
+	flag.IntVar(&o.Parts, "parts", 1, "deal the drills and timed scenarios out over so many runs")
+	flag.IntVar(&o.Part, "part", 0, "which of those this is, from 0")
 	flag.Float64Var(&o.Slack, "slack", 1, "multiplies each time limit, for a machine that is busy with other work")
 	flag.Uint64Var(&o.Seed, "seed", 1, "chooses the calls, moves and faults")
 	flag.IntVar(&o.Groups, "groups", 3, "groups that run services")
@@ -40,6 +42,7 @@ func main() {
 	// on for runs of a quarter of an hour or more. See journal/outside-check.md.
 	flag.BoolVar(&o.Steady, "steady", false, "keep the services' data level, and report sizes and times by thirds of the run")
 	flag.StringVar(&o.Binary, "binary", "", "the meridian program to check (default: build it)")
+	flag.StringVar(&o.Successor, "successor", "", "the program that rollout ends on (default: build it, with the next format)")
 	largest := flag.Int("largest", 50, "MiB in the largest service")
 	disk := flag.Int64("disk", 0, "MiB on each replica's disk, which is then in memory; full-disk and shrink-disk need this")
 	faults := flag.String("faults", "", "only these, separated by commas: "+strings.Join(blackbox.FaultNames(), ", "))
