@@ -33,17 +33,16 @@ func TestRecordedDisksOpen(t *testing.T) {
 		disks := filepath.Join(g.dir(), recordedDisks)
 		g.must(shell(disks, `find . -type f ! -name 'owner-*' -delete`))
 		g.must(os.CopyFS(disks, os.DirFS(filepath.Join(r.dir, recordedDisks))))
-		for _, n := range g.local.Nodes() {
-			g.must(n.SetClock(time.Until(r.Crashed))) // so that sessions and deferred replies have not expired
-		}
+		g.setClocks(time.Until(r.Crashed)) // so that sessions and deferred replies have not expired
 		if g.release == g.present {
 			g.run(g.present, "up --detach")
 		} else {
 			g.rollOut()
 		}
 		g.connect()
-		g.awaitPresentBuild()
 		r.ledgers(g).collectReplies(r.Debts)
+		g.setClocks(0)
+		g.awaitPresentBuild()
 		r.audit(g, 2)
 	})
 }
@@ -54,6 +53,9 @@ func TestRecordedBackupsAreRestored(t *testing.T) {
 
 func TestAGroupIsRevivedFromRecordedBackups(t *testing.T) {
 	eachRecording(t, func(t *testing.T, r recording) {
+		if !r.isPresent() {
+			t.Skip("a revival reads only backups of its grid's formats")
+		}
 		g := r.restore(t)
 		r.ledgers(g).finish(r.Moves)
 		g.call(tenantsLedger, "add", "calls")
@@ -69,6 +71,12 @@ func TestAGroupIsRevivedFromRecordedBackups(t *testing.T) {
 			t.Errorf("%s has had %s calls, and had 1 in the backup", tenantsLedger, calls)
 		}
 	})
+}
+
+func (g *oldGrid) setClocks(offset time.Duration) {
+	for _, n := range g.local.Nodes() {
+		g.must(n.SetClock(offset))
+	}
 }
 
 func (r recording) restore(t *testing.T) *oldGrid {

@@ -91,9 +91,11 @@ func eachRecording(t *testing.T, test func(*testing.T, recording)) {
 	}
 }
 
+func (r recording) isPresent() bool { return r.path == recordingPath(formats.Current.String()) }
+
 // program returns a build that can run the recording's logs: this one, or else that of the commit that has recorded them.
 func (r recording) program(t *testing.T) string {
-	if r.path == recordingPath(formats.Current.String()) {
+	if r.isPresent() {
 		return gridtest.Binary(t)
 	}
 	needHistory(t)
