@@ -72,6 +72,7 @@ func (c *streamSender) reviewCarriers(now time.Duration) {
 	} else if c.roster.Review(c.r.node.Steadiest(), c.r.limits.Carriers.Use(), c.r.limits.CarrierTenure.Reached(now-c.changedAt)) {
 		c.changedAt = now
 	}
+	c.r.node.SetRelaying(len(c.roster) > 0)
 	for _, k := range c.all {
 		if k.path.Owes() && now-k.sentAt > c.r.tickInterval()/2 {
 			c.post(k.path.Wrap(0, nil, false))

@@ -242,6 +242,8 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		if r.node.Receive(int(from.Index), content); r.state.verification.uncounted {
 			r.countHashes()
 		}
+	case kind == grid.FrameAppends && fromPeer:
+		r.node.ReceiveAppends(int(from.Index), content)
 	case kind == grid.FrameStatus && fromPeer:
 		r.onStatus(int(from.Index), content)
 	case kind == grid.FrameHash && fromPeer:

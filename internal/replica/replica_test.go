@@ -105,6 +105,10 @@ func FuzzParcels(f *testing.F) {
 	}
 }
 
+func FuzzAppends(f *testing.F) {
+	fuzzFrames(f, grid.FrameAppends, 0, []byte{0, 0, 1, 17, 1, 17, 9}, []byte{0, 1, 1, 17, 0})
+}
+
 func FuzzStatus(f *testing.F) {
 	fuzzFrames(f, grid.FrameStatus, 0,
 		control.Append(nil, &control.ReplicaStatus{Applied: 2, StateHash: 7, Sound: true, Clock: -1, Copied: []uint64{1}, Copying: []*control.Progress{{}}}),

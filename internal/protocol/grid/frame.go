@@ -56,6 +56,7 @@ const (
 	FramePage                            // answers a FrameFetch
 	FrameHash                            // inside a group: asks for a peer's state hash, or gives it
 	FrameParcels                         // parts of streams, on their way through followers: see package carriers
+	FrameAppends                         // inside a group: an append that one follower passes on to another
 )
 
 // FrameUpgrade holds an upgrade.Exchange. It passes between any two nodes, whatever their formats, so its number is frozen.

@@ -51,11 +51,13 @@ func (n *Node) chooseBatched() {
 		order = append(order, uint16(i))
 	}
 	slices.SortStableFunc(order, func(a, b uint16) int { return cmp.Compare(n.peers[a].dawdledAt, n.peers[b].dawdledAt) })
+	before := t.last
 	t.busy, t.last, t.commit = n.Limits.BusyEntries.Reached(max(n.Log.Last(), t.last)-t.last), n.Log.Last(), n.commit
 	for rank, i := range order {
 		n.peers[i].batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
 	}
 	t.steadiest = slices.DeleteFunc(order, func(i uint16) bool { return !n.Live(int(i)) || n.far(int(i)) })
+	n.chooseRelays(before)
 }
 
 // hold reports whether it has kept an append back. Otherwise it has sent whatever must go before it.
@@ -125,6 +127,7 @@ func (n *Node) releaseLater() {
 				n.release(i)
 			}
 		}
+		n.sendPaired()
 	})
 }
 

@@ -64,6 +64,7 @@ type Node struct {
 	trust    trust
 	vote     election
 	batching batching
+	relays   relays
 
 	role     raft.StateType
 	term     uint64
@@ -104,6 +105,8 @@ type peer struct {
 	flowing    bool          // its last response accepted an append
 	batched    bool          // it gets its entries in batches
 	keepsUp    bool          // it has taken several entries in the last tick, and so needs no heartbeat
+	paired     bool          // see relays.go
+	via        int           // the one of its pair that is sent the appends of both
 	dawdledAt  time.Duration
 	held       *pb.Message // an append that has been kept back
 	heldBytes  int
@@ -287,6 +290,7 @@ func (n *Node) Drive() {
 		n.skipApply()
 		if !n.raft.HasReady() {
 			if !n.flush() {
+				n.sendPaired()
 				return
 			}
 			continue
@@ -390,7 +394,7 @@ func (n *Node) changeRole(state *raft.SoftState) {
 	began := state.RaftState == raft.StateLeader
 	n.role, n.lead, n.ack.held = state.RaftState, state.Lead, nil
 	for _, p := range n.others {
-		p.held, p.toldCommit, p.keepsUp = nil, 0, false
+		p.held, p.toldCommit, p.keepsUp, p.paired = nil, 0, false, false
 	}
 	if began {
 		n.Event("elected")

@@ -10,7 +10,7 @@ import (
 // The timers' limits suit replicas in one building. Each grows by the round trips that it has to span.
 
 func (n *Node) roundTrip(index int) time.Duration {
-	return n.Limits.MaxRoundTrip.Clamp(n.World.RoundTrip(grid.NodeID{Group: n.Self.Group, Index: uint16(index)}))
+	return n.Limits.MaxRoundTrip.Clamp(n.World.RoundTrip(n.node(index)))
 }
 
 // MajorityRoundTrip returns the network's round trip to the nearest majority, or 0 if that isn't known. For a leader only those

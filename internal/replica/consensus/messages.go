@@ -55,7 +55,11 @@ func (n *Node) transmit(to int, m *pb.Message) {
 		channel = grid.Pulse
 	}
 	head, rest := e.parts()
-	world.SendJoined(n.World, grid.NodeID{Group: n.Self.Group, Index: uint16(to)}, channel, head, rest)
+	if p.paired && m.GetType() == pb.MsgApp {
+		n.relays.unsent = append(n.relays.unsent, outgoing{to, p.via, head, rest})
+	} else {
+		world.SendJoined(n.World, n.node(to), channel, head, rest)
+	}
 }
 
 // A pulse is a heartbeat that goes round the entries which are on their way, since those may take longer than an election
@@ -79,13 +83,15 @@ func (n *Node) pulse() {
 
 // Receive takes a grid.FrameConsensus without its first byte. One that is malformed is dropped.
 func (n *Node) Receive(from int, content []byte) {
-	e, err := decodeEnvelope(content)
-	if err != nil || from >= n.Replicas || from == int(n.Self.Index) {
-		return
+	if e, err := decodeEnvelope(content); err == nil && from < n.Replicas && from != int(n.Self.Index) {
+		n.take(from, &e)
 	}
+}
+
+func (n *Node) take(from int, e *envelope) {
 	n.LearnStable(e.stable)
 	n.meet(from, e.lifeStatus)
-	n.takeHashes(from, &e)
+	n.takeHashes(from, e)
 	m, p := e.message, &n.peers[from]
 	if m == nil || e.precedes(p.lifeStatus) { // admission doesn't vouch for what a life said before it
 		return

@@ -14,18 +14,22 @@ type carriedGrid struct {
 	services []*service
 	stops    []func()
 	carrier  grid.NodeID // the last that took group 0's frames to group 1
-	direct   int         // frames between the groups' leaders
+	direct   int         // frames between the leaders of groups that call each other
 }
 
 func withCarriers(t *testing.T, plot func(g *carriedGrid)) {
 	shape := calm(4, 5)
-	shape.limits = func(l *limits.Set) { l.Replica.ManyPeers.Set(1); l.Replica.Carriers.Set(2) }
+	shape.limits = func(l *limits.Set) {
+		l.Replica.ManyPeers.Set(1)
+		l.Replica.Carriers.Set(2)
+		l.Consensus.RelayBytes.Set(1)
+	}
 	scenario(t, shape, func(s *simulation) {
 		g := &carriedGrid{simulation: s, services: s.deployOn(0, 1, 2, 3)}
 		s.Tap = func(from, to grid.NodeID, frame []byte) {
 			s.overhear(from, to, frame)
 			switch kind := grid.FrameKind(frame[0]); {
-			case kind == grid.FrameSlices && max(from.Group, to.Group) < grid.Registry:
+			case kind == grid.FrameSlices && max(from.Group, to.Group) < grid.Registry && (from.Group+to.Group)%2 == 1:
 				g.direct++
 			case kind == grid.FrameParcels && from.Group == 0 && to.Group == 1:
 				g.carrier = from
@@ -35,6 +39,7 @@ func withCarriers(t *testing.T, plot func(g *carriedGrid)) {
 			g.stops = append(g.stops, s.keepCalling(c, 10*time.Millisecond, relay(g.services[(i+1)%len(g.services)], 1)))
 		}
 		g.expectAllCarried()
+		s.expectEvent("append relayed")
 		plot(g)
 		g.stop()
 	})
