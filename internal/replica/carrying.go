@@ -11,9 +11,9 @@ import (
 
 // carried is what a replica holds for other nodes. It belongs to the control lane.
 type carried struct {
-	outward    carriers.Bundles // these are sent as soon as the lane settles
-	inward     carriers.Bundles // for its leader
-	gatheredAt time.Duration    // when the first of those came
+	outward carriers.Bundles // these are sent as soon as the lane settles
+	inward  carriers.Bundles // for its leader
+	dueAt   time.Duration    // when those may go
 }
 
 func (r *Replica) onParcels(from grid.NodeID, content []byte) {
@@ -33,15 +33,21 @@ func (r *Replica) onParcels(from grid.NodeID, content []byte) {
 			r.leader.streamSender.onParcel(&p)
 		}
 	}
-	if urgent || r.limits.FrameBytes.Reached(c.inward.Bytes) {
-		r.sendBundles(&c.inward)
-	} else if now := r.world.Elapsed(); c.inward.Bytes > 0 && !gathering {
-		c.gatheredAt = now
-		r.control.After(r.limits.GatherTime.Use(), func() {
-			if c.gatheredAt == now {
-				r.sendBundles(&c.inward)
+	if due := c.dueAt; urgent || r.limits.FrameBytes.Reached(c.inward.Bytes) || due <= r.world.Elapsed() {
+		r.sendInward()
+	} else if c.inward.Bytes > 0 && !gathering {
+		r.control.After(due-r.world.Elapsed(), func() {
+			if c.dueAt == due {
+				r.sendInward()
 			}
 		})
+	}
+}
+
+func (r *Replica) sendInward() {
+	if c := &r.carried; c.inward.Bytes > 0 {
+		c.dueAt = r.world.Elapsed() + r.limits.GatherTime.Use()
+		r.sendBundles(&c.inward)
 	}
 }
 

@@ -169,8 +169,8 @@ type Replica struct {
 	ManyPeers Count `default:"24" draw:"1.."`
 	// Carriers is how many it then has.
 	Carriers Count `default:"3" draw:"1.."`
-	// GatherTime is how long a carrier waits for more frames for its leader, unless it has a hash to send.
-	GatherTime Duration `default:"3ms" draw:"1us..10ms"`
+	// GatherTime is the time between a carrier's bundles for its leader, unless it has a hash to send.
+	GatherTime Duration `default:"4ms" draw:"1us..10ms"`
 	// CarriedTimeout is the age, beyond the round trip, of the last answered parcel at which frames go directly again.
 	CarriedTimeout Duration `default:"100ms" draw:"10ms..500ms"`
 	// CarrierTenure is the least time between changes of carriers that are in touch, and between changes to and from having any.
