@@ -62,7 +62,7 @@ func (p *proposer) propose() bool {
 		p.wakeAt(at)
 		return false
 	}
-	span := p.pacer.Span(gap)
+	span := p.pacer.Span(now, gap)
 	if p.heldByCommit && p.backlogged { // commits have been slower than usual, and the handlers have that time to make up
 		span = max(span, now-p.pacer.ProposedAt())
 	}

@@ -55,8 +55,7 @@ const (
 	// medianSteps is by what part of itself the cost moves toward each sample. So a hiccup counts no more than any slow commit.
 	medianSteps = 16
 	// earliest is the part of a gap or a pause, one in this many, that is left of it after the latest entry or round.
-	earliest    = 4
-	gapsPerSpan = 3
+	earliest = 4
 	// leastStep lets the cost grow from zero.
 	leastStep = 20 * time.Microsecond
 )
@@ -88,10 +87,10 @@ func (p *Pacer) Committed(now time.Duration, index uint64) {
 	p.cost, p.timed = min(max(sample, p.cost-step), p.cost+step), 0
 }
 
-// Span returns how long the handlers of an entry with this gap may take. What they leave is a backlog, whose entries get no gap,
-// and so bring more packets just when CPU time is short. So it is several gaps, or pauses between rounds.
-func (p *Pacer) Span(gap time.Duration) time.Duration {
-	return max(p.cost, gapsPerSpan*max(gap, p.pause))
+// Span returns how long the handlers of an entry with this gap may take. What they leave is a backlog, whose entries get no gap, and
+// so cost more just when CPU time is short. So they also have twice the gap of an entry that isn't hurried.
+func (p *Pacer) Span(now, gap time.Duration) time.Duration {
+	return max(p.cost, gap+2*p.Gap(now, false, true))
 }
 
 // Waited returns for how long some entry has been waiting for its commit, or 0.
