@@ -86,7 +86,7 @@ func (s *simulation) checkClockRecovery() {
 		fresh := s.perform(s.newSession(c), testservice.Task{})
 		s.After(clockRecovery, func() {
 			if fresh.outcome == nil {
-				s.fail("no progress: %v after all clocks were put right, a fresh call to %s has no outcome", clockRecovery, c.address)
+				s.fail("no progress: %v after all clocks were put right, a fresh call to %s has no outcome\n%s", clockRecovery, c.address, s.describe())
 			}
 		})
 	}
