@@ -283,6 +283,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S601](S601-a-move-waited-for-a-chaser-without-space.md): a move stayed committed for three minutes, for a replica that had no space for a state.
 - [S602](S602-a-leader-that-could-not-copy-stayed.md): a leader that could not fetch a copy, and heard too few that could, let the move be aborted.
 - [S603](S603-a-diverged-leaders-seal.md): a leader that diverged at a freeze had a sound move aborted.
+- [S604](S604-a-group-forgot-its-halt.md): once all of a group's disks had been replaced, a replica on an old build stayed there.
 - [S560](S560-a-held-copy-stayed-held.md): a copy that had been held stayed so while its source was cut from the registry.
 
 ### A node acted on an old view of the grid

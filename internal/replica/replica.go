@@ -415,6 +415,7 @@ func (r *Replica) noteFitness() {
 		return
 	}
 	r.cfg.Log.Info("caught up", "index", r.state.applied)
+	r.cfg.Upgrade.AskGroup()
 	r.space.Release()
 	r.task.Do(func() { r.discardDamaged(); r.discardUnreadable() })
 	r.sendOwnStatus()

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"meridian/internal/platform/world"
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 )
 
@@ -129,6 +130,20 @@ func (a *Agent) Receive(from grid.NodeID, frame []byte) {
 
 // Greet tells a peer all that is known. It is for one that turns out to have other formats.
 func (a *Agent) Greet(peer grid.NodeID) { a.lane.Do(func() { a.gossip.send(true, peer) }) }
+
+// AskGroup is for a replica that has caught up. Its disk may be new, and only its peers can tell it where their group has halted.
+// It may come to be the only one left to tell a peer that returns on an old build. The agent may be nil.
+func (a *Agent) AskGroup() {
+	if a == nil {
+		return
+	}
+	question := control.Append([]byte{byte(grid.FrameUpgrade)}, &Exchange{WantsReply: true})
+	for i := range uint16(a.cfg.Replicas) {
+		if i != a.cfg.Self.Index {
+			a.cfg.World.Send(grid.NodeID{Group: a.cfg.Self.Group, Index: i}, grid.Urgent, question)
+		}
+	}
+}
 
 // Follow takes an order that the registry has committed. There is no way back from it.
 func (a *Agent) Follow(order *Order) {

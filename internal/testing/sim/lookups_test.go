@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,7 +35,10 @@ func TestAGroupThatHasMissedADeployNeverDeniesItsAddress(t *testing.T) {
 		s.expect(s.reached[denied] == before, "an address was denied after its deploy")
 		restart()
 		s.outcomeOf(s.ask(caller, testservice.Task{Path: []string{callee.address}, Fan: 1, Ending: testservice.AfterCalls}))
-		_, called := s.lines[lineID{callee.address, 1}]
+		s.readDiaries() // the caller's, since one call in 16 asks to be rejected, and leaves no line in the callee's
+		called := slices.ContainsFunc(caller.diary, func(l testservice.Line) bool {
+			return l.Deed == testservice.Heard && l.Peer == callee.address && (grid.Status(l.Detail) == grid.Replied || string(l.Body) == testservice.AsAsked)
+		})
 		s.expect(called, "the new service was not called")
 	})
 }
