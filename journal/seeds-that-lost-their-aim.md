@@ -76,7 +76,7 @@ It stands as it was, unless each unready replica has passed one late takeover in
 ## Rests that fill a wait
 
 One wide seed in about 4,000 had lowered `Host.HoldUp` to 20 ms, and gave a service two handlers of nearly a second. It rested for 37 and 30 s, as that limit says, where the default gives 7.
-A wait now doesn't end during such a rest, if that is over 10 s and the seed has drawn the limit. The simulation works the rest out from the handler's length, and doesn't ask the host.
+A wait now counts from the end of such a rest, if that is over 10 s and the seed has drawn the limit. The simulation works the rest out from the handler's length, and doesn't ask the host.
 
 ## A leap that never came
 
@@ -92,3 +92,8 @@ Wide seeds 21 and 24 had failed on builds that were never kept. At `a32aa662` th
 | 21, promise 1 | 4 of the first 81 runs. Each time a revived service had said `expired`, rightly, 2 to 16 ms before the simulated operator learnt which services were revived. `e9dc6429` had since mended the check. |
 | 21, other failures | 3 took a refused export for an empty one, which `5535d9ba` had mended. 2 were [S603](S603-a-diverged-leaders-seal.md). |
 | 24, slow moves | None of 100 runs failed, and the longest took 47 s. Its slowest move took 15 s, of which 11 were the copy, with 17 of the limits on transfers lowered. |
+
+## A staged copy that was given up
+
+In wide seed 1901160 a source kept 6 bytes of changes, so a replica with pages of 128 bytes had to begin its staged copy three times, and gave it up for a minute, as designed. Its group had only a bare majority left.
+After half of the wait, the operator now finishes such a move though it isn't ready. It must still end within the wait.

@@ -216,8 +216,10 @@ func (s *simulation) resumeMoves() {
 	}
 }
 
-// awaitMoves finishes each staged move, once that has become ready by itself.
+// awaitMoves finishes each staged move, once that has become ready by itself. But if a lowered limit makes sources forget their changes,
+// a slow replica may give its copy up for a minute. Such a move is finished as it is, and must still end in time.
 func (s *simulation) awaitMoves(limit time.Duration) {
+	began := s.Now()
 	s.await(limit, func() string {
 		if pending := s.operator.pending(); pending != "" {
 			return pending
@@ -226,8 +228,9 @@ func (s *simulation) awaitMoves(limit time.Duration) {
 		if len(active) == 0 {
 			return ""
 		}
+		givenUp := s.Now()-began > limit/2 && s.reached["event: replica gave up a staged copy"] > 0 && s.ranInto("Move.KeptChangesBytes")
 		for _, m := range active {
-			if m.Ready {
+			if m.Ready || m.Staged && givenUp {
 				s.finishStaged(m)
 			}
 		}

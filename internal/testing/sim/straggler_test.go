@@ -9,20 +9,22 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/sim/testservice"
+	"meridian/internal/testing/slow"
 )
 
 // S531: a distant follower could keep up by fetching copies side by side. But once a move has left it behind, it learns of each
 // further one only when it has passed the takeovers before it.
 func TestAFollowerThatWasLeftBehindDoesNotLoseGroundWhileMovesKeepComing(t *testing.T) {
-	leaveAFollowerBehind(t, 200, func(*limits.Set) {})
+	leaveAFollowerBehind(t, 200, 5*time.Second, func(*limits.Set) {})
 }
 
-// The wait for such a follower must not end with the grace for a verification.
+// The wait for such a follower must not end with the grace for a verification. It would then fall 16 s behind.
 func TestAStragglerIsGivenTheGraceForACopy(t *testing.T) {
-	leaveAFollowerBehind(t, 130, func(l *limits.Set) { l.Replica.ApplyGrace.Set(time.Millisecond) })
+	slow.Only(t)
+	leaveAFollowerBehind(t, 250, 10*time.Second, func(l *limits.Set) { l.Replica.ApplyGrace.Set(time.Millisecond) })
 }
 
-func leaveAFollowerBehind(t *testing.T, services int, lower func(*limits.Set)) {
+func leaveAFollowerBehind(t *testing.T, services int, most time.Duration, lower func(*limits.Set)) {
 	const step = 100 * time.Millisecond
 	shape := calm(2, 5)
 	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1 << 10); lower(l) }
@@ -56,6 +58,6 @@ func leaveAFollowerBehind(t *testing.T, services int, lower func(*limits.Set)) {
 		}
 		s.say("the moves took %v, and the follower was up to %v behind", s.Now()-began, longest)
 		s.expect(s.reached["event: waited for a copy"] > 0, "the follower was not left behind")
-		s.expect(longest < 5*time.Second, "the follower fell %v behind", longest)
+		s.expect(longest < most, "the follower fell %v behind", longest)
 	})
 }

@@ -90,9 +90,9 @@ func (p watched) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, err
 
 // noteRest allows for the rest that follows a long handler, if only a lowered limit can have made it so long. Two of those may fill a whole wait.
 func (s *simulation) noteRest(took time.Duration) {
-	const usual, after = 10 * time.Second, 5 * time.Second
+	const usual = 10 * time.Second
 	if rest := min(took*(took/s.shared.Host.HoldUp.Get()), s.shared.Host.LongestRest.Get()); rest > usual && s.setup.drawn.values["Host.HoldUp"] != 0 {
-		s.restsUntil = max(s.restsUntil, s.Now()+took+rest+after)
+		s.restsUntil = max(s.restsUntil, s.Now()+took+rest)
 	}
 }
 
