@@ -21,6 +21,7 @@ func TestALeaderThatDivergesAtTheFreezeDoesNotAbortTheMove(t *testing.T) {
 			s.repairAfter(100*time.Millisecond, s.cutOff(except(g.members, leader)[0])) // so that it isn't outvoted at once
 		})
 		m := s.endOf(id)
+		leader.disarm()
 		s.needs(s.reached["replica diverged"] == 1)
 		s.expect(m.AbortReason == "", "the move was aborted: %s", m.AbortReason)
 	})
