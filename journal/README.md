@@ -96,6 +96,7 @@ Older pages use [older words](#older-words).
 - [guest-reset](guest-reset.md): putting a guest's memory back after each message.
 - [own-back-end](own-back-end.md): a compiler of our own, which halves a handler and was not kept, and smaller ways to shorten one.
 - [many-modules](many-modules.md): hundreds of modules in a group: mapped code, a shared image, a budget, and what cold code costs.
+- [cold-modules](cold-modules.md): where that cost lies, and what layout, prefetching, the order of turns and longer entries each took off it.
 - [loaded-modules](loaded-modules.md): keeping more modules busy than fit in memory, with no neighbour waiting for a load.
 - [service-logs](service-logs.md): where a service's log lives, how it goes on after a move, and how a trap gets its stack.
 - [migrations](migrations.md): why a service's owner, and not the registry, decides an upgrade that runs a handler first.

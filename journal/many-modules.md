@@ -47,7 +47,7 @@ Opening a module takes 5 to 7 ms: a third for wazero to read the outline, a quar
 
 A class's modules and its groups are both dealt in turn. So on 4 groups `modules = 100` gives each group 25 of them, and `modules = 101` gives each all.
 
-The two handlers of a call took 6.6 µs with one module, and 25 with a hundred in turn. They now take 3.7 and 12.7. Seven replicas pay that difference, so the 80% is probably still missed.
+The two handlers of a call took 6.6 µs with one module, and 25 with a hundred in turn. They now take 3.7 and 12.7. Seven replicas pay that difference, so the 80% was missed. [cold-modules](cold-modules.md) goes on from there.
 
 [`host/affinity.go`](../internal/statemachine/host/affinity.go) keeps a module's first services in one shard, so that it runs a seventh of the modules. These runs of `throughput` had 100 modules a group,
 and were overloaded. One more with it was stopped at 85 s, where the others took 70 to 79.

@@ -26,7 +26,7 @@ It gains under a tenth of a handler, which is about 1 µs of a call. Its code is
 
 **Rare blocks last** (commit f7e70d2c). `native.Compact` moved the growing of stacks, panics and the ways in from the dispatch to a function's end, and the rewriter
 tested for the first case before the table. The guess was that cold code suffers most from taken branches. In six pairs of runs the best times were 1.64 to 2.25 µs against 1.64 to 2.37, and with
-100 modules 2.76 to 3.36 against 2.75 to 3.37. No gain was shown.
+100 modules 2.76 to 3.36 against 2.75 to 3.37. No gain was shown, because those modules shared one file. It was [taken up later](cold-modules.md).
 
 **Several messages for one entry** were only reasoned about. Memory must be put back between them, and the host must see each one's effects before the next.
 wazero's entry itself is about 0.3 µs of a call on each replica.

@@ -22,7 +22,7 @@ func TestALargeGoModuleLoadsAndFitsItsFuel(t *testing.T) {
 	p := load(t, code)
 	own, shared := p.(Resident).Bytes()
 	t.Logf("%d KiB loaded in %v, and take %d MiB; initialisation used %d fuel",
-		len(code)>>10, time.Since(began), (own+shared)>>20, initFuel-p.(*instance).fuel.Get())
+		len(code)>>10, time.Since(began), (own+shared)>>20, initFuel-*p.(*instance).fuel)
 	for _, method := range []string{"json", "xml", "template", "regexp", "hash", "gzip"} {
 		var used int64
 		shortest := time.Hour

@@ -100,6 +100,9 @@ func (c *Code) Intact() bool {
 	return c.file == nil || c.fileMatches()
 }
 
+// Bytes returns the code, which can't be written to.
+func (c *Code) Bytes() []byte { return c.bytes }
+
 // PrivateBytes returns the memory that the system can't take back.
 func (c *Code) PrivateBytes() int {
 	c.mu.Lock()
