@@ -180,7 +180,7 @@ type Host struct {
 	// ModuleBudget is the memory for a group's modules, unless an operator has set another. A Go module counts for about
 	// 10 MiB. With too little, nothing could be deployed: the simulated operator sets the smaller ones.
 	ModuleBudget Bytes `default:"8GiB" draw:"256MiB.."`
-	// ManyModules is the number of modules from which a group keeps the services of each in one shard.
+	// ManyModules is the number of modules from which a group keeps the services of each in one shard, and runs them in a row.
 	ManyModules Count `default:"24" draw:"1.."`
 	// ServicesTogether is how many services of one module it keeps so.
 	ServicesTogether Count `default:"12" draw:"1.."`

@@ -15,9 +15,11 @@ type affinity struct {
 	services map[moduleHash]int
 }
 
+func (h *Host) hasManyModules() bool { return h.limits.ManyModules.Reached(len(h.residences.byHash)) }
+
 // placeByModule returns a new or arriving service's space, which may then be in another shard's part of the store.
 func (h *Host) placeByModule(scattered store.SpaceID, module []byte) store.SpaceID {
-	if len(module) != len(moduleHash{}) || !h.limits.ManyModules.Reached(len(h.residences.byHash)) {
+	if len(module) != len(moduleHash{}) || !h.hasManyModules() {
 		return scattered
 	}
 	a, hash := &h.affinity, moduleHash(module)

@@ -219,6 +219,9 @@ func (pool *programs) take(m *loadedModule) loan {
 func (pool *programs) takeBack(w *shard) {
 	for _, l := range w.loans {
 		pool.lent -= l.pinned
+		if p, ok := l.program.(sandbox.Resident); ok && w.host.round.manyModules {
+			p.Rest()
+		}
 		pool.putIdle(l, w.limits)
 	}
 	clear(w.loans)
@@ -235,7 +238,7 @@ func (w *shard) returnPrograms() {
 }
 
 func (w *shard) program(hash *moduleHash) (sandbox.Program, error) {
-	for i := range w.loans {
+	for i := len(w.loans) - 1; i >= 0; i-- { // the latest is the likeliest
 		if w.loans[i].module.hash == *hash {
 			return w.loans[i].program, nil
 		}
@@ -266,8 +269,11 @@ func (w *shard) program(hash *moduleHash) (sandbox.Program, error) {
 // lend returns an instance of a module.
 func (h *Host) lend(hash moduleHash) (loan, error) {
 	pool := &h.programs
-	pool.openBeside(hash)
 	m := pool.modules[hash]
+	if m == nil {
+		pool.openBeside(hash)
+		m = pool.modules[hash]
+	}
 	if m != nil && len(m.idle) > 0 {
 		return pool.take(m), nil
 	}

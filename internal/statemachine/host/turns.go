@@ -56,6 +56,7 @@ type round struct {
 	budget                       int64      // of the whole entry
 	slowShard                    *shard     // the one that may run slow services, or nil
 	wary                         bool       // handlers run on trial
+	manyModules                  bool       // more than the processor's caches hold: see affinity.go
 	full                         []*service // those with work whose outcomes are over their share
 }
 
@@ -72,7 +73,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 		h.round = round{
 			Pools:   budgets.Pools{Records: h.unstrandedPool(), AllRecords: h.recordPool(), Disk: h.disk.usage()},
 			waiting: waiting, unanswered: h.unansweredPool(), streams: h.streamPool(),
-			budget: whole, full: h.fullMailboxes(waiting), slowShard: h.chooseSlowShard(), wary: h.wary(),
+			budget: whole, full: h.fullMailboxes(waiting), slowShard: h.chooseSlowShard(), wary: h.wary(), manyModules: h.hasManyModules(),
 		}
 		h.round.growth, h.round.batch = h.round.Disk.Spare(diskspace.Growth), h.round.Disk.Batch()
 		var all [store.Parts]*shard
@@ -157,6 +158,9 @@ func (w *shard) work() {
 func (w *shard) serve(sh *share) {
 	before := w.spent
 	w.limit = before + sh.budget
+	if w.host.round.manyModules {
+		gatherByModule(&sh.woken)
+	}
 	turnWork, satOut := fuel(w.limits.TurnWork.Use()), int64(0)
 	for prefetched := 0; sh.len() > 0 && !w.done(satOut); prefetched-- {
 		from := sh.next(w.spent-before, sh.budget)
