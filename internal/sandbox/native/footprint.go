@@ -30,6 +30,6 @@ func (f *Footprint) Bytes() int { return f.bytes }
 // Fetch asks for it, to be brought as far as the second cache. That one holds code as well as data.
 func (f *Footprint) Fetch() {
 	for _, s := range f.spans {
-		farLines(s.start, s.bytes)
+		prefetch(s.start, s.bytes)
 	}
 }
