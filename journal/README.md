@@ -265,6 +265,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S121](S121-refused-calls-fill-the-last-of-a-reserve.md): refused calls filled the last of a reserve.
 - [S186](S186-deletes-counted-on-the-same-space.md): services that were deleted together all counted on the same space.
 - [S280](S280-small-calls-rewrote-large-copies.md): on full disks every small call rewrote all the copies that its caller lacked.
+- [S590](S590-a-full-btrfs-is-slow.md): a replica on a nearly full btrfs may not catch up under load.
 - [S281](S281-a-stripped-service-freed-nothing.md): deleting a service on full disks could free nothing.
 - [S460](S460-a-full-service-refuses-reads-on-full-disks.md): on full disks, a service that keeps all the outcomes that it may answers no read.
 

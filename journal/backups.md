@@ -62,6 +62,41 @@ These were measured once each, on four cores of a busy machine, and only show a 
 
 A page is still copied three times in the gateway. Reading it straight from the replica would spare those, but the operator's machine would need a way to every node.
 
+### Under scattered writes
+
+With 30,000 writes/s over all keys the same backup fell to 116 to 174 MiB/s, though the disk alone took 900 with a flush for each MiB. A profile and the store's files showed why:
+
+| cause | change | by itself |
+|---|---|---|
+| Ranges were split only at tables of 8 MiB. This state's had 3 or 4, so four workers had a few uneven ranges, and could have had one | Split after each 8 MiB of tables | not measured |
+| A worker stored its page before it asked for the next. With an S3 server that takes 0.1 s for an object, that would allow 40 MiB/s | Other goroutines store them: 4 for a folder, and 32 for S3 | not measured |
+| Each page opened every recent checkpoint's table two or three times, read 64 KiB through the block cache, and took a new buffer | A snapshot keeps 32 tables open, goes on past the cache, and reuses the buffer | 3.2 → 1.2 ms of the follower's CPU for a MiB, and 3.6 → 2.8 in a later backup. One profile each, on a busy machine |
+| At 256 MiB/s, a cut of over a second leaves no way to 200 | The default is 320 | not measured |
+
+Together, in turn on 32 cores. The host denied the first pair of runs 513 and 234 s of CPU time, the second 59 and 21, and the third 8 and 1.
+
+| | first backup, s | p99 before → during it, ms | the next, 4 s later, s | one after 5 s at 5 writes/s |
+|---|---|---|---|---|
+| before | over 14; 6.4; 6.9 | 62 → 46; 7.9 → 10.6; 9.2 → 11.9 | | |
+| after | 8.9; 5.3; 4.6 | 15 → 50; 20 → 17; 14 → 7.9 | 6.1; 5.7; 5.8 | 1.4 s, 66 MiB, in the one run that got so far |
+
+**The p99 is not settled.** In the last run it was about 40 ms throughout the second backup, against 7 before it, and in the second run it rose to 48 in that backup's last seconds. Both also had seconds of 26 to 47 ms just before the first.
+The guess is that the disk was saturated, and each flush of a log queued behind four whole chunks. So a folder's chunks now go to the disk in pieces. That was measured only in a small program, in which seven logs
+flush beside writers that saturate the disk, three times on a busy machine:
+
+| writers | MiB/s | p99 of a flush, ms |
+|---|---|---|
+| none | | 5.1, 4.4, 4.6 |
+| four, 1 MiB at a time | 912, 600, 607 | 17.7, 15.9, 17.1 |
+| **four, 256 KiB** | 742, 453, 489 | 11.1, 11.7, 9.6 |
+| four, 128 KiB | 598, 383, 418 | 5.3, 8.9, 12.6 |
+| one, 1 MiB | 332, 238, 258 | 7.9, 8.5, 7.5 |
+
+A wrong guess: that the `fsync` of each chunk cost the logs much. Without it their p99 was no better.
+
+Before a cut, the command waited until its followers were writing no checkpoint, for up to 200 polls. A follower that is always writing one never is found so. It now waits for two at most.
+That was found by reading, after backups of 50 MiB had taken 45 s on full CPUs during constant moves.
+
 ## Lost calls
 
 A call that ran after the backup must not run again when its client resends it. Adding its stamp to each service's `forgotten` would change services that are frozen, whose seals then

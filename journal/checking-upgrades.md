@@ -26,6 +26,20 @@ their phases. It keeps two dozen going, cuts all groups apart, and looks. That t
 
 A kill is aimed by reading the node's log every millisecond, so it strikes within a few milliseconds after the step. The simulation strikes exactly.
 
+## Recordings
+
+A build from history can be named only after its release, and until then nothing would notice a change of layout that kept its number. So from the second release on,
+`testdata/recorded` has a zip file of 300 KB for each set of formats: the disks of a grid that was killed, and a backup from just before. It was taken with moves in all five phases, calls waiting in
+streams, saved outcomes, deferred replies, timers and a tenant. The tests start the disks, restore the backup and revive a group from it.
+
+- Each group has one replica. One with peers would fetch what it can't read, and the test would pass.
+- Only the data is kept, without the marks of its owner. So the repository has no key, and the test no fixed port.
+- The ledger is written again in C. The one in Go has 2 MB, and would be in the file six times.
+- A later build can't run these logs. The test then builds the commit that last changed the recording, and rolls out by way of that.
+
+It was tried with a raised `entryFormat`, and with a recording whose clocks were 400 days behind. That found a mistake in the test: it sets the clocks back, so that
+no session has expired, and `status` then rightly calls them wrong. It now puts them right once the replies are in.
+
 ## Wrong guesses
 
 - The first ledger expected the *outcomes* of its calls in order, and five of 24 had two swapped. Only calls keep their order: an outcome that

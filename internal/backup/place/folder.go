@@ -40,10 +40,7 @@ func (f *folder) Put(ctx context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	err = errors.Join(err, file.Sync())
-	uncache(file)
-	if err = errors.Join(err, file.Close()); err == nil {
+	if err = errors.Join(writeGently(file, data), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

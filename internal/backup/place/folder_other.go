@@ -4,4 +4,7 @@ package place
 
 import "os"
 
-func uncache(*os.File) {}
+func writeGently(file *os.File, data []byte) error {
+	_, err := file.Write(data)
+	return err
+}

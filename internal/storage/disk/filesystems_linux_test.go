@@ -15,6 +15,7 @@ import (
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 	"meridian/internal/storage/wal"
+	"meridian/internal/testing/knownbug"
 )
 
 func mountImage(t *testing.T, kind, options string) string {
@@ -84,5 +85,42 @@ func TestSpaceThatIsFreedOnBtrfsIsSeenBeforeItsNextCommit(t *testing.T) {
 		if time.Since(began) > time.Minute {
 			t.Fatalf("only %d bytes are free", space.FreeBytes())
 		}
+	}
+}
+
+func TestAFullBtrfsTakesWritesWithFewTransactions(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "S590", `MiB took \d+ transactions`) {
+		return
+	}
+	const reserve, mib = 32 << 20, 16
+	dir := mountImage(t, "btrfs", "defaults")
+	ballast, err := OpenBallast(filepath.Join(dir, "reserve"))
+	must(t, err)
+	space := diskspace.New(FS(), dir, reserve, ballast)
+	file, err := os.Create(filepath.Join(dir, "filler"))
+	must(t, err)
+	defer file.Close()
+	taken := int64(0)
+	for _, step := range []int64{4 << 20, 64 << 10} {
+		for fallocate(file, taken, step) == nil {
+			taken += step
+		}
+	}
+	transaction := func() int {
+		number, err := unix.IoctlGetInt(int(file.Fd()), btrfsStartSync)
+		must(t, err)
+		return number
+	}
+	table, err := space.FS(func(vfs.DiskWriteCategory) diskspace.Rank { return diskspace.Checkpoint }).Create(filepath.Join(dir, "1.staged"), store.CategoryCheckpoint)
+	must(t, err)
+	defer table.Close()
+	before := transaction()
+	for range mib {
+		_, err := table.Write(make([]byte, 1<<20))
+		must(t, err)
+	}
+	if n := transaction() - before; n > mib {
+		t.Fatalf("%d MiB took %d transactions", mib, n)
 	}
 }
