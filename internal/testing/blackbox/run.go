@@ -50,6 +50,7 @@ type Options struct {
 	Largest          int      // bytes in the largest service; three more have a quarter of the one before
 	DiskBytes        int64    // bounds each replica's disk, as in localgrid.Options. Without that no disk is filled
 	Autopilot        bool     // on for the middle third of the run
+	Carriers         bool     // the program is built so that followers carry frames under any load
 	Faults           []string // only those with these names; the default is all
 	Silences         bool     // some calls are never answered, so the run must outlast the deadline for replies
 	Thorough         bool     // adds the requests of commands.go, handlers that trap for a while, and the faults of faults_rare.go
@@ -95,6 +96,9 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if o.Groups < 2 || o.Replicas < 3 || o.Rate < 1 {
 		return nil, errors.New("a run needs at least 2 groups, 3 replicas in each, and 1 call a second")
 	}
+	if o.Carriers && o.Binary != "" {
+		return nil, errors.New("carriers need a program that the check builds itself")
+	}
 	if err := o.checkFaults(); err != nil {
 		return nil, err
 	}
@@ -129,8 +133,15 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 
 func (r *run) open() (err error) {
 	if r.Binary == "" {
-		r.Binary = filepath.Join(r.Dir, "meridian")
-		if err := build(r.alive, "meridian/cmd/meridian", r.Binary, false); err != nil {
+		var flags []string
+		if r.Binary = filepath.Join(r.Dir, "meridian"); r.Carriers {
+			overlay, err := carryingOverlay(r.Dir)
+			if err != nil {
+				return err
+			}
+			flags = []string{"-overlay", overlay}
+		}
+		if err := build(r.alive, "meridian/cmd/meridian", r.Binary, false, flags...); err != nil {
 			return err
 		}
 	}

@@ -27,8 +27,8 @@ const (
 )
 
 // build runs go build, as the documents tell a user to.
-func build(ctx context.Context, pkg, out string, wasm bool) error {
-	cmd := exec.CommandContext(ctx, "go", "build", "-o", out, pkg)
+func build(ctx context.Context, pkg, out string, wasm bool, flags ...string) error {
+	cmd := exec.CommandContext(ctx, "go", slices.Concat([]string{"build"}, flags, []string{"-o", out, pkg})...)
 	if wasm {
 		cmd = exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-o", out, pkg)
 		cmd.Env = append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm")
