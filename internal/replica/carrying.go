@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/carriers"
 )
@@ -75,7 +77,7 @@ func (c *streamSender) noteRound(now time.Duration, peers int) {
 func (c *streamSender) reviewCarriers(now time.Duration) {
 	if now >= c.wantedUntil {
 		c.roster = nil
-	} else if c.roster.Review(c.r.node.Steadiest(), c.r.limits.Carriers.Use(), c.r.limits.CarrierTenure.Reached(now-c.changedAt)) {
+	} else if c.roster.Review(c.r.possibleCarriers(), c.r.limits.Carriers.Use(), c.r.limits.CarrierTenure.Reached(now-c.changedAt)) {
 		c.changedAt = now
 	}
 	c.r.node.SetRelaying(len(c.roster) > 0)
@@ -84,6 +86,13 @@ func (c *streamSender) reviewCarriers(now time.Duration) {
 			c.post(k.path.Wrap(0, nil, false))
 		}
 	}
+}
+
+// possibleCarriers leaves out followers on the leader's own machine, which would only add to its packets.
+func (r *Replica) possibleCarriers() []uint16 {
+	return slices.DeleteFunc(slices.Clone(r.node.Steadiest()), func(i uint16) bool {
+		return world.SharesMachine(r.world, grid.NodeID{Group: r.cfg.Self.Group, Index: i})
+	})
 }
 
 // carries reports whether a link's frames now go by carriers.

@@ -94,6 +94,9 @@ func (w *World) SendJoined(to grid.NodeID, channel grid.Channel, head, rest []by
 // Release serves world.Release.
 func (*World) Release(frame []byte) { bulk.Give(frame) }
 
+// SharesMachine serves world.SharesMachine.
+func (w *World) SharesMachine(peer grid.NodeID) bool { return world.SharesMachine(w.network, peer) }
+
 // RoundTrip implements world.World.
 func (w *World) RoundTrip(peer grid.NodeID) time.Duration { return w.network.RoundTrip(peer) }
 

@@ -176,6 +176,18 @@ func (t *Transport) SendJoined(to grid.NodeID, channel grid.Channel, head, rest 
 	}
 }
 
+// SharesMachine serves world.SharesMachine.
+func (t *Transport) SharesMachine(peer grid.NodeID) bool {
+	l := t.link(linkID{peer, grid.Urgent})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == nil {
+		return false
+	}
+	ours, theirs := l.conn.socket.LocalAddr().(*net.TCPAddr).IP, l.conn.socket.RemoteAddr().(*net.TCPAddr).IP
+	return theirs.IsLoopback() || theirs.Equal(ours)
+}
+
 // Accepted reports whether a peer has accepted this node's generation for good, and dials it if not.
 func (t *Transport) Accepted(peer grid.NodeID) bool {
 	l := t.link(linkID{peer, grid.Urgent})

@@ -61,6 +61,15 @@ func TestAFrameInTwoPartsArrivesAsOne(t *testing.T) {
 	}
 }
 
+func TestAPeerOnTheSameMachineIsKnownOnceItIsConnected(t *testing.T) {
+	a, b := newPair(t, peerOptions{})
+	before := a.SharesMachine(b.id())
+	a.Send(b.id(), grid.Urgent, noise(1))
+	if b.next(t); before || !a.SharesMachine(b.id()) {
+		t.Errorf("it was known: %v; it is: %v", before, a.SharesMachine(b.id()))
+	}
+}
+
 func TestEachSendersFramesKeepTheirOrderBetweenInlineAndQueuedWrites(t *testing.T) {
 	const senders, each = 4, 1000
 	a, b := newPair(t, peerOptions{})

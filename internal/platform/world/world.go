@@ -80,6 +80,12 @@ func SendJoined(w Sender, to grid.NodeID, channel grid.Channel, head, rest []byt
 	}
 }
 
+// SharesMachine reports whether a peer is known to run on this node's machine.
+func SharesMachine(w Sender, peer grid.NodeID) bool {
+	m, ok := w.(interface{ SharesMachine(grid.NodeID) bool })
+	return ok && m.SharesMachine(peer)
+}
+
 // HandOff is lane.Do for a caller that has more to do: f doesn't run on its goroutine.
 func HandOff(lane Lane, f func()) {
 	if l, ok := lane.(interface{ HandOff(func()) }); ok {
