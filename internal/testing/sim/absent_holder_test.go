@@ -13,12 +13,14 @@ import (
 	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/simdisk"
 	"meridian/internal/testing/sim/testservice"
+	"meridian/internal/testing/slow"
 )
 
 // In these scenarios a bare majority has the copy of an arriving service, and one of it is away while the log grows.
 
 // The holder leaves at one of three moments. All other holders are lost with the source, before or after the group hears of the commit.
 func TestAHolderThatWasAwayCarriesItsGroupThroughTheTakeover(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	for _, replicas := range []int{3, 5, 7} {
 		for _, leaves := range []string{"as it has verified", "before the freeze", "at the seal"} {

@@ -9,6 +9,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/sim/simdisk"
 	"meridian/internal/testing/sim/testservice"
+	"meridian/internal/testing/slow"
 )
 
 // A service grows on its source, which has space, to more than its destination has. Its writes reach the destination through
@@ -96,6 +97,7 @@ func TestTheMirrorOfAPausedMoveDoesNotFillItsSource(t *testing.T) {
 // Full disks refuse the service's own writes. But each call from another service still changes its records, and the mirror
 // keeps every such change. The operator has paused the move, and later cancels it.
 func TestTheMirrorOfAPausedMoveDoesNotStopAFullSource(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	for name, moves := range map[string]bool{"with no move": false, "with a paused move": true} {
 		t.Run(name, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/testing/sim/simdisk"
 	"meridian/internal/testing/sim/testservice"
+	"meridian/internal/testing/slow"
 )
 
 func (s *simulation) setPaused(id uint64, paused bool) {
@@ -99,6 +100,7 @@ var harms = map[string]func(m *member, id uint64){
 }
 
 func TestACopyThatIsDamagedOnAllReplicasCostsNothingElse(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	for phase, hold := range holds {
 		for when, harm := range harms {
@@ -169,6 +171,7 @@ func (s *simulation) outliveDamagedCopies(bytes int, hold func(*simulation, *ser
 
 // A minority is dead, and the others find damage only in an arriving copy.
 func TestADamagedCopyBesideADeadMinorityCostsOnlyThatCopy(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	for _, c := range []struct{ replicas, dead, damaged int }{{7, 0, 3}, {7, 2, 1}, {7, 1, 6}, {3, 1, 1}, {7, 3, 1}, {7, 3, 4}, {7, 2, 2}, {7, 1, 3}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {

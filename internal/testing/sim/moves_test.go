@@ -11,6 +11,7 @@ import (
 	"meridian/internal/replica"
 	"meridian/internal/testing/sim/simworld"
 	"meridian/internal/testing/sim/testservice"
+	"meridian/internal/testing/slow"
 )
 
 func TestTheFlipAtScale(t *testing.T) {
@@ -93,6 +94,7 @@ func TestFiveHundredMovesAtOnceWithSwapsAndCycles(t *testing.T) {
 }
 
 func TestAThousandMovesOfOneServiceCostNoMoreThanTheFirst(t *testing.T) {
+	slow.Only(t)
 	scenario(t, calm(3, 3), func(s *simulation) {
 		services := s.deployOn(0, 1)
 		nomad, friend := services[0], services[1]

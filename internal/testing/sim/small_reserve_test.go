@@ -8,11 +8,13 @@ import (
 
 	"meridian/internal/testing/sim/simdisk"
 	"meridian/internal/testing/sim/testservice"
+	"meridian/internal/testing/slow"
 )
 
 // One append can be as large as a small reserve. Disks fill at random under large calls, while replicas fall behind and
 // are then sent much at once. The scenario fails if a replica stops.
 func TestALogTakesNoMoreThanItsDiskHasLeft(t *testing.T) {
+	slow.Only(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
