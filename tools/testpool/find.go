@@ -118,13 +118,13 @@ func (p goPackage) functions(tag string) (map[string]function, error) {
 	functions := map[string]function{}
 	for _, name := range p.testFiles() {
 		positions := token.NewFileSet()
-		file, err := parser.ParseFile(positions, filepath.Join(p.Dir, name), nil, parser.SkipObjectResolution)
+		file, err := parser.ParseFile(positions, filepath.Join(p.Dir, name), nil, 0)
 		if err != nil {
 			return nil, err
 		}
 		imported := slices.ContainsFunc(file.Imports, func(i *ast.ImportSpec) bool { return path.Base(i.Path.Value) == tag+`"` })
 		for _, d := range file.Decls {
-			asks := imported && selectsFrom(d, tag)
+			asks := imported && usesPackage(d, tag)
 			f, ok := d.(*ast.FuncDecl)
 			if ok && f.Recv == nil && testName.MatchString(f.Name.Name) && f.Name.Name != "TestMain" {
 				functions[f.Name.Name] = function{slices.ContainsFunc(f.Body.List, callsParallel), asks}
@@ -138,10 +138,12 @@ func (p goPackage) functions(tag string) (map[string]function, error) {
 
 var testName = regexp.MustCompile(`^(Test|Fuzz|Example)`)
 
-func selectsFrom(d ast.Decl, name string) bool {
+func usesPackage(d ast.Decl, name string) bool {
 	for n := range ast.Preorder(d) {
-		if s, ok := n.(*ast.SelectorExpr); ok && types.ExprString(s.X) == name {
-			return true
+		if s, ok := n.(*ast.SelectorExpr); ok {
+			if x, ok := s.X.(*ast.Ident); ok && x.Name == name && x.Obj == nil { // a local variable has an Obj
+				return true
+			}
 		}
 	}
 	return false

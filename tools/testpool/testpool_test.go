@@ -34,6 +34,7 @@ func meet(own, other string) {
 	"sized/sized_test.go": {Data: []byte(`package sized
 import ("sample/slow"; "testing")
 func TestQuick(t *testing.T) {}
+func helper(slow *testing.T) { slow.Helper() }
 func TestSized(t *testing.T) { t.Run("part", func(*testing.T) { slow.Only() }) }`)},
 	"hidden/hidden_test.go": {Data: []byte("package hidden\nimport \"sample/slow\"\nfunc helper() { slow.Only() }\n")},
 }
