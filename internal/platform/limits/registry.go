@@ -76,6 +76,8 @@ type Registry struct {
 	MaxSlowdown Count `default:"8" draw:"1..64"`
 	// StartInterval is for how long a move counts as just started. One that is larger than the slowest room counts for longer, in proportion.
 	StartInterval Duration `default:"150ms" draw:"1ms.."`
+	// RunningStarts is about how many such intervals' moves may be under way at once, while moves are slowed down.
+	RunningStarts Count `default:"4" draw:"1.."`
 	// MoveCostBytes take about as much work to copy as a move's messages and flushes do. They count when moves are ranked or slowed down.
 	MoveCostBytes DiskBytes `default:"768KiB" draw:"1B.."`
 	// HaltingAfter is how long a move may make no progress before it is no longer among those, and holds no large copy back.

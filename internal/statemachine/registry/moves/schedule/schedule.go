@@ -4,8 +4,8 @@
 // waiting for large ones, and those that bring relief from waiting for either. The rules:
 //
 //   - A small move is mirrored for as long as it runs, so only as many run as take a moment to copy. Each that ends lets another start.
-//   - At first, and for as long as a group's callers are delayed, they also start a few at a time. The next few don't wait for those to end:
-//     on a busy group a move spends most of its time on messages, which cost little.
+//   - At first, and for as long as a group's callers are delayed, they also start a few at a time. The next few don't wait for those to end,
+//     since on a busy group a move spends most of its time waiting for messages. They do once several such batches are under way.
 //   - One that has been copied, or has stopped getting on, no longer counts among those. It keeps its part of a larger room, so moves arrive
 //     no faster than their destination checks them, and few begin toward a group that is in trouble.
 //   - Of one order's small moves, those go first that bring the most relief for each byte.
@@ -113,47 +113,55 @@ func Underrated(l *limits.Registry, estimate, bytes int64) bool {
 	return bytes > 2*estimate+l.RunningBytes.Get()/int64(l.RoomMoves.Get())
 }
 
+// A tally counts moves, and what they have to copy.
+type tally struct{ moves, bytes int64 }
+
+func (t tally) with(j *Job) tally { return tally{t.moves + 1, t.bytes + j.toCopy()} }
+
+// takes reports whether a job may join some small moves. The more they are slowed down, the more their number counts.
+func (t tally) takes(l *limits.Registry, j *Job, slowdown int64) bool {
+	all := t.with(j)
+	return t.moves == 0 || j.Precopied || !l.RunningBytes.Exceeded(all.bytes+(all.bytes+all.moves*l.MoveCostBytes.Get())*slowdown/100)
+}
+
 // A room is what the moves of one class use of a group, in one direction.
 type room struct {
-	moves          int
-	bytes, running int64 // of all, and of the small ones that are being copied
-	starting       int64 // of those, the ones that have just started
-	starts         int64 // how many those are
-	reserved       bool
+	tally
+	running  tally // the small ones that are being copied
+	starting tally // of those, the ones that have just started
+	reserved bool
 }
 
 func (r *room) fits(l *limits.Registry, j *Job, slowdown int64) bool {
 	if j.Urgent {
 		slowdown = 0
 	}
-	starting := r.starting + j.toCopy()
-	starting += (starting + (r.starts+1)*l.MoveCostBytes.Get()) * slowdown / 100
-	return !l.RoomMoves.Reached(r.moves) && (r.moves == 0 || !l.RoomBytes.Exceeded(r.bytes+j.toCopy())) &&
-		(r.running == 0 || j.Precopied || !l.RunningBytes.Exceeded(r.running+j.toCopy())) &&
-		(r.starts == 0 || j.Precopied || !l.RunningBytes.Exceeded(starting))
+	return !l.RoomMoves.Reached(int(r.moves)) && (r.moves == 0 || !l.RoomBytes.Exceeded(r.bytes+j.toCopy())) &&
+		r.starting.takes(l, j, slowdown) && r.running.takes(l, j, slowdown/int64(l.RunningStarts.Use()))
 }
 
 func (r *room) take(l *limits.Registry, j *Job) {
-	if r.moves, r.bytes = r.moves+1, r.bytes+j.toCopy(); classOf(l, j) != large && j.State <= Copying && !j.Halting && !j.Throttled {
-		if r.running += j.toCopy(); j.justStarted(l) {
-			r.starting, r.starts = r.starting+j.toCopy(), r.starts+1
+	if r.tally = r.with(j); classOf(l, j) != large && j.State <= Copying && !j.Halting && !j.Throttled && !j.Precopied {
+		if r.running = r.running.with(j); j.justStarted(l) {
+			r.starting = r.starting.with(j)
 		}
 	}
 }
 
 type group struct {
 	leaving, arriving [large + 1]room
-	relief            float64 // the best of the hot moves that need it, and are large or urgent
+	largeRelief       float64 // the best of the large, hot moves that need it
+	urgentRelief      float64 // and of the urgent ones
 	hotOrdered        bool    // any hot move needs it
 	largeOrdered      bool    // a large move that is not staged needs it
 }
 
-// outranks reports whether a large copy has to make way for the group's other moves.
+// outranks reports whether a large copy has to make way for the group's other moves. One that names its rate only gives up its room.
 func (g *group) outranks(j *Job) bool {
 	if j.Staged {
 		return g.hotOrdered || g.largeOrdered
 	}
-	return g.relief > muchBetter*j.relief()
+	return g.largeRelief > muchBetter*j.relief() || !j.Throttled && g.urgentRelief > muchBetter*j.relief()
 }
 
 // Decide is given the jobs, oldest first, and the slowdowns in percent of those groups that have named one.
@@ -228,8 +236,10 @@ func claims(l *limits.Registry, jobs []Job) (groups []group) {
 			}
 			if g := &groups[id]; !j.Staged && !j.Throttled && !j.Halting && j.State != Settling {
 				g.largeOrdered = g.largeOrdered || classOf(l, j) == large
-				if g.hotOrdered = g.hotOrdered || j.hot(); j.hot() && (j.Urgent || classOf(l, j) == large) {
-					g.relief = max(g.relief, j.relief())
+				if g.hotOrdered = g.hotOrdered || j.hot(); j.hot() && classOf(l, j) == large {
+					g.largeRelief = max(g.largeRelief, j.relief())
+				} else if j.hot() && j.Urgent {
+					g.urgentRelief = max(g.urgentRelief, j.relief())
 				}
 			}
 		}

@@ -51,6 +51,8 @@ func TestRules(t *testing.T) {
 		"unless they are urgent":               {[]Job{giant, {Destination: 1, Bytes: mib, Load: 0.3, Urgent: true}}, "[0] [1]"},
 		"or it is only staged":                 {[]Job{staging, job(Waiting, 1, mib, 0.3)}, "[0] [1]"},
 		"and few even if they are tiny":        {slices.Repeat([]Job{job(Waiting, 3, 400<<10, 0)}, 4), "[] [0 1 2]"},
+		"unless several batches run":           {append(slices.Repeat([]Job{{State: Copying, Destination: 3, Bytes: 3 * mib, Age: interval}}, 4), job(Waiting, 3, mib, 0)), "[] []"},
+		"urgent ones hold no throttled copy":   {[]Job{{State: Copying, Destination: 2, Bytes: 64 * mib, Throttled: true}, {Destination: 1, Bytes: mib, Load: 0.3, Urgent: true}}, "[] [1]"},
 		"but one at least":                     {[]Job{job(Waiting, 3, 30*mib, 0)}, "[] [0]"},
 		"and all that are urgent":              {[]Job{job(Copying, 3, 3*mib, 0), {Destination: 3, Bytes: 3 * mib, Urgent: true}}, "[] [1]"},
 		"a destination sets the pace":          {[]Job{settling, settling, settling, waiting, waiting, job(Waiting, 2, mib, 0)}, "[] [3 5]"},
@@ -98,7 +100,7 @@ func TestEveryMoveGetsItsTurn(t *testing.T) {
 			var groups [4]group
 			for _, j := range running {
 				for _, r := range []*room{&groups[j.Source].leaving[classOf(l, &j)], &groups[j.Destination].arriving[classOf(l, &j)]} {
-					if r.take(l, &j); r.moves > l.RoomMoves.Get() || r.moves > 1 && r.bytes > l.RoomBytes.Get() || r.running > l.RunningBytes.Get() {
+					if r.take(l, &j); int(r.moves) > l.RoomMoves.Get() || r.moves > 1 && r.bytes > l.RoomBytes.Get() || r.running.bytes > l.RunningBytes.Get() {
 						t.Fatalf("a room has %+v", *r)
 					}
 				}
