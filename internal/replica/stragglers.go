@@ -33,7 +33,7 @@ func (f *observations) findStragglers() {
 		if f.leftBehind.has(i) {
 			l.until = f.r.state.applied
 		}
-		if grace.Reached(4*(l.movedAt-l.since)) && !grace.Reached(2*(now-l.movedAt)) {
+		if grace.Reached(8*(l.movedAt-l.since)) && !grace.Reached(2*(now-l.movedAt)) {
 			f.stragglers |= 1 << i
 		}
 	}
