@@ -288,6 +288,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S603](S603-a-diverged-leaders-seal.md): a leader that diverged at a freeze had a sound move aborted.
 - [S604](S604-a-group-forgot-its-halt.md): once all of a group's disks had been replaced, a replica on an old build stayed there.
 - [S560](S560-a-held-copy-stayed-held.md): a copy that had been held stayed so while its source was cut from the registry.
+- [S561](S561-a-freeze-on-a-late-answer.md): a service was frozen for 6 s on the word of a registry that was far behind.
 
 ### A node acted on an old view of the grid
 

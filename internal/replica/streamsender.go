@@ -45,13 +45,15 @@ type streamSender struct {
 
 // A link is the two streams shared with one group.
 type link struct {
-	group    grid.GroupID
-	leader   grid.Leadership
-	heardAt  time.Duration // from that leader
-	hintedAt time.Duration // when any replica last said who leads
-	pingedAt time.Duration
-	probed   int // the replica last asked who leads
-	doubt    doubt
+	group      grid.GroupID
+	leader     grid.Leadership
+	heardAt    time.Duration // from that leader
+	hintedAt   time.Duration // when any replica last said who leads
+	pingedAt   time.Duration
+	owedSince  time.Duration // the first ping that has had no answer
+	answerTook time.Duration // of the last such ping that has had one
+	probed     int           // the replica last asked who leads
+	doubt      doubt
 
 	path       carriers.Link
 	sentAt     time.Duration // its last frame
@@ -413,6 +415,9 @@ func (c *streamSender) learn(k *link, from grid.NodeID, hint grid.Leadership) bo
 		c.endDoubt(k)
 	}
 	if hint == k.leader && from.Index == hint.Index {
+		if k.pingedAt > max(k.heardAt, 0) {
+			k.answerTook = c.r.world.Elapsed() - k.owedSince
+		}
 		k.heardAt = c.r.world.Elapsed()
 	}
 	return news
@@ -461,7 +466,8 @@ func (c *streamSender) tick() {
 	}
 }
 
-// reachable returns those of the groups whose leaders have lately answered, and asks the others.
+// reachable returns those of the groups whose leaders have lately answered, and asks the others. A late answer doesn't count: the
+// next may be as late, and a frozen service would wait for it.
 func (c *streamSender) reachable(groups []grid.GroupID) (heard []uint32) {
 	if !c.begun {
 		return nil
@@ -470,12 +476,13 @@ func (c *streamSender) reachable(groups []grid.GroupID) (heard []uint32) {
 	gap := max(lately.Get()/4, c.r.tickInterval()*time.Duration(len(groups)/c.r.limits.PeersPerTick.Get()))
 	for _, group := range groups {
 		k := c.link(group)
-		if !lately.Reached(now - k.heardAt) {
+		late := k.answerTook > c.r.cfg.Limits.Registry.MaxFrozen.Get()+lately.Get()
+		if !lately.Reached(now-k.heardAt) && !late {
 			heard = append(heard, uint32(group))
 		}
-		if now-k.heardAt > lately.Get()/4 && now-k.pingedAt > gap {
+		if (late || now-k.heardAt > lately.Get()/4) && now-k.pingedAt > gap {
 			unanswered := k.pingedAt > k.heardAt
-			k.pingedAt = now
+			k.notePing(now)
 			c.r.probe(group, k.leader.Index)
 			if unanswered && lately.Exceeded(now-k.heardAt) {
 				c.probe(k)
@@ -483,6 +490,13 @@ func (c *streamSender) reachable(groups []grid.GroupID) (heard []uint32) {
 		}
 	}
 	return heard
+}
+
+func (k *link) notePing(now time.Duration) {
+	if k.pingedAt <= max(k.heardAt, 0) {
+		k.owedSince = now
+	}
+	k.pingedAt = now
 }
 
 // heardSince reports whether a group's leader has spoken after some time, and otherwise asks it to.
@@ -495,7 +509,7 @@ func (c *streamSender) heardSince(group grid.GroupID, since time.Duration) bool 
 		return true
 	}
 	if k.pingedAt < since {
-		k.pingedAt = c.r.world.Elapsed()
+		k.notePing(c.r.world.Elapsed())
 		c.r.world.Send(grid.NodeID{Group: group, Index: k.leader.Index}, grid.Urgent, []byte{byte(grid.FrameProbe)})
 	}
 	c.reachable([]grid.GroupID{group}) // which asks again if that is lost
