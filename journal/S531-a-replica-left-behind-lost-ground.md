@@ -23,6 +23,8 @@ The wait ends when the replica has passed the takeovers that it was late for, ha
 | 200 moves: how far the follower fell behind; the time for all | 10.8; 20.1 s | 3.5; 20.5 s |
 | 400 moves | 21.7; 40.1 s | 4.0; 42.2 s |
 
+The 2.5 s were later halved. Moves had become shorter, so each wait gained less log: with no grace for verifications the follower fell 5.4 s behind, and with the change 3.5.
+
 **What it costs.** Nothing while all replicas keep up. Otherwise mirrors last longer, by as long as that replica needs to catch up. That was not measured on real machines.
 
 **What is left.** A replica that is known to be slow, or short of disk space, is never waited for. Nor is one that needs over 5 s for each copy. One that needs over 10 s for the moves that run at once still loses ground, though more slowly.

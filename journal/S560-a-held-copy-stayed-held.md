@@ -11,6 +11,7 @@ The run's log doesn't record holds, so this is inferred from the times. The test
 Otherwise a stream of hot moves would keep a copy from a dead group alive for ever.
 
 Never holding a copy that names a rate would have mended the scenario too. But a slow one would then keep a busy large service from its room for hours.
+It is now held only for such a service: in another run, three small moves a second kept a copy of 64 MiB from ending in three minutes.
 
 **The test.** `TestAHeldCopyGoesOnThoughTheRegistryCannotReachItsSource` (`registry`), which fails without either half of the fix.
 
