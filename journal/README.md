@@ -46,6 +46,7 @@ Older pages use [older words](#older-words).
 ### Moves: which, and when
 
 - [short-mirrors](short-mirrors.md): copies that need no checkpoint, few small moves at a time, and what else an order of hundreds cost its callers.
+- [orders-on-small-machines](orders-on-small-machines.md): what an order costs a leader with two cores, and why its large copies were late.
 - [admitting-moves](admitting-moves.md): running hundreds of moves with no deadlock, and no small one stuck behind a giant.
 - [choosing-moves](choosing-moves.md): cooling a hot group with little copying, and no going back and forth.
 - [an-autopilot-that-is-ready](an-autopilot-that-is-ready.md): staged moves, and noticing an overload in half a second.
