@@ -10,29 +10,31 @@ import (
 	"strings"
 )
 
-// carryingOverlay writes an overlay for go build, with which followers carry their leader's frames and pass its entries on
-// under any load. A normal build does that only in a grid that is too large for one machine.
+// carryingEdits make followers carry their leader's frames and pass its entries on under any load. A normal build does that
+// only in a large, busy grid on separate machines.
+var carryingEdits = []struct{ file, pattern, replacement string }{
+	{"internal/platform/limits/replica.go", `(\tManyPeers +\w+ .)default:".*"`, `${1}default:"1" draw:"1..2"`},
+	{"internal/platform/limits/consensus.go", `(\tRelayBytes +\w+ .)default:".*"`, `${1}default:"1B" draw:"1B..2B"`},
+	{"internal/replica/carrying.go", `world\.SharesMachine\(`, `false && ${0}`},
+}
+
+// carryingOverlay writes those edits to a folder, as an overlay for go build.
 func carryingOverlay(dir string) (path string, err error) {
-	limits, err := exec.Command("go", "list", "-f", "{{.Dir}}", "meridian/internal/platform/limits").Output()
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
 	if err != nil {
 		return "", err
 	}
 	replace := map[string]string{}
-	for _, l := range []struct{ file, name, tag string }{
-		{"replica.go", "ManyPeers", `default:"1" draw:"1..2"`},
-		{"consensus.go", "RelayBytes", `default:"1B" draw:"1B..2B"`},
-	} {
-		file := filepath.Join(strings.TrimSpace(string(limits)), l.file)
+	for _, edit := range carryingEdits {
+		file, pattern := filepath.Join(strings.TrimSpace(string(root)), edit.file), regexp.MustCompile(edit.pattern)
 		source, err := os.ReadFile(file)
 		if err != nil {
 			return "", err
+		} else if !pattern.Match(source) {
+			return "", fmt.Errorf("nothing in %s matches %s", file, pattern)
 		}
-		field := regexp.MustCompile(`(\t` + l.name + ` +\w+ .)default:".*"`)
-		if !field.Match(source) {
-			return "", fmt.Errorf("%s has no limit %s", file, l.name)
-		}
-		replace[file] = filepath.Join(dir, l.file)
-		if err := os.WriteFile(replace[file], field.ReplaceAll(source, []byte("${1}"+l.tag)), 0o600); err != nil {
+		replace[file] = filepath.Join(dir, filepath.Base(file))
+		if err := os.WriteFile(replace[file], pattern.ReplaceAll(source, []byte(edit.replacement)), 0o600); err != nil {
 			return "", err
 		}
 	}

@@ -49,3 +49,9 @@ func shortRun(t *testing.T, o Options) *Report {
 	}
 	return report
 }
+
+func TestTheEditsForCarriersStillFit(t *testing.T) {
+	if _, err := carryingOverlay(t.TempDir()); err != nil {
+		t.Error(err)
+	}
+}
