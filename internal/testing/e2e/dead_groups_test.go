@@ -117,5 +117,7 @@ func TestDeployingOnAGroupThatIsDownIsNoSuccess(t *testing.T) {
 	u.run("up --detach --groups 2 --replicas 3 --port 0")
 	u.run("deploy examples/counter --address first --group 1")
 	u.fault("kill", "1")
+	u.run("deploy examples/counter --address beside --group 0")
+	u.prints("call beside add 1", "1")
 	u.fails("deploy examples/counter --address second --group 1 --timeout 30s")
 }

@@ -19,6 +19,7 @@ import (
 
 	"meridian/client"
 	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/protocol/grid"
 )
 
 var banks = []string{"north", "east", "south", "west"}
@@ -191,6 +192,11 @@ func TestBackupsInAFolder(t *testing.T) {
 	u.step("status says when a backup is overdue", func(u user) {
 		u.run("backup %s --max-age 1s", place)
 		u.shows("status", "OVERDUE")
+		u.waitUntil("the alert's metric says so too", func() bool {
+			var page strings.Builder
+			u.must(u.openGrid().Group(grid.Gateways)[0].Fetch(u.Context(), "/metrics", &page))
+			return strings.Contains(page.String(), "meridian_grid_backup_overdue 1")
+		})
 		u.run("backup %s --max-age 0", place)
 		if status := u.run("status"); strings.Contains(status, "OVERDUE") {
 			u.Error(status)
