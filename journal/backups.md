@@ -95,7 +95,7 @@ flush beside writers that saturate the disk, three times on a busy machine:
 A wrong guess: that the `fsync` of each chunk cost the logs much. Without it their p99 was no better.
 
 Before a cut, the command waited until its followers were writing no checkpoint, for up to 200 polls. A follower that is always writing one never is found so. It now waits for two at most.
-That was found by reading, after backups of 50 MiB had taken 45 s on full CPUs during constant moves.
+That was found by reading, after backups of 50 MiB had taken 45 s on full CPUs during constant moves. The one such run since took 8 s, as some had before.
 
 ## Lost calls
 
