@@ -290,6 +290,11 @@ var wideMutants = []mutant{
 		"c == nil || c.askAt == grid.Never {",
 		"c == nil || true {",
 	}}},
+	{"run-a-lost-call-after-the-revived-ones", []edit{{ // L600
+		"internal/statemachine/host/calls.go",
+		"s.incoming.LastRun(m.From) == 0:",
+		"false:",
+	}}},
 	{"an-era-stays-recent", []edit{{ // L31
 		"internal/statemachine/host/sessions/eras.go",
 		"*eraLength) < t.ttl",
