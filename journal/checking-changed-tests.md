@@ -388,3 +388,18 @@ Someone who wrote none of these read their tests, and took each part of each fix
 | S532: the word is forgotten when the group has no move | Yes |
 | S532: it is kept across an outage of the registry | **No,** though the test's comment said so. `TestAGroupsWordOnItsCallersOutlastsAnOutageOfTheRegistry` now notices. |
 | A revived service takes its backup's time | Yes |
+
+## Carriers, the pace of orders, and the tag slow
+
+Every change to a test, a checker or a limit from `610bd599` to `4aef3849` was read by someone who had not written it. The [simulation's own changes](seeds-that-lost-their-aim.md) are that reader's, and are not judged here. No workload has changed.
+
+| change | as strict? |
+|---|---|
+| Many tests are smaller, or skipped, without the tag `slow` | In CI, yes: each full size is the old one, and CI finds those tests by their source. `go test ./...` alone shows less. |
+| `TestThePauseFollowsWhatAFrameUsuallyCosts` is deleted; the other tests of rounds expect other figures | Yes. Its mechanism is gone, and the others are still exact. |
+| The schedule's rules; a hot move that halts is urgent in two tests; a slow start begins one move, not two | Yes. They are exact. Only an urgent move now holds a large copy, so without that flag those two would pass whatever halting did. |
+| The heap's slack is expected at a quarter of the load | Yes. The wanted cycle is four times as long. |
+| A full disk must get back three quarters, or else all but a sixteenth of what it had at first | Yes, on a disk that begins with 13 sixteenths free. Two tests skip a step that btrfs and XFS images can't make. |
+| The outside check excuses a reject for a quota, and a flood's call that was refused as `overloaded` | Yes. Both apply only inside the new drills that bring them about. |
+| The test of an upgrade from a stopped grid is split into steps | Yes. The same calls and replies. |
+| The simulation's surge marks all its calls as in doubt, one time in three | Yes. The other two are as before. |
