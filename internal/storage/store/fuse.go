@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -81,6 +82,9 @@ func (f fuse) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.wrap(f.FS.Open(name, opts...))
 	if err != nil {
 		return nil, err
+	}
+	if slices.Contains(opts, vfs.SequentialReadsOption) { // such a file has one reader, as in a compaction
+		file = &readAhead{File: file}
 	}
 	return footedFile{file}, nil
 }
