@@ -22,7 +22,7 @@ So about half is the instance's memory, and half is code. The virtual machines h
 
 ## What each change gained
 
-`throughput --scale 1.2` for 6 s on 32 cores of an EPYC, one run of each, all with the new layout and the shared imports. The machine's host took 0.1 to 0.3 cores, but almost none from the run of 249,000.
+`throughput --scale 1.2` for 6 s on 32 cores of an EPYC, one run of each, all with the new layout and the shared imports. The machine's host took 0.3 cores from most runs, but 0.03, 0.06 and 0.14 from those of 249,000, 145,000 and 173,000, which flatters these.
 
 | answered, 1,000/s; µs a call | one module | 101 modules | entries a second with 101; those that left a backlog |
 |---|---|---|---|
@@ -31,6 +31,9 @@ So about half is the instance's memory, and half is code. The virtual machines h
 | footprints, and turns by module | | 145; 167 | 126; 65 |
 | a backlog's entries may work for two of the usual gaps | 249; 102 | 173; 148 | 61; 9 |
 | all three | | 189; 137 | 64; 9 |
+
+So 101 modules keep 76% of the rate with one, and **the 80% is still missed.** The runs are of commit 11cf9353, which has a switch for each change. In the run of 249,000 footprints were on too.
+Now only a group of 24 modules or more has footprints and turns by module.
 
 **Layout** ([`native/order.go`](../internal/sandbox/native/order.go), and `firstCase` in the rewriter). This had [shown no gain](own-back-end.md) in the misleading benchmark. It leaves 624 lines, and 138 taken branches. It was not timed alone.
 

@@ -37,6 +37,19 @@ The first guess, a large base level, was wrong: checkpoints span all keys, so ea
 L0 rewrites the whole base level. A higher threshold costs a miss more filters, but the disk is
 shared with the logs, so fewer writes won. 4 GB has not been measured.
 
+## A hot service
+
+On separate machines the hot group's leader spent 19% of its CPU in compactions, and an eighth of that in reading one block at a time. These are two runs of each, side by side, of 50 checkpoints
+with 40,000 writes each, skewed over a million keys.
+
+| | CPU in compactions, s | bytes rewritten for each checkpointed | largest size on disk |
+|---|---|---|---|
+| before | 3.3, 3.2 | 2.4, 2.1 | 1.41 |
+| **reading 64 KiB at a time** | 2.9, 3.0 | 2.2, 2.1 | 1.41 |
+| that, and an L0 threshold of 32 | 1.9, 2.1 | 1.4, 1.4 | 1.61 |
+
+The threshold was left alone. It would save such a leader about 6%, but takes more disk, and its cost to misses and to copies, which merge twice the tables, was not measured.
+
 ## What goes in which table (reasoned)
 
 - The caller's state has its own table, and the ingest excises the last one, so it is never compacted.
