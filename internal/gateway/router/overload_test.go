@@ -9,6 +9,7 @@ import (
 	"meridian/internal/platform/admission"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
+	"meridian/internal/testing/knownbug"
 )
 
 const (
@@ -314,6 +315,18 @@ func TestTheFirstMomentsOfAGreatFloodAreRefusedToo(t *testing.T) {
 	}
 	if other > 0 {
 		t.Fatalf("%d calls were neither answered nor refused as overloaded", other)
+	}
+}
+
+func TestTheFirstCallsOfAGreatFloodDoNotWaitForSeconds(t *testing.T) {
+	if knownbug.Open(t, "P550", `calls waited for`) {
+		return
+	}
+	f := flood{capacity: 500, rate: 2500, roundTrip: 5 * time.Millisecond, waitLimit: time.Minute, calm: defaults.Router.StandingWait.Get(), seconds: 5}
+	for _, got := range f.run(t) {
+		if got.longestWait > time.Second {
+			t.Fatalf("calls waited for %v", got.longestWait)
+		}
 	}
 }
 
