@@ -70,7 +70,8 @@ Older pages use [older words](#older-words).
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
 - [many-groups](many-groups.md): 140 groups and 300,000 services, what an idle replica costs, and a soak.
 - [pacing-streams](pacing-streams.md): how often and how much a leader sends to other groups, and how round trips are measured.
-- [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
+- [who-carries-streams](who-carries-streams.md): why followers that only sent the slices gained nothing.
+- [packets-of-a-leader](packets-of-a-leader.md): what filled the leaders' machines in the full grid, and how followers relieve them.
 - [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.
 - [gateway-cost](gateway-cost.md): the CPU of each protocol, by the size of the body.
 - [plain-http](plain-http.md): why plain HTTP misses its target, and a loop of our own that was not kept.

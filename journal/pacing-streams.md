@@ -17,7 +17,7 @@ waits half of that twice. The window (4 MiB) and the time before a poll (about 1
 ## The rules (`replica/pacing/streams.go`)
 
 - The pause is eight times the median cost of sending a small frame, for each frame of the round. The factor is reasoned, and was not searched: at 20 µs a frame, 47 peers and 31,000 calls/s,
-  sending and receiving cost a call 8 µs. A factor of four would cost 16, which is a third of the aim for a whole call.
+  sending and receiving cost a call 8 µs. A factor of four would cost 16, which is a third of the aim for a whole call. **That was wrong,** and [the pause is a limit again](packets-of-a-leader.md).
 - The window grows by its own size for each 20 ms of round trip, up to four times. A poll waits one round trip longer. A group 250 ms away is no longer polled (`TestADistantGroupIsNotPolled`).
 - Services' messages are still held to 2 MiB unacknowledged (`LongStreamBytes`), about 23 MB/s between two groups that are 80 ms apart (calculated). That bound decides what an entry does,
   so it can follow the round trip only through the log. That is not built.

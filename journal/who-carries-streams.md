@@ -43,5 +43,7 @@ the p99, which is what the targets are about.
 - *That the leader could have the 4 ms for nothing.* Two carriers each have half the peers, and so pause half as long between rounds.
   But a leader with `frameCost` halved gave p50s of 37, 27 and 38 ms, and p99s of 116, 47 and 207. That was not kept.
 
+Followers now [carry both directions](packets-of-a-leader.md) in a large grid.
+
 **Not measured:** 48 groups, or many groups of 7. The pause between rounds is 14 ms there, and six carriers would cut it to under 3, so the
 gain in the p50 should be larger. If those waits come to matter more than a quarter of the CPU, try `c365f82` there first.
