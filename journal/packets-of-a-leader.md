@@ -51,8 +51,10 @@ The number of carriers, the time to gather and the pause with carriers were not 
 | | 610bd599 | with carriers | with none on the leader's machine |
 |---|---|---|---|
 | 4 groups: µs a call | 339, 325, 327 | 329, 324, 327 | |
-| 48 groups: µs a call | 299, 292, 309 | 371, 408, 364 | CPU48 |
-| 48 groups: p50, ms | 489, 471, 696 | 868, 1,900, 1,200 | P5048 |
+| 48 groups: µs a call | 299, 292, 309 | 371, 408, 364 | 279, 279, 288 |
+| 48 groups: p50, ms | 489, 471, 696 | 868, 1,900, 1,200 | 251, 255, 319 |
+
+The last column is from a second series, in which 610bd599 had 335, 288 and 295 µs, and was denied more CPU time. Each build also has other changes than these.
 
 **A wrong guess:** that carriers could do no harm there. They relieve nobody on a shared machine, so a follower on its leader's machine is never one.
-A call costs less than 1.3 times as much at 48 groups as at 4 in every column. But 147 replicas saturate that machine and its disk, and so batch far more: it is weak evidence.
+A call costs less than 1.3 times as much at 48 groups as at 4. But 147 replicas saturate that machine and its disk, and so batch far more: it is weak evidence.
