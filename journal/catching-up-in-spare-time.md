@@ -37,7 +37,7 @@ A thread can't raise its priority again without privileges, so the lane hands it
 
 That is one pair of runs. In two more the host took away half of the cores, so the grid was overloaded from its first second. Their longest waits were 15.8 and 2.7 s before, and 3.8 and 5.6 s after.
 
-Two groups on five cores, at 22,000 calls/s, waited for 1.7 s and refused 10,400 calls. They then waited for 0.7 and 1.1 s, and refused none.
+Two groups on five cores, at 22,000 calls/s, waited for 1.7 s and refused 10,400 calls. They then waited for 0.7 and 1.1 s, and refused none. With the cut too, at 20,000, the longest wait was 1.15 s.
 
 ## What is left
 

@@ -71,7 +71,8 @@ exceeds it at once. The price is that a small flood is recognized later: one of 
 **A nearly full group** has some wait of 50 ms in nearly every interval, so its queue was long all the time. It had spent its 5 s at the start, and each later hiccup was an overload. That was found by reading, and shown
 in the controller's test. The 5 s now begin anew whenever the queue is short again.
 
-Each rule has a test that fails without it. Neither has been timed on real processes.
+Each rule has a test that fails without it. No gain has been shown on real processes: in two later pairs of runs the machine was quieter, and neither build refused a call.
+In one run at a tenth above the capacity, refusals began after 2 s, and the first calls waited for up to 1.9 s.
 
 ## Leaders
 
