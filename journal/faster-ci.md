@@ -92,3 +92,28 @@ In `e2e` the README's page, the operator's day, the counter, the Rust example an
 
 **Not done: the tag `slow` for every test of over a minute.** Those have about 700 s of CPU, by estimate. The command would still take about 15 minutes, and would lose the check from outside, the seeds and the largest models.
 The floods use all the CPU that there is for a fixed time, so a cheaper product doesn't shorten them either.
+
+## Leaving the dearest tests to the tag
+
+At 610bd599 the command took 22 min 33 s on 2 cores. A profile of those two cores, with some other work in it, had:
+
+| | s of CPU |
+|---|---|
+| the grids' nodes and commands | 935 |
+| the simulation; the models | 390; 146 |
+| compiling; linking; vet | 357; 88; 20 |
+| checking and compiling modules at deploys | 93 |
+| idle | 201 |
+
+So the guess that repeated work was the cost was wrong. One cache of modules for all packages could gain 93 s at most, and was not built. The rest is the tests' own work, and half of it had to go.
+
+[Package `slow`](../internal/testing/slow/slow.go) lets a test be skipped, or be smaller, without the tag. `testpool` finds those tests by their source, so CI runs each at its old size.
+`git grep 'slow\.\(Only\|Size\|Also\)'` lists them. **The plain command checks less than it did:** it has no rollout on real processes, a fifth of the seeds or fewer, and only the shorter tests of full disks.
+Packages with grids also run four parallel tests at a time on 2 cores, since those mostly wait. What that gains by itself was not measured.
+
+| single runs, from a fresh clone whose program had been built, on a busy machine | |
+|---|---|
+| with most of those tests marked | 11 min 20 s |
+| with all of them | 10 min 32 s. One test failed, on two unrelated constants that were not listed among the limits |
+
+**The aim is missed by half a minute.**
