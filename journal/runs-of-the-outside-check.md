@@ -10,6 +10,27 @@ Each had 3 groups of 7 and `--slack 3` unless it says otherwise, on a machine th
 |---|---|---|---|
 | 000ee26f | 5391 | the whole check | **Failed,** with no wrong answer. All 12 findings were `flip-last`, which missed its case: its copy stood still at a third while the source was cut off from the registry, and was aborted after 30 s. That was the product's fault: [S560](S560-a-held-copy-stayed-held.md). One recovery from `damage` took 108 s, beside a run of CI, and was not traced |
 | 610bd599 | 6203 | the whole check, on 4 cores | Stopped after 6 minutes, in the fifth drill, with no finding until then and no ledger judged. At 1,000 calls a second the cores were full, and `edges` alone took 224 s |
+| 610bd599 | 6205 | the whole check at 100 calls a second, on those cores, often beside a second grid | **Failed,** and was stopped after 47 minutes, at `flip-minority-down`, so no ledger was judged. The drills held. `flip-verified` and `flip-last` missed their cases as in S560. In `flip-late` the copy was held for the operators' small moves: it needed 101 s for 85%, and 90 s after the flip it had not ended, and a replica was not ready. After `restart-loaded` and `restart-two`, calls still waited at the limit of 30 s, which was not traced |
+
+The rest had 2 groups, 60 or 100 calls a second, and shared those 4 cores with another run. **None is the whole check.**
+
+| commit | seed | replicas | what | result |
+|---|---|---|---|---|
+| 610bd599, 04a285ff | 1 to 4 | 3 | five runs, while [the new drills](what-checks-each-promise.md) were written | All failed, for the check's own mistakes or its flood's dear calls. They showed backups of 50 MiB that took 45 s, after which the wait before a cut was shortened |
+| 04a285ff | 5 | 3 | `revive`, slack 5 | held |
+| fbe3b038 | 6207 | 7 | `overload`, `restart-loaded`, `holders-wiped`, `flip-late`, `flip-verified`, `flip-last` | **Failed:** `holders-wiped` missed its case, since its group took only about 4 MiB of calls a second, and the log was not outrun in 90 s. All else held |
+| fbe3b038 | 6208 | 3 | `restore`, and 2 minutes of faults, slack 5 | held: 49,956 calls, 597 moves. `--autopilot` ordered no move |
+| 65645049 | 6210 | 7 | the five new drills, and lost and slow leaders | held: 83,331 calls, 1,577 moves |
+| 65645049 | 6212 | 7 | `--carriers`: leaders, links and disks, for 4 minutes | held: 38,623 calls, 390 moves |
+| ba4fb1c7 | 6214 | 7 | `--carriers`: `staged`, `holders-wiped` with the short log of an even seed, `flip-late`, wiped disks | held: 63,051 calls, 558 moves |
+| 69f8c1fa | 6217 | 3 | two lost leaders, to try `--parts`, slack 5 | held |
+| 69f8c1fa | 6215 | 3 | `full-faults`, `full-retried`, `full-restarts`, `full-arrival` | held: 70,039 calls, 764 moves |
+| 76c4bb06 | 6219 | 5 | 100 s of the faults that overlap | held: 31,263 calls, 410 moves |
+| 76c4bb06 | 6221 | 3 | `overload`, `restart-loaded`, `restart-two` | held: 22,922 calls, 291 moves |
+
+By hand, restores and revivals held beside staged and paused moves, a drained group, tenants and a rollout. Two messages were wrong, and are mended: the export of a revived service spoke of an import,
+and an order that finished a staged move counted its time from the staging. A burst took a tenant to 351 KiB of a quota of 200, as the 0.2 s between groups allow.
+While services are being upgraded, `revive` often says that an upgrade has overtaken its own. It then succeeds when it is run again.
 
 ## The last runs
 
