@@ -49,7 +49,16 @@ The new build was that of the second row above, so it lacked the four points bel
 | 1 GiB, s | 37.4, 21.1, 21.8 | 19.5, 17.5, 19.0 |
 | stall, ms | 4,068, 270, 287 | 233, 274, 250 |
 
+`storm`, cut to 14 s, with all of this page and with other changes to entries and frames. The host starved the old build's first run.
+
+| | before | after |
+|---|---|---|
+| the order, s | 14.5, 7.9, 8.2 | 8.4, 7.8, **12.7** |
+| stall, s | 2.9, 1.5, 2.4 | 1.6, 1.7, 1.8 |
+| calls refused | 37,050; 4,893; none | 4,798; none; none |
+
 ## What is left
 
+- In that run of 12.7 s, over a tenth of the moves were mirrored for 8 to 10 s. That is as long as a group waits for a [straggler](S531-a-replica-left-behind-lost-ground.md), which it now does sooner. It was not traced.
 - A destination's leader on two cores takes in 30 to 60 MiB/s, in the time between its entries, while its rate would allow three times that.
 - Every replica sends its leader a status whenever its tasks change, also at a source, where nothing waits for it.
