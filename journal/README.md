@@ -289,6 +289,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S602](S602-a-leader-that-could-not-copy-stayed.md): a leader that could not fetch a copy, and heard too few that could, let the move be aborted.
 - [S603](S603-a-diverged-leaders-seal.md): a leader that diverged at a freeze had a sound move aborted.
 - [S604](S604-a-group-forgot-its-halt.md): once all of a group's disks had been replaced, a replica on an old build stayed there.
+- [S605](S605-a-checkpoint-took-the-logs-space.md): on a small, full disk a checkpoint took the space of entries that the log had accepted.
 - [S560](S560-a-held-copy-stayed-held.md): a copy that had been held stayed so while its source was cut from the registry.
 - [S561](S561-a-freeze-on-a-late-answer.md): a service was frozen for 6 s on the word of a registry that was far behind.
 

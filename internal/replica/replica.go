@@ -298,6 +298,7 @@ func (r *Replica) settle() {
 		r.feed()
 	}
 	r.sendBundles(&r.carried.outward)
+	r.space.ExpectLog(r.log.Bytes(r.log.Flushed()))
 	r.flushes.start()
 	r.delays.noteBusy(r.state.runnable(r.state.committed) > 0)
 	if !r.preparing && r.log.NeedsSpare() {

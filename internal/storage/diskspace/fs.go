@@ -76,9 +76,9 @@ func (f *rankedFile) Write(p []byte) (written int, err error) {
 func wholeBlocks(bytes int64) int64 { return (bytes + blockBytes - 1) &^ (blockBytes - 1) }
 
 func (f *rankedFile) grant(bytes int64) error {
-	usage := f.space.look()
-	if f.rank != Essential && usage.Spare(f.rank) < bytes {
-		if usage = f.space.Measure(); usage.Spare(f.rank) < bytes {
+	usage, needed := f.space.look(), bytes+f.space.unflushed.Load()
+	if f.rank != Essential && usage.Spare(f.rank) < needed {
+		if usage = f.space.Measure(); usage.Spare(f.rank) < needed {
 			return ErrNoSpace
 		}
 	}

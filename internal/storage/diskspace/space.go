@@ -65,6 +65,7 @@ type Space struct {
 
 	last       atomic.Pointer[measurement]
 	compaction atomic.Int64
+	unflushed  atomic.Int64
 	claim      atomic.Int64
 	holding    atomic.Bool
 }
@@ -112,6 +113,9 @@ func (s *Space) FreeBytes() int64 { return s.last.Load().free }
 
 // ExpectCompaction sets Usage.Compaction, from the next measurement on.
 func (s *Space) ExpectCompaction(bytes int64) { s.compaction.Store(bytes) }
+
+// ExpectLog says how much the log has taken and has yet to write. That can't be refused any more, so all other writers leave it its space.
+func (s *Space) ExpectLog(bytes int64) { s.unflushed.Store(bytes) }
 
 // Hold keeps the space of all removed files, even beyond the reserve, until Release. It is for a replica that
 // replaces its state, and will need that space again. New files take that space before any other.
