@@ -9,3 +9,17 @@ Does `full-grid` carry 1.5 million calls a second, and if not, what do its leade
 
 It needs 343 machines of 2 cores, and 11 of 8 for generators and gateways. A rehearsal of `eight-groups`, which has the same hot services and order, on 59 machines comes first, since no replica of this design has yet run on a machine of two cores:
 if that fails, the large cluster would only say the same at ten times the price. The first large run is cut to 50 s, and has no control.
+
+### The rehearsal
+
+One run at 610bd599, cut to 80 s, with three groups under the profiler. The round trip was 2 ms. All 20 million calls were answered, and every promise held.
+
+| | |
+|---|---|
+| before the order | p50 47 ms; a second's p99 was 69 to 230 ms |
+| a usual leader | 0.63 cores, and its machine 1.22: the tunnel takes as much as the replica |
+| a usual follower | 0.49 cores, and its machine 0.64 |
+| the stall | 2.0 s, of which 1.3 in a mailbox of the hot group's leader, in the order's first two seconds |
+| half; 99%; the last of the moves | 6.7 s; 19.5 s; 110 s for the 4 GB, whose mirror lasted 10.8 s |
+
+So two cores carry the rate, and the order can be worked on at this size. What 47 peers do to a leader still takes the whole grid.
