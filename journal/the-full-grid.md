@@ -23,3 +23,14 @@ One run at 610bd599, cut to 80 s, with three groups under the profiler. The roun
 | half; 99%; the last of the moves | 6.7 s; 19.5 s; 110 s for the 4 GB, whose mirror lasted 10.8 s |
 
 So two cores carry the rate, and the order can be worked on at this size. What 47 peers do to a leader still takes the whole grid.
+
+### The first run
+
+At 610bd599, cut to 50 s. Every promise held, but **24% of the calls were refused**, from the first second on, and the p50 was 211 ms.
+Every leader's machine was full: 0.72 cores for the replica, 0.75 for its tunnel, and 0.25 denied by its host, which charges it for the virtual network too. Followers' machines used 0.58.
+A usual leader sent 425,000 packets with 1.6 GB, and got 489,000. 498 moves were done in 10 s, the hottest service after 32 s, and the 4 GB after 69. The cluster was held for 9 minutes.
+
+## The second question
+
+Does a leader's machine pay for its packets or for its bytes? Fewer packets take longer pauses and fewer bare acknowledgements. Fewer bytes take smaller entries, or followers that pass them on.
+Nine machines of two cores can answer that, with a program that only sends, beside one that counts how much of the machine is left.
