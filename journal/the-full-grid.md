@@ -34,3 +34,18 @@ A usual leader sent 425,000 packets with 1.6 GB, and got 489,000. 498 moves were
 
 Does a leader's machine pay for its packets or for its bytes? Fewer packets take longer pauses and fewer bare acknowledgements. Fewer bytes take smaller entries, or followers that pass them on.
 Nine machines of two cores can answer that, with a program that only sends, beside one that counts how much of the machine is left.
+
+One run of 2.5 s each. The last column is what a spinning program lost, and its noise is about 0.1.
+
+| connections | message | every | answered | packets/s, both ways | MB/s | cores lost |
+|---|---|---|---|---|---|---|
+| 48 | 6 KB | 40 ms | yes | 2,400 | 7 | 0.12 |
+| 48 | 3 KB | 20 ms | yes | 5,200 | 7 | 0.39 |
+| 48 | 3 KB | 20 ms | yes, and `TCP_QUICKACK` off | 4,900 | 7 | 0.38 |
+| 48 | 1.5 KB | 10 ms | the same | 10,400 | 8 | 0.46 |
+| 6 | 1 KB | 20 ms | the same | 600 | 0.3 | 0.04 |
+| 6 | 110 KB | 20 ms | the same | 1,200 | 33 | 0.26 |
+| 6 | 220 KB | 20 ms | the same | 2,000 | 67 | 0.50 |
+| 6 | 3 KB | 3 ms | no | 3,600 | 6 | 0.59 |
+
+So it is the packets: 45 to 160 µs each, the more the fewer come together. A leader's 30 MB/s cost a fifth of a core. A connection whose ends take turns sends no bare acknowledgements anyway.
