@@ -49,3 +49,8 @@ One run of 2.5 s each. The last column is what a spinning program lost, and its 
 | 6 | 3 KB | 3 ms | no | 3,600 | 6 | 0.59 |
 
 So it is the packets: 45 to 160 µs each, the more the fewer come together. A leader's 30 MB/s cost a fifth of a core. A connection whose ends take turns sends no bare acknowledgements anyway.
+
+## The third question
+
+Which of a leader's packets can go, and what does each cost in waiting? The fewest machines that show it: two groups get their full load on 14 machines, one of them with the hot services.
+The other 46 get a machine each for all seven replicas, and only the calls that they exchange with those two. With six gateways that is 138 cores, not 762.
