@@ -54,3 +54,18 @@ So it is the packets: 45 to 160 µs each, the more the fewer come together. A le
 
 Which of a leader's packets can go, and what does each cost in waiting? The fewest machines that show it: two groups get their full load on 14 machines, one of them with the hot services.
 The other 46 get a machine each for all seven replicas, and only the calls that they exchange with those two. With six gateways that is 138 cores, not 762.
+
+One run of 25 s each, under the profiler. The cores are those of the hot leader's machine. The two later runs were on other machines than the first.
+
+| build | refused | p50; p99, ms | its cores | its packets/s | its MB/s |
+|---|---|---|---|---|---|
+| longer rounds, one packet from a follower for an entry, gateways in rounds | 1.2% | 65; 245 | 1.53 | 13,800 | 63 |
+| and gateways clocked by answers, a larger budget, and followers that carry the frames | none | 57; 204 | 1.44 | 7,400 | 63 |
+| and followers that pass entries on | none | 56; 206 | 1.32 | 6,500 | 37 |
+
+A control with the second row's other changes and no carriers failed to build, so what the carriers gain by themselves was not measured. That cluster then stood idle for half an hour, which wasted 71 core-hours.
+
+## The fourth question
+
+Does the whole grid now carry its load? And carriers act only with many peers on separate machines, so only there can a real fault hit them: do the promises hold through power cuts, partitions and destroyed minorities during the order?
+Two runs of 90 s answer both, while there is still time to mend what they find.
