@@ -493,6 +493,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [one-machine-after-the-profiles](one-machine-after-the-profiles.md): ten measurements on 32 cores, two of them beside 6f67fbe1, and two figures that got worse.
 - [four-groups-after-the-redesign](four-groups-after-the-redesign.md): the main job on 31 machines, and what is still in its way.
 - [where the time goes on separate machines](where-time-goes-on-separate-machines.md): the questions that were put to a cluster, and its answers.
+- [the full grid](the-full-grid.md): 343 replicas on machines of two cores, and what filled their leaders.
 - [earlier-figures](earlier-figures.md): all benchmarks of the builds up to the first release.
 - [earlier-full-grid](earlier-full-grid.md): 343 replicas on separate machines, on a build from before the first release.
 - [runs-of-the-outside-check](runs-of-the-outside-check.md): every run, with the failures.
