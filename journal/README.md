@@ -290,6 +290,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S603](S603-a-diverged-leaders-seal.md): a leader that diverged at a freeze had a sound move aborted.
 - [S604](S604-a-group-forgot-its-halt.md): once all of a group's disks had been replaced, a replica on an old build stayed there.
 - [S605](S605-a-checkpoint-took-the-logs-space.md): on a small, full disk a checkpoint took the space of entries that the log had accepted.
+- [S641](S641-moves-outpace-a-slow-follower.md): a follower whose copies take many seconds loses ground while moves keep coming.
 - [S560](S560-a-held-copy-stayed-held.md): a copy that had been held stayed so while its source was cut from the registry.
 - [S561](S561-a-freeze-on-a-late-answer.md): a service was frozen for 6 s on the word of a registry that was far behind.
 
@@ -415,6 +416,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [H81](H81-a-key-grew-other-nodes-directories.md): any replica's key grew the memory and disks of other groups' nodes.
 - [P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md): on few cores, an outage's backlog outlasts the 10 s.
 - [P550](P550-a-floods-first-calls-wait.md): the first calls of a flood wait for seconds.
+- [P640](P640-the-warm-up-lets-a-flood-in.md): the time that traffic has to warm up lets more of a flood in.
 - [P165](P165-a-great-flood-is-admitted-at-first.md): the first moments of a great flood are admitted, and time out.
 
 ### One limit was shared by things that should not compete

@@ -92,6 +92,8 @@ func (s tenant) exceedBytes() {
 	}
 	s.holds(s.await(s.limit(healingLimit), func() bool { _, rejected := hoard(); return rejected }), Limits, "a quota of bytes rejects nothing")
 	used := s.usage().GetBytes()
+	s.logf("%s:   the tenant has %d bytes, and a quota of %d", s.name, used, quota)
+	s.holds(used > quota-2*payload, NoReject, "a call was rejected with %d bytes, and a quota of %d", used, quota)
 	s.holds(used <= quota+int64(s.limit(time.Second)/(100*time.Millisecond))*payload, Limits, "the tenant has %d bytes, and a quota of %d", used, quota)
 
 	s.insistOn("tenant", "set", s.title, "--bytes", used-payload)

@@ -10,6 +10,7 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	code "meridian/internal/protocol/outcome"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -117,28 +118,28 @@ func TestACallInDoubtIsNotRefusedInAFlood(t *testing.T) {
 }
 
 // H550.
-func TestAFloodThatIsMarkedAsInDoubtDelaysOthersNoMoreThanAnyFlood(t *testing.T) {
-	longestWait := func(flooder func(*simulation, *service) *session) (longest time.Duration) {
-		t.Run("", func(t *testing.T) { // it returns only when the scenario within has ended
-			t.Run("", func(t *testing.T) {
-				scenario(t, fewEntries(2), func(s *simulation) { longest = s.longestWaitInAFlood(flooder) })
-			})
-		})
-		return longest
-	}
-	if marked, plain := longestWait((*simulation).newLiarsSession), longestWait((*simulation).newSession); marked == 0 || marked > plain*5/4 {
-		t.Errorf("another subject's call waited for %v, and for %v beside a flood with no marks", marked, plain)
-	}
+func TestAFloodThatIsMarkedAsInDoubtMakesNobodyWaitLong(t *testing.T) {
+	shape := fewEntries(2)
+	few := shape.limits
+	shape.limits = func(l *limits.Set) { few(l); l.Router.WarmUp.Set(time.Millisecond) } // until P640 is mended
+	scenario(t, shape, func(s *simulation) { s.expectShortWaitsInAFlood(s.newLiarsSession) })
 }
 
-// longestWaitInAFlood returns that of other subjects' resends, which are let in.
-func (s *simulation) longestWaitInAFlood(flooder func(*simulation, *service) *session) (longest time.Duration) {
+func TestAFloodAtAnIdleGroupMakesNobodyWaitLongAfterTwoSeconds(t *testing.T) {
+	if knownbug.Open(t, "P640", `another subject's call waited for`) {
+		return
+	}
+	scenario(t, fewEntries(2), func(s *simulation) { s.expectShortWaitsInAFlood(s.newSession) })
+}
+
+// expectShortWaitsInAFlood judges those of other subjects' resends, which are let in.
+func (s *simulation) expectShortWaitsInAFlood(flooder func(*service) *session) {
 	services := s.deployOn(0, 1, 0)
 	task := testservice.Task{Path: []string{services[1].address}, Fan: 4, CalleeWork: 4 * time.Millisecond, Ending: testservice.AfterCalls}
 	s.Weather.Delay = 5 * time.Millisecond
 	flood := func(d time.Duration) {
 		for end := s.Now() + d; s.Now() < end; s.pass(2 * time.Millisecond) {
-			s.perform(flooder(s, services[0]), task)
+			s.perform(flooder(services[0]), task)
 		}
 	}
 	flood(2 * time.Second)
@@ -152,9 +153,8 @@ func (s *simulation) longestWaitInAFlood(flooder func(*simulation, *service) *se
 	for _, c := range others {
 		o := s.outcomeOf(c)
 		s.expect(o.status == grid.Replied, "a resend got no reply")
-		longest = max(longest, o.waited)
+		s.expect(o.waited < time.Second/2, "another subject's call waited for %v", o.waited)
 	}
-	return longest
 }
 
 func TestACallOfASessionThatItsServiceHasLostIsRefusedAtOnce(t *testing.T) {

@@ -19,6 +19,7 @@ type service struct {
 	era       grid.Era // the last that a client was given
 	edition   uint8    // the last that was ordered
 	doomed    bool     // its deletion has been ordered, or it has lost the end of its diary in a revival
+	deleted   bool     // the first of those
 	revivals  int
 	// diary is read through a gateway at the end. A deleted service takes its diary with it.
 	diary  []testservice.Line

@@ -228,9 +228,9 @@ func (s *simulation) awaitMoves(limit time.Duration) {
 		if len(active) == 0 {
 			return ""
 		}
-		givenUp := s.Now()-began > limit/2 && s.reached["event: replica gave up a staged copy"] > 0 && s.ranInto("Move.KeptChangesBytes")
+		overdue := s.Now()-began > limit/2 && s.ranInto("Move.KeptChangesBytes")
 		for _, m := range active {
-			if m.Ready || m.Staged && givenUp {
+			if m.Ready || m.Staged && overdue && s.Now() < s.group(grid.GroupID(m.Destination)).stagesAgainAt {
 				s.finishStaged(m)
 			}
 		}

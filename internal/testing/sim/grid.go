@@ -26,6 +26,8 @@ type group struct {
 	squeezes      int           // of its budget for modules, that have not been undone
 	squeezedUntil time.Duration // when the last was
 
+	stagesAgainAt time.Duration // when the last replica that gave up a staged copy tries it again
+
 	wrongState bool // a scenario has changed a replica's pairs behind its back
 
 	// For one that is retired as dead:

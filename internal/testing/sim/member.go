@@ -291,6 +291,9 @@ func (m *member) event(name string) {
 		if name == "waited for a copy" && m.executed != m.lateAt {
 			m.lateCopies, m.lateAt = m.lateCopies+1, m.executed
 		}
+		if name == "replica gave up a staged copy" {
+			m.group.stagesAgainAt = m.s.Now() + time.Minute
+		}
 		if name == "wrong digest" && !m.s.hasDivergedSource(m.group) {
 			m.s.fail("a copy on replica %v did not match its digest, though nothing from its sources was forged", m.id)
 		}

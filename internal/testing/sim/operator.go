@@ -180,7 +180,7 @@ func (s *simulation) upgradeTo(c *service, edition uint8) {
 const unsureEdition = 0
 
 func (s *simulation) delete(c *service) {
-	c.doomed = true
+	c.doomed, c.deleted = true, true
 	var again func(error)
 	command := &request.Command{Kind: &request.Command_Delete{Delete: &apiv1.DeleteRequest{Address: c.address}}}
 	again = func(err error) {

@@ -227,6 +227,9 @@ func (s *simulation) inheritances(m *apiv1.Move, last grid.Route, moved bool) gr
 	if !s.group(last.Owner).destroyed || m.Source == uint32(last.Owner) {
 		return 0
 	}
-	lostSince := len(s.gone) - slices.Index(s.gone, s.group(last.Owner))
-	return grid.Epoch(max(1, min(int(m.Receipt.GetEpoch())-1-int(last.Epoch), lostSince)))
+	most := len(s.gone) - slices.Index(s.gone, s.group(last.Owner))
+	if c := s.services[i]; !c.deleted {
+		most = min(most, c.revivals)
+	}
+	return grid.Epoch(max(1, min(int(m.Receipt.GetEpoch())-1-int(last.Epoch), most)))
 }

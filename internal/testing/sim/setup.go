@@ -104,13 +104,16 @@ func drawSetup(u *simworld.Universe) setup {
 	return s
 }
 
+// tinyPageBytes makes each copy take a replica many seconds.
+const tinyPageBytes = 128
+
 func drawTuning(u *simworld.Universe) replica.Tuning {
 	r, t := u.Rand, smallTuning()
 	t.CacheBytes, t.SegmentBytes, t.Direct = pick(r, 64<<10, 256<<10, 1<<20), pick(r, 8<<10, 16<<10, 32<<10), u.Chance(0.05)
 	t.CheckpointBytes, t.CheckpointAge = pick[int64](r, 16<<10, 64<<10, 1<<20), pick(r, time.Second, 5*time.Second, 20*time.Second)
 	t.SpreadAbove = pick(r, 0, 1, 1, t.SpreadAbove)
 	t.KeepLogBytes = pick[int64](r, 1<<10, 16<<10, 256<<10)
-	t.PageBytes, t.CopyBytesPerSecond = pick(r, 128, 1<<10, 4<<10, 32<<10), pick[int64](r, 256<<10, 4<<20, 80<<20)
+	t.PageBytes, t.CopyBytesPerSecond = pick(r, tinyPageBytes, 1<<10, 4<<10, 32<<10), pick[int64](r, 256<<10, 4<<20, 80<<20)
 	return t
 }
 

@@ -230,7 +230,7 @@ func (s *simulation) await(limit time.Duration, pending func() string) {
 		if what == "" {
 			return
 		}
-		if s.Now()-max(began, s.restsUntil) > limit {
+		if s.Now()-max(began, min(s.restsUntil, began+restsInAWait)) > limit {
 			s.fail("no progress: after %v, %s\n%s", limit, what, s.describe())
 		}
 		s.pass(min(time.Millisecond+(s.Now()-began)/16, 250*time.Millisecond))

@@ -8,6 +8,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/testservice"
 	"meridian/internal/testing/slow"
 )
@@ -15,16 +16,24 @@ import (
 // S531: a distant follower could keep up by fetching copies side by side. But once a move has left it behind, it learns of each
 // further one only when it has passed the takeovers before it.
 func TestAFollowerThatWasLeftBehindDoesNotLoseGroundWhileMovesKeepComing(t *testing.T) {
-	leaveAFollowerBehind(t, 200, 5*time.Second, func(*limits.Set) {})
+	leaveAFollowerBehind(t, 200, 400*time.Millisecond, 5*time.Second, func(*limits.Set) {})
 }
 
 // The wait for such a follower must not end with the grace for a verification. It would then fall 16 s behind.
 func TestAStragglerIsGivenTheGraceForACopy(t *testing.T) {
 	slow.Only(t)
-	leaveAFollowerBehind(t, 250, 10*time.Second, func(l *limits.Set) { l.Replica.ApplyGrace.Set(time.Millisecond) })
+	leaveAFollowerBehind(t, 250, 400*time.Millisecond, 5*time.Second, func(l *limits.Set) { l.Replica.ApplyGrace.Set(time.Millisecond) })
 }
 
-func leaveAFollowerBehind(t *testing.T, services int, most time.Duration, lower func(*limits.Set)) {
+func TestAFollowerWhoseCopiesTakeManySecondsDoesNotLoseGround(t *testing.T) {
+	slow.Only(t)
+	if knownbug.Open(t, "S641", `the follower fell \S+ behind`) {
+		return
+	}
+	leaveAFollowerBehind(t, 200, 1500*time.Millisecond, 20*time.Second, func(*limits.Set) {})
+}
+
+func leaveAFollowerBehind(t *testing.T, services int, latency, most time.Duration, lower func(*limits.Set)) {
 	const step = 100 * time.Millisecond
 	shape := calm(2, 5)
 	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1 << 10); lower(l) }
@@ -36,7 +45,7 @@ func leaveAFollowerBehind(t *testing.T, services int, most time.Duration, lower 
 		}
 		defer s.keepCalling(s.deployOn(1)[0], 50*time.Millisecond, testservice.Task{})()
 		follower := except(g.members, g.leader())[0]
-		follower.hardware.Latency = 400 * time.Millisecond
+		follower.hardware.Latency = latency
 		began, longest := s.Now(), time.Duration(0)
 		for i, c := range movers {
 			s.After(time.Duration(i)*step, func() {

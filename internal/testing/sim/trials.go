@@ -150,7 +150,7 @@ func (s *simulation) bustle(slower time.Duration) (stop func()) {
 }
 
 // awaitReadyAmidMoves waits for replicas while the operator bustles. Moves don't wait for a replica whose copies take many seconds,
-// and it is only promised to catch up when they stop. So if no others are unready when the time is up, the operator rests.
+// and it catches up only when they stop (S641). So if no others are unready when the time is up, the operator rests.
 func (s *simulation) awaitReadyAmidMoves(unready func() string) {
 	began := s.Now()
 	for _, m := range s.members() {
@@ -167,9 +167,9 @@ func (s *simulation) awaitReadyAmidMoves(unready func() string) {
 	s.operator.resting = false
 }
 
-// outpaced reports whether a replica has passed one takeover for which it was late, only to be late for another.
+// outpaced reports whether a replica with tiny pages has passed one takeover for which it was late, only to be late for another.
 func (m *member) outpaced() bool {
-	return m.running() && !m.replica.Health().Ready && m.lateCopies >= 2
+	return m.running() && !m.replica.Health().Ready && m.lateCopies >= 2 && m.tuning.PageBytes == tinyPageBytes
 }
 
 // jostle strikes with brief faults, until stop is called.

@@ -88,6 +88,9 @@ func (p watched) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, err
 	return p.Program.Run(h, &message, fuel)
 }
 
+// restsInAWait is by how much rests may lengthen one wait. Without it, a wait beside busy clients might never fail.
+const restsInAWait = 2 * time.Minute
+
 // noteRest allows for the rest that follows a long handler, if only a lowered limit can have made it so long. Two of those may fill a whole wait.
 func (s *simulation) noteRest(took time.Duration) {
 	const usual = 10 * time.Second

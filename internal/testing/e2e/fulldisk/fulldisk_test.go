@@ -13,7 +13,10 @@ import (
 func TestAGroupThatFillsItsOwnDisksServesAndFreesThem(t *testing.T) {
 	slow.Only(t)
 	f := start(t, "hog", "neighbour")
-	atFirst := slices.Min(f.freeMiB()[0])
+	wanted := *diskMiB * 3 / 4
+	if onImages() { // a small btrfs begins with no more than that
+		wanted = min(wanted, slices.Min(f.freeMiB()[0])-*diskMiB/16)
+	}
 	f.store("neighbour", 8)
 	hog := f.flood("hog", 0, 0)
 	f.awaitStatus("its disks are full, so no service may grow: delete or move")
@@ -26,7 +29,7 @@ func TestAGroupThatFillsItsOwnDisksServesAndFreesThem(t *testing.T) {
 	f.read("neighbour", 7)
 	hog.stop()
 	f.delete("hog")
-	f.awaitFree(0, min(*diskMiB*3/4, atFirst-*diskMiB/16)) // a small btrfs begins with only three quarters
+	f.awaitFree(0, wanted)
 }
 
 // An overwritten value stays on the disk until a compaction, which needs space too.

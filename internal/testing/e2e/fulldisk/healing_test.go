@@ -1,7 +1,6 @@
 package fulldisk
 
 import (
-	"errors"
 	"testing"
 
 	"meridian/internal/node/localgrid"
@@ -62,12 +61,12 @@ func TestAWipedReplicaOnAFullDiskWaitsAndSaysWhy(t *testing.T) {
 	f := start(t, "hog")
 	f.store("hog", 8)
 	wiped := f.grid.Group(0)[1]
-	for _, fill := range []func() error{func() error { return wiped.FillDisk(0) }, wiped.RefuseFiles} {
-		err := errors.Join(wiped.Wipe(), fill(), wiped.Restart())
-		if errors.Is(err, errors.ErrUnsupported) {
-			return // only a tmpfs can refuse files while it has space
-		}
-		f.must(err)
+	fills := []func() error{func() error { return wiped.FillDisk(0) }}
+	if !onImages() {
+		fills = append(fills, wiped.RefuseFiles)
+	}
+	for _, fill := range fills {
+		f.must(wiped.Wipe(), fill(), wiped.Restart())
 		f.awaitStatus("replica 1 waits for disk space, without which it can't start")
 		f.read("hog", 7)
 		f.must(wiped.UnfillDisk())

@@ -39,6 +39,9 @@ const (
 // waitLimit only keeps a broken test from hanging.
 func waitLimit() time.Duration { return 2*time.Minute + time.Duration(*diskMiB)*time.Second/32 }
 
+// onImages reports whether the disks are no tmpfs, which alone can be resized, or refuse files while it has space.
+func onImages() bool { return os.Getenv("MERIDIAN_TEST_FILE_SYSTEM") != "" }
+
 func TestMain(m *testing.M) {
 	localgrid.EnterMountNamespace()
 	gridtest.Main(m)
