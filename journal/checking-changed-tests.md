@@ -403,3 +403,32 @@ Every change to a test, a checker or a limit from `610bd599` to `4aef3849` was r
 | The outside check excuses a reject for a quota, and a flood's call that was refused as `overloaded` | Yes. Both apply only inside the new drills that bring them about. |
 | The test of an upgrade from a stopped grid is split into steps | Yes. The same calls and replies. |
 | The simulation's surge marks all its calls as in doubt, one time in three | Yes. The other two are as before. |
+
+## The seeds' new allowances, and a second reading of the rest
+
+Someone who wrote none of these read them at `fb27ab3b`. Two hid a fault of the product. Where this differs from the section above, it is the later verdict.
+
+| change | as strict? | now |
+|---|---|---|
+| A marked flood may delay others 1.25 times as long as any flood, and no longer 500 ms | **No.** The same commit had made both delay them about four times as long | [P640](P640-the-warm-up-lets-a-flood-in.md). The 500 ms are back, with no warm-up. Without the fix of H550 the wait is 1.7 s |
+| A replica that moves outpace gets another minute | **No.** It excused any replica that was late twice, which is how S531 had shown. What is left of that bug had no test | [S641](S641-moves-outpace-a-slow-follower.md). Only a replica with pages of 128 bytes is excused |
+| `TestAStragglerIsGivenTheGraceForACopy` allows 10 s, not 5 | **No.** The follower had begun to fall 5.4 s behind. That was mended, and the bound stayed | 5 s again. It falls 4.5 s behind, and 16.8 without the rule |
+| A wait counts from the end of a rest of over 10 s | **No.** Any rest put off every wait, with no end. It can apply to 31 of the first 3,000 wide seeds | By 2 minutes at most. That is still weaker than before, but the drawn limit asks for such rests |
+| A staged move whose copy was given up is finished though it isn't ready | **No.** One such copy, anywhere and however long ago, excused every staged move | Only a move to that replica's group, in the minute for which it rests |
+| A service may be revived twice between two moves | Not quite. Its epoch could skip once for each lost group, whether or not it was revived | At most once for each of its revivals, unless it is deleted |
+| The leap waits at most 20 s | Yes. It is the simulation's own help, and all replicas must still become ready | |
+| `lookups_test.go` accepts a reject that the call asked for | Yes. Only the callee's handler gives that reason, so it was reached | |
+| A slow start begins one move, not two | Yes. It is exact, and the case of S532 still wants 16 | |
+| The hot move that halts is urgent, in two tests | Yes. Both fail if a halting move holds a large copy | |
+| `TestThePauseFollowsWhatAFrameUsuallyCosts` is deleted; the pacing's figures | Yes. The pause is now a limit, and the figures are exact. No test reads the pause that `sendRound` works out | |
+| The heap's slack at a quarter of the load | Yes. The cycle is four times as long, and the percentage is the same | |
+| A full disk must get back three quarters, or all but a sixteenth of what it had at first | In effect, yes. But on a tmpfs the demand would have fallen with a product that took more at its start | Three quarters there, always |
+| Two tests skip a step off tmpfs | The skip, yes. But the test of a wiped replica passed in silence on any "unsupported" error, also beside a failed restart | It leaves out that one step, and only on images |
+| The outside check excuses a reject for a quota | **No.** Nothing checked that the quota was reached, so one that rejected every write would have passed | The first reject must come within two payloads of it. Other calls' rejects are still judged only by their time |
+| It excuses a flood's call that was refused as `overloaded` | Yes. Only that drill's client has the excuse, and such a call must be in no ledger | |
+| Its flood's calls take a sixth of the work | Easier, and changed after it had failed. The drill is new, and what the dear calls showed is [P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md), which has its test | |
+| The demo's workload | Easier: no bursts, no skew among the busy services, shorter handlers, and on 2 cores a sixth less work. Its verdict is the same. It is a showing and no test runs it, so its passing on 2 cores is no sign of a better product | |
+| The guarantees list a limit of D27 | The limit is old: [L22](L22-resend-to-a-lost-service.md) states it, and that page is as it was at d62a20c. The guarantees of that release promised more than it did | |
+| The tag `slow` | Yes. A search of the text finds 49 tests that use the package, and `tools/testpool` chooses all of them. A use in any other function of a test file stops it with an error. It would miss a renamed import, or a use outside test files, and there is none | |
+
+After these changes 14 wide seeds were run, and passed: three that draw long rests, six with two revivals, and five that had once failed. It was not checked that any of them still needs its allowance.
