@@ -65,9 +65,9 @@ func TestEntriesOnTheWireAreNotOverdue(t *testing.T) {
 
 func TestALateEntryLetsTheNextBeEarlyOnce(t *testing.T) {
 	const gap = 16 * ms
-	p, now := after(0, 0, ms)
+	p, _ := after(0, 0, ms)
 	for _, c := range []struct{ late, next time.Duration }{{0, gap}, {2 * ms, gap - 2*ms}, {time.Second, gap / earliest}, {0, gap}} {
-		now = p.Due(gap) + c.late
+		now := p.Due(gap) + c.late
 		if p.Proposed(now, gap, 1); p.Due(gap)-now != c.next {
 			t.Errorf("after an entry that is %v late the next waits %v, not %v", c.late, p.Due(gap)-now, c.next)
 		}
