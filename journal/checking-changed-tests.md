@@ -432,3 +432,12 @@ Someone who wrote none of these read them at `fb27ab3b`. Two hid a fault of the 
 | The tag `slow` | Yes. A search of the text finds 49 tests that use the package, and `tools/testpool` chooses all of them. A use in any other function of a test file stops it with an error. It would miss a renamed import, or a use outside test files, and there is none | |
 
 After these changes 14 wide seeds were run, and passed: three that draw long rests, six with two revivals, and five that had once failed. It was not checked that any of them still needs its allowance.
+
+## A test that needed quick disks
+
+`TestAFreezeThatAPausedRegistryHoldsIsNamed` failed on an overloaded machine. It paused the registry for 1 s, and wanted that named as the freeze's main cause. But the
+destination's slow flushes used up part of that second, and with flushes of 130 to 240 ms they were the main cause. It also took any freeze of 1 s as proof that the pause had come before the commit.
+With 200 ms added to every flush it failed twice in two runs.
+
+Now the pause is counted from when the destination has answered a call, and is doubled until the move's receipt shows that it was over half of the freeze. The explanation is asked for only then,
+and only once, and must charge half of the pause as before. With the same 200 ms it passed twice, at a pause of 4 s, of which 3.9 were charged.

@@ -86,9 +86,11 @@ func (f *fixture) drive(rounds uint64) *apiv1.ExplainRequest {
 }
 
 // driveUntil is drive, while a fault is in place that is undone after a time.
-func (f *fixture) driveUntil(undo func() error) *apiv1.ExplainRequest {
+func (f *fixture) driveUntil(undo func() error) *apiv1.ExplainRequest { return f.driveFor(held, undo) }
+
+func (f *fixture) driveFor(fault time.Duration, undo func() error) *apiv1.ExplainRequest {
 	undone := make(chan error, 1)
-	time.AfterFunc(held, func() { undone <- undo() })
+	time.AfterFunc(fault, func() { undone <- undo() })
 	defer func() { f.must(<-undone) }()
 	return f.drive(0)
 }
@@ -203,18 +205,26 @@ func TestALongMailboxIsNamed(t *testing.T) {
 	f.want(30*time.Millisecond, "mailbox", "1/0", "behind earlier messages", f.explain(slowest))
 }
 
+// Only the main cause of a freeze is named. So the move's receipt must show that the pause was over half of it.
 func TestAFreezeThatAPausedRegistryHoldsIsNamed(t *testing.T) {
 	f := start(t, 1)
 	// Slow disks at the destination leave time to pause the registry between the freeze and the commit.
-	for to := uint32(0); ; to = 1 - to {
-		f.slowDisks(grid.GroupID(to), held/5)
-		id := f.moveUntil(apiv1.Phase_PHASE_FROZEN, f.order(to)).Id
+	for pause := held; ; f.moveUntil(apiv1.Phase_PHASE_DONE, f.order(1)) {
+		f.slowDisks(0, held/5)
+		id := f.moveUntil(apiv1.Phase_PHASE_FROZEN, f.order(0)).Id
 		f.must(f.onGroup(grid.Registry, (*localgrid.Node).Pause))
-		f.slowDisks(grid.GroupID(to), 0)
-		request := f.driveUntil(func() error { return f.onGroup(grid.Registry, (*localgrid.Node).Resume) })
-		if f.moveUntil(apiv1.Phase_PHASE_DONE, id).Receipt.GetFreeze().AsDuration() >= held {
-			f.want(held/2, "freeze", "", "not running on registry/0", f.explain(request))
-			f.want(held/2, "freeze", "", "not running on registry/0", f.slowest(&apiv1.SlowCallsRequest{Period: &apiv1.SlowCallsRequest_Move{Move: id}})...)
+		f.slowDisks(0, 0)
+		// This waits out the destination's slow flushes, so that only the registry holds the freeze from then on.
+		_, err := f.client.Call(f.Context(), "caller", testservice.MethodDrive, nil)
+		f.must(err)
+		request := f.driveFor(pause, func() error { return f.onGroup(grid.Registry, (*localgrid.Node).Resume) })
+		switch freeze := f.moveUntil(apiv1.Phase_PHASE_DONE, id).Receipt.GetFreeze().AsDuration(); {
+		case freeze < pause || request.Wait.AsDuration() < pause/2: // the commit came first
+		case freeze >= 2*pause:
+			pause *= 2
+		default:
+			f.want(pause/2, "freeze", "", "not running on registry/0", f.explain(request))
+			f.want(pause/2, "freeze", "", "not running on registry/0", f.slowest(&apiv1.SlowCallsRequest{Period: &apiv1.SlowCallsRequest_Move{Move: id}})...)
 			return
 		}
 	}
