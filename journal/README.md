@@ -222,6 +222,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L440](L440-damage-to-an-erased-copy-cost-the-state.md): damage to a copy that had been erased cost a replica its whole state.
 - [L600](L600-a-lost-call-ran-after-the-revived-ones.md): a lost service's late call ran after the revived one's.
 - [L271](L271-a-hung-disk-kept-a-token-alive.md): a gateway whose disk hung let revoked tokens go on.
+- [L650](L650-a-revocation-behind-a-slow-write.md): a revocation that came behind a slow write was lost when its gateway stopped.
 - [S19](S19-unreadable-file-never-heals.md): a replica whose disk couldn't read a file never healed.
 - [S231](S231-a-folder-wiped-under-its-replica.md): a replica whose data was wiped while it ran didn't heal.
 - [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ended the process, in place of being reported as damage.

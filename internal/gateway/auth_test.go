@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -259,12 +260,10 @@ func TestAViewTokenCannotKeepAGroupsLeaderBusy(t *testing.T) {
 }
 
 func TestATokenIsRevokedWhileTheGatewaysDiskHangs(t *testing.T) {
-	hung, write := make(chan struct{}), writeRevocations
-	writeRevocations = func(path string, list any) error { <-hung; return write(path, list) }
-	t.Cleanup(func() { writeRevocations = write })
-	g, dir := newTestGrid(t), t.TempDir()
-	gateway, mend := g.open(0, Config{Dir: dir}), sync.OnceFunc(func() { close(hung) })
+	_, mend := hangDisk(t)
 	defer mend()
+	g, dir := newTestGrid(t), t.TempDir()
+	gateway := g.open(0, Config{Dir: dir})
 	stolen := g.token(token.Claims{ID: "stolen", Role: token.Call})
 	want(t, gateway.post("s/add", stolen, ""), "1")
 	g.change(func() { g.revoked = []string{"stolen"} })
@@ -276,4 +275,30 @@ func TestATokenIsRevokedWhileTheGatewaysDiskHangs(t *testing.T) {
 		var saved revocations
 		return saved.load(dir) == nil && saved.ids["stolen"]
 	})
+}
+
+// hangDisk holds all writes of the list of revoked tokens until mend is called. begun counts them.
+func hangDisk(t *testing.T) (begun *atomic.Int64, mend func()) {
+	begun = new(atomic.Int64)
+	hung, write := make(chan struct{}), writeRevocations
+	writeRevocations = func(path string, list any) error { begun.Add(1); <-hung; return write(path, list) }
+	t.Cleanup(func() { writeRevocations = write })
+	return begun, sync.OnceFunc(func() { close(hung) })
+}
+
+func TestARevocationThatCameDuringASlowWriteOutlivesTheGateway(t *testing.T) {
+	begun, mend := hangDisk(t)
+	defer mend()
+	g, dir := newTestGrid(t), t.TempDir()
+	gateway := g.open(0, Config{Dir: dir})
+	eventually(t, "the first list is being written", func() bool { return begun.Load() > 0 })
+	stolen := g.token(token.Claims{ID: "stolen", Role: token.Call})
+	conn := gateway.upgrade(stolen)
+	g.change(func() { g.revoked = []string{"stolen"} })
+	io.Copy(io.Discard, conn)
+
+	g.change(func() { g.noAnswers = true })
+	mend()
+	gateway.stop()
+	want(t, g.open(0, Config{Dir: dir}).post("s/add", stolen, ""), "refusal unauthenticated")
 }

@@ -252,14 +252,12 @@ func (g *Gateway) keepHouse() {
 	defer ticker.Stop()
 	for {
 		g.pollRevocations()
-		err := g.bearers.revoked.saveApart(&g.running)
+		g.saveRevocations(time.After(saveTimeout))
 		g.bearers.sweep(g.cfg.Router.Now())
-		if err != nil {
-			g.cfg.Log.Error("the list of revoked tokens was not saved", "error", err)
-		}
 		g.sessions.sweep(time.Now())
 		select {
 		case <-g.ctx.Done():
+			g.saveRevocations(nil)
 			return
 		case <-ticker.C:
 		}

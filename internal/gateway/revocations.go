@@ -124,20 +124,31 @@ func (r *revocations) save() error {
 	return err
 }
 
-// saveApart is save for the list's only writer, whom a disk that hangs must not keep from ending tokens. One write is
-// under way at a time, and a later call picks up its result.
-func (r *revocations) saveApart(running *sync.WaitGroup) error {
-	if r.saving == nil {
-		list, done := *r, make(chan error, 1) // update replaces the ids, and never changes them
-		r.saving, r.dirty = done, false
-		running.Go(func() { done <- list.save() })
+// saveApart is save for the list's only writer, whom a disk that hangs must not keep from ending tokens. It waits until
+// the newest list is written, or it is told to give up. One write is under way at a time, and a later call picks up its result.
+func (r *revocations) saveApart(running *sync.WaitGroup, giveUp <-chan time.Time) error {
+	for r.dirty || r.saving != nil {
+		if r.saving == nil {
+			list, done := *r, make(chan error, 1) // update replaces the ids, and never changes them
+			r.saving, r.dirty = done, false
+			running.Go(func() { done <- list.save() })
+		}
+		select {
+		case err := <-r.saving:
+			if r.saving = nil; err != nil {
+				r.dirty = true
+				return err
+			}
+		case <-giveUp:
+			return nil
+		}
 	}
-	select {
-	case err := <-r.saving:
-		r.saving, r.dirty = nil, r.dirty || err != nil
-		return err
-	case <-time.After(saveTimeout):
-		return nil
+	return nil
+}
+
+func (g *Gateway) saveRevocations(giveUp <-chan time.Time) {
+	if err := g.bearers.revoked.saveApart(&g.running, giveUp); err != nil {
+		g.cfg.Log.Error("the list of revoked tokens was not saved", "error", err)
 	}
 }
 
