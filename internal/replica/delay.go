@@ -44,6 +44,7 @@ type delays struct {
 	pingedAt  time.Duration
 	pongs     [grid.MaxReplicas]pong
 	gaveWay   gaveWay
+	unrest    handover.Unrest
 
 	busy      handover.Meter // as handover.Apply, the time of each window
 	busySince time.Duration  // 0 while it has no entry to run

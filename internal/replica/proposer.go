@@ -62,13 +62,17 @@ func (p *proposer) propose() bool {
 		p.wakeAt(at)
 		return false
 	}
+	if r.node.HandingOver() { // every frame that comes would otherwise cost a whole entry, made only to be dropped
+		return false
+	}
 	span := p.pacer.Span(now, gap)
 	if p.heldByCommit && p.backlogged { // commits have been slower than usual, and the handlers have that time to make up
 		span = max(span, now-p.pacer.ProposedAt())
 	}
 	stamp, observations := p.l.stamp(p.gatherObservations(span))
 	if !r.node.Propose(r.build.Entry(stamp, observations, p.l.streamSender.acks(), batch)) {
-		return false // leadership is being handed over
+		r.cfg.Event("entry made in vain")
+		return false
 	}
 	if observations.GetWall() != 0 {
 		p.l.observations.wall.noteLogged(p.l.wallOffset())

@@ -328,6 +328,7 @@ func (r *Replica) followLeadership() {
 		r.applier.lane.Do(func() { r.applier.lead(nil) })
 	}
 	if now.Known {
+		r.delays.unrest.Note(r.world.Elapsed())
 		r.cfg.Log.Info("following a new leader", "leader", now.Index, "term", now.Term)
 	}
 	if r.node.Leading() {

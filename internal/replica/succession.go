@@ -51,6 +51,7 @@ func (l *leader) fasterSuccessor() (successor int, ok bool) {
 	l.findSlowReplicas()
 	l.measureQueue()
 	in := handover.Inputs{Tenure: now - l.since, Own: r.delays.mean(), Latest: r.delays.meter.Latest(), Predecessor: l.predecessorsDelay()}
+	in.LeastBackoff = r.delays.unrest.Backoff(now, r.limits)
 	in.Own[handover.Apply], in.Latest[handover.Apply] = s.queue.Mean(window).Total(), s.queue.Latest().Total()
 
 	// A slow network shows in the commits. Its own measure would keep the pings going for ever.

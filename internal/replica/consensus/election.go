@@ -282,3 +282,6 @@ func (n *Node) Lacks(peer int, index uint64) bool { return n.matches()[peer] < i
 
 // HandOver asks a peer to take over as leader.
 func (n *Node) HandOver(index int) { n.raft.TransferLeader(voterID(index)) }
+
+// HandingOver reports whether a hand-over is under way. No entry can be proposed until it has ended or been given up.
+func (n *Node) HandingOver() bool { return n.raft.BasicStatus().LeadTransferee != raft.None }

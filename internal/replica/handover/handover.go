@@ -39,6 +39,8 @@ type Inputs struct {
 	Followers []Follower
 	// Predecessor is the present delay of the replica that gave way to this leader, if one did.
 	Predecessor Delay
+	// LeastBackoff is from Unrest.
+	LeastBackoff int
 }
 
 // A Follower is a possible successor.
@@ -84,7 +86,7 @@ func (c *Controller) Step(in Inputs, l *limits.Replica) (d Decision, giveWay boo
 	// No load makes a leader this much worse than its followers: it has stopped.
 	stuck := l.StuckAfter.Reached(gain) && l.SlowFor.Reached(slowFor)
 	recovered := !l.SlowBy.Reached(in.Latest[d.Cause] * ratios[d.Cause])
-	if recovered || !stuck && !l.SlowFor.Reached(slowFor>>c.Backoff) {
+	if recovered || !stuck && !l.SlowFor.Reached(slowFor>>max(c.Backoff, in.LeastBackoff)) {
 		return Decision{}, false
 	}
 	c.Backoff, c.wellAt = min(c.Backoff+trialSteps, maxSteps), in.Tenure // which also spaces the tries, if this one fails

@@ -118,3 +118,24 @@ func TestALeaderThatHasStoppedGivesWayWhateverItsBackoff(t *testing.T) {
 		t.Error("it leads on")
 	}
 }
+
+func TestTheLeadComesToRestThoughNoBackoffIsPassedOn(t *testing.T) {
+	l, swamped := &limits.Default().Replica, Delay{CPU: 150 * ms}
+	var unrest Unrest
+	var c Controller
+	since, changes := tick, 0
+	unrest.Note(since)
+	for now := since; now < 30*time.Second; now += tick {
+		in := Inputs{Tenure: now - since, Own: swamped, Latest: swamped, Followers: []Follower{{1, Delay{CPU: ms}}}, LeastBackoff: unrest.Backoff(now, l)}
+		if _, ok := c.Step(in, l); ok {
+			unrest.Note(now)
+			c, since, changes = Controller{}, now, changes+1
+		}
+	}
+	if changes != 4 {
+		t.Errorf("the lead moved %d times in 30 s", changes)
+	}
+	if steps := unrest.Backoff(time.Minute, l); steps != 0 {
+		t.Errorf("after a quiet half minute, the backoff is still %d", steps)
+	}
+}
