@@ -69,3 +69,21 @@ A control with the second row's other changes and no carriers failed to build, s
 
 Does the whole grid now carry its load? And carriers act only with many peers on separate machines, so only there can a real fault hit them: do the promises hold through power cuts, partitions and destroyed minorities during the order?
 Two runs of 90 s answer both, while there is still time to mend what they find.
+
+One run of each, at 575bd942. No answer was wrong in either.
+
+| | no fault | with faults |
+|---|---|---|
+| refused | 0.02% | 14% |
+| p50; p99 | 105 ms; 2.9 s | 315 ms; 135 s |
+| the stall | 10.1 s | 176 s |
+| moves | nine tenths in 9.3 s, and the 4 GB in 84 s | 372 done, 128 aborted |
+
+So the rate is carried: leaders' machines used about 1.15 cores. The worst waits of both runs began when the hot group's leader gave way, which led to [S630](S630-a-hand-over-swamped-its-leader.md).
+
+A try to show that on the two loaded groups failed. It had four of the hot group's seven away for 8 s. With the fix and without, some calls were still waiting 54 s after the outage (1,159 and 448 of 7.3 million), their number falling slowly,
+when my time limit ended both runs with no verdict. That tail is not traced. Explaining the moves' longest waits took 22% of the gateways' CPU there.
+
+## The fifth question
+
+Does the fix of S630 end that collapse, which only the whole grid has shown? The same cluster gives the control, and the highest rate.

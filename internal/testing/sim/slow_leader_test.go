@@ -53,6 +53,7 @@ func TestASlowLeaderGivesWayOnceWhateverTheCause(t *testing.T) {
 					s.await(c.within, func() string { return unless(g.leader() != nil && g.leader() != first, "the sick replica leads on") })
 					s.pass(10 * time.Second)
 					s.expect(s.handOvers() == 1, "the lead was handed over %d times", s.handOvers())
+					s.expect(s.reached["event: entry made in vain"] == 0, "entries were made during the hand-over")
 					s.expect(s.longestWait(service, calls) < 1500*time.Millisecond, "a call waited %v", s.longestWait(service, calls))
 					health := first.ask(&control.Question{Kind: &control.Question_Health{Health: true}}).GetHealth()
 					s.expect(health.GetGaveWay() != nil, "it doesn't say why it gave way: %v", health)
