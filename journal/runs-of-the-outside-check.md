@@ -2,6 +2,31 @@
 
 All runs of [the check from outside](../docs/promises.md) that were recorded, newest first. "This page" below means that description, of which this record was a part.
 
+## The runs of `fb27ab3b`
+
+Someone who had written none of the code ran the whole check in three parts, and two further runs. Each had 4 cores, 100 calls a second and `--slack 3`. They shared their disk with a run of CI, and at times their cores with builds and tests.
+Each was run once, to its end. **In 1,160,951 calls and 12,634 moves no answer was wrong, and no confirmed call was lost. But all three parts failed.**
+
+| seed | what | calls | moves | result |
+|---|---|---|---|---|
+| 7301 | part 0 | 311,749 | 3,239 | **Failed:** a call ended 148 s after `restart-two`, against 30 |
+| 7303 | part 1 | 304,783 | 2,198 | **Failed:** the move of `flip-early` took over 90 s. `flip-last` missed its case |
+| 7302 | part 2 | 421,587 | 5,801 | **Failed:** a call ended 106 s after `restart-loaded`. A probe took 5.4 s in `pause-leader`, against 3. `move-written` was aborted. 1,923 calls of the Go probes were refused |
+| 7305 | four scenarios of full disks, 2 groups of 3 | 85,201 | 963 | held |
+| 7304 | `--carriers`, 2 groups, 3 minutes of faults | 37,631 | 433 | held |
+
+| finding | cause |
+|---|---|
+| `restart-two`, `restart-loaded` | The product's: [P642](P642-sessions-crawl-after-an-outage.md) |
+| The refused probes | Their group took almost 7 minutes to write 64 MiB, with the small caches of an even seed. Calls waited up to 13 s, mostly for checkpoints, and all seven replicas' writers stood in the kernel's queue for the disk. The Go client returned `overloaded`, which the judge takes for a call that never ends. So each later deadline failed too, and `one-outcome`. It lists only ten findings of a kind, so the record was judged again with those calls as refusals: they had hidden no other |
+| `flip-early` | The copy was so slow that five replicas came to the damage only after 61 s. They fetched it again, and the move was done |
+| `flip-last` | The drill cut the destination from the registry while the move was still copying, and it was aborted after 30 s. Probably the slow copy had been paused before its end |
+| `move-written` | The destination took over 3 s to save the last changes. Why was not seen |
+| `pause-leader` | There was a new leader after 0.16 s. It gave way 2 s later, for applying entries slowly |
+
+The cores were over 90% busy whenever they were looked at, and some thread waited for the disk up to 90% of the time. To find the cause, those last four scenarios were run alone on a tmpfs, with seed 7302 and 4 cores.
+They held: `flip-early` healed in 16 s, and the probe took 0.35 s. That points to the machine, and the failures stand. `tenants` held with its new check of the quota (seed 7307, 2 groups of 3).
+
 ## Since the first release
 
 Each had 3 groups of 7 and `--slack 3` unless it says otherwise, on a machine that was busy with other work.
