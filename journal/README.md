@@ -496,7 +496,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 
 - [one-machine-after-the-redesign](one-machine-after-the-redesign.md): six workloads on 32 cores, two of them beside d62a20c.
 - [one-machine-after-the-profiles](one-machine-after-the-profiles.md): ten measurements on 32 cores, two of them beside 6f67fbe1, and two figures that got worse.
-- [The last comparison](the-last-comparison.md): the present build beside the released one and the first working one, and its other workloads on one machine.
+- [the-last-comparison](the-last-comparison.md): the present build beside the released one and the first working one, and its other workloads on one machine.
 - [four-groups-after-the-redesign](four-groups-after-the-redesign.md): the main job on 31 machines, and what is still in its way.
 - [where the time goes on separate machines](where-time-goes-on-separate-machines.md): the questions that were put to a cluster, and its answers.
 - [the full grid](the-full-grid.md): 343 replicas on machines of two cores, and what filled their leaders.

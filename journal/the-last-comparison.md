@@ -82,3 +82,44 @@ Leaving out the starved pair:
 - **Against 2915993, a call costs the same CPU.** The median wait of `throughput` and `storm` is about half, and a replica in `throughput` needs a third less memory. The moves of `storm` are faster, but its stalls overlap with the old ones.
   In `hot-group` the old build rejects nothing, and lets calls wait for up to 10 s instead.
 - **The stall of `hot-group` is longer than at 000ee26f:** 441 to 621 ms, against [324 to 421](one-machine-after-the-profiles.md). It rejects fewer calls, 8% against 11%. Those two builds did not run side by side, and the cause was not looked for.
+
+## The other workloads
+
+575bd942 ran alone, on a third such machine. Each workload ran once, and a time limit left room for a second run of four. Every run passed, and finished all its moves.
+The host starved the first runs: the CPUs waited 615 s during the first three and 397 s during the next three, and then 0.8, 9.9 and 3.7 s for each further three.
+`many-modules` got a `kill` of `all` at 4 s, for 100 ms. It and the run with 101 modules had `--cache`, which began empty. A later change to hand-overs (3c75b896) is in none of these runs.
+
+| workload | offered | rejected | p50; p99; max, ms | CPU a call, µs | stolen cores, mean | moves done; slowest order, s | longest stall, ms | bystanders' p99 | cooled, s |
+|---|---|---|---|---|---|---|---|---|---|
+| `lost-zone`, whole | 5,624,992 | 0 | 68; 2146; 3054 | 163 | 5.53 | 400; 3.2 | 745 | 4.5× | no |
+| | | 0 | 21; 692; 1075 | 173 | 0.16 | 400; 3.0 | 634 | 10.5× | 1 |
+| `four-gigabytes`, 50 s | 650,000 | 0 | 14; 171; 303 | 441 | 2.49 | 1; 46.6 | 303 | 18.6× | 4 |
+| | | 0 | 7.5; 43; 75 | 393 | 0.00 | 1; 25.2 | 70 | 5.7× | 0 |
+| `four-gigabytes --staged`, 15 s | 195,000 | 0 | 9.5; 29; 85 | 326 | 1.80 | 1; 1.6 | 68 | 3.2× | 0 |
+| `sick-leader`, whole | 1,800,000 | 0 | 56; 1589; 3019 | 226 | 12.19 | 100; 3.4 | 3195 | 0.9× | 4 |
+| | | 0 | 14; 365; 737 | 251 | 0.04 | 100; 0.8 | 91 | 0.1× | 0 |
+| `throughput --scale 1.2`, 6 s | 1,800,000 | 321,664 | 185; 659; 1044 | 103 | 0.96 | | | | |
+| | | 359,776 | 231; 831; 1448 | 109 | 0.26 | | | | |
+| the same with 101 modules | 1,800,000 | 539,648 | 270; 848; 1353 | 126 | 0.02 | | | | |
+| `surge --autopilot`, 66 s | 269,200 | 2,528 | 11; 202; 426 | 2410 | 0.00 | 2; 0.9 | 190 | 2.6× | 3 |
+| backups, 36 s | 720,180 | 0 | 5.8; 1212; 1409 | 266 | 0.01 | | | | |
+| `light`, 8 s | 64,000 | 0 | 8.7; 21; 89 | 1359 | 0.01 | | | | |
+| `lost-leader`, 16 s | 400,000 | 0 | 7.8; 35; 173 | 342 | 0.01 | 1; 3.4 | 173 | 9.4× | no |
+| `many-modules`, 10 s | 30,000 | 0 | 3.3; 2376; 2483 | 2254 | 0.04 | | | | |
+
+**Backups** had [the same load as before](one-machine-after-the-profiles.md), for 24 s. Four began at 9.0, 17.6, 24.4 and 30.0 s, the third with `--rate 0`. They took 4.4, 6.2, 5.5 and 4.4 s.
+The first three added 1.0 GiB each, and the fourth 826 MiB. The mean of each second's p99 was 449 ms before the first, and 9.8 ms during it.
+
+### What got worse, or is not explained
+
+None of these ran beside an older build, and no cause was looked for.
+
+- **`four-gigabytes` is faster, but bystanders pay more.** Unstarved, it took 25.2 s with their p99 at 5.7 times its usual, and a stall of 70 ms. [Before](one-rate.md#results) it was 34.9 s, 1.48 times and 20 ms.
+- **The backups' load had waits of 1.4 s with no backup running,** on a machine that was not starved. The p99 before the first backup used to be 8 to 11 ms. So this run can't say what a backup adds to it.
+- **The fourth backup stored 826 MiB,** though only 5 writes a second were offered after the third began.
+- The slowest order of `lost-zone` took 3.0 s, against 1.5 to 1.8.
+- In overload, `throughput` answers 30% more, but its median wait is about 200 ms in place of 70.
+
+## Not measured again
+
+[140 groups](many-groups.md#the-day-in-seconds), [plain HTTP](plain-http.md) and [an upgrade under load](checking-upgrades.md#the-run-on-which-the-bridge-was-pinned) have figures of earlier builds only.
