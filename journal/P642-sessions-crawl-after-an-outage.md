@@ -23,3 +23,5 @@ These are the seconds of the slowest call after `restart-loaded` and `restart-tw
 After the first column I took that fix for the whole cause. The second shows that the crawl is older, and that runs differ widely. The rest of the cause is not known.
 
 The last row is a change of one line. Its price is that a client which sends a high number first can flood below it again. To limit how far ahead that number may be might serve both, and was not built.
+
+**The test.** `TestACallForWhichAnAcceptedOneWaitsIsLetInThoughItsSubjectHasOverdrawn` (`router`) is expected to fail. It shows that one cause only.

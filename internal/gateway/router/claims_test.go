@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/knownbug"
 )
 
 // H550.
@@ -60,5 +61,23 @@ func TestOnlyTheSubjectThatHasOverdrawnLosesItsClaims(t *testing.T) {
 	s.answerLatest(n+1, grid.Replied, grid.OnwardWait{})
 	if !exempt(Call{Number: n + 3}) || exempt(Call{Number: n + 4}) {
 		t.Error("it does not have one claim at a time")
+	}
+}
+
+func TestACallForWhichAnAcceptedOneWaitsIsLetInThoughItsSubjectHasOverdrawn(t *testing.T) {
+	if knownbug.Open(t, "P642", `the missing call was refused`) {
+		return
+	}
+	s := newBacklog(t)
+	s.callWith(Call{Number: 11, Patience: time.Hour})
+	for n := uint64(1); len(s.outcomes) == 0; n++ { // until its other sessions have overdrawn
+		if n%10 == 0 {
+			s.passLed(50 * time.Millisecond)
+		}
+		s.callWith(Call{Session: grid.SessionID{100 + n}, Number: 1, Patience: time.Hour, InDoubt: true})
+	}
+	before := len(s.outcomes)
+	if s.callWith(Call{Number: 10, Patience: time.Hour}); len(s.outcomes) > before {
+		t.Errorf("the missing call was refused: %v", s.outcomes)
 	}
 }
