@@ -87,3 +87,18 @@ when my time limit ended both runs with no verdict. That tail is not traced. Exp
 ## The fifth question
 
 Does the fix of S630 end that collapse, which only the whole grid has shown? The same cluster gives the control, and the highest rate.
+
+One run of each, at 7e114c03, built with the profile. The round trip was 2 ms. 43 hosts were denied over 0.4 cores on average, and the generators were late by 279 ms at p99, which counts in the waits.
+[performance.md](../docs/performance.md#on-separate-machines) has the figures.
+
+- **With its order,** cut to 110 s: no call was refused, and the stall fell from 10.1 s to 1.9 s. The machines were others, so not all of that is the fix's. The 4 GB move took 142 s, against 84 before; that is not traced.
+- **The control** did worse than the run. From its 55th second its hot group, which no move had relieved, was overloaded for 17 s.
+- **At twice the rate,** for 20 s, without the order and the 4 GB service: 2.4 million calls a second were answered. Three quarters of the refusals were for the hot group. No rate between the two was tried.
+- **With faults, it still collapses.** My wait for the traffic ran out, so the faults came about 5 s before the order, not during it. The hot group lost its leader and two followers.
+  It then kept one leader for 82 s, and the grid had under a third of the hand-overs in the logs that were fetched (of 286 machines). Yet each generator came to have 2.7 million calls waiting, which ended at about 25,000 a second.
+  I ended the run at second 171, with waits of 152 s, so **it has no verdict.**
+
+So S630 was not the whole cause. A guess: a drive call waits for sixteen callees, so one group's backlog holds a large share of all calls; that backlog lies in the other groups' streams, where admission sees too little of it; and the
+gateways then resend what they hold. [P642](P642-sessions-crawl-after-an-outage.md) may be part of it. The two loaded groups with an outage show a slow tail for a tenth of the cost, and are the place to start.
+
+All the clusters of this page took 724 core-hours.
