@@ -62,10 +62,11 @@ func (p *proposer) propose() bool {
 		p.wakeAt(at)
 		return false
 	}
+	span := p.pacer.Span(gap)
 	if p.heldByCommit && p.backlogged { // commits have been slower than usual, and the handlers have that time to make up
-		gap = max(gap, now-p.pacer.ProposedAt())
+		span = max(span, now-p.pacer.ProposedAt())
 	}
-	stamp, observations := p.l.stamp(p.gatherObservations(gap))
+	stamp, observations := p.l.stamp(p.gatherObservations(span))
 	if !r.node.Propose(r.build.Entry(stamp, observations, p.l.streamSender.acks(), batch)) {
 		return false // leadership is being handed over
 	}
@@ -145,7 +146,7 @@ func (p *proposer) wakeAt(at time.Duration) {
 // replaySteps is in about how many steps the log counts up to ReplayTime. Most entries then need no figure.
 const replaySteps = 64
 
-func (p *proposer) gatherObservations(gap time.Duration) *control.Observations {
+func (p *proposer) gatherObservations(span time.Duration) *control.Observations {
 	f := p.l.observations.news
 	if f == nil {
 		f = new(control.Observations)
@@ -155,7 +156,7 @@ func (p *proposer) gatherObservations(gap time.Duration) *control.Observations {
 	if reach := p.r.state.tasks.Reach; len(reach) > 0 {
 		f.Reachable, f.RoundTripMicros = p.l.streamSender.reachable(reach), uint32(p.r.longestRoundTrip(reach).Microseconds())
 	}
-	if work := p.budget.work(max(gap, p.pacer.Interval()), p.r.cfg.Limits); work > p.r.cfg.Limits.Host.DefaultWork.Get() {
+	if work := p.budget.work(span, p.r.cfg.Limits); work > p.r.cfg.Limits.Host.DefaultWork.Get() {
 		f.WorkMicros = uint32(work.Microseconds())
 	}
 	if tasks := &p.r.state.tasks; len(tasks.Offers)+len(tasks.Copies) > 0 || tasks.Moving {

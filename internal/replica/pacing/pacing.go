@@ -55,8 +55,9 @@ const (
 	// medianSteps is by what part of itself the cost moves toward each sample. So a hiccup counts no more than any slow commit.
 	medianSteps = 16
 	// earliest is the part of a gap or a pause, one in this many, that is left of it after the latest entry or round.
-	earliest = 4
-	// leastStep lets it grow from zero.
+	earliest    = 4
+	gapsPerSpan = 3
+	// leastStep lets the cost grow from zero.
 	leastStep = 20 * time.Microsecond
 )
 
@@ -87,8 +88,11 @@ func (p *Pacer) Committed(now time.Duration, index uint64) {
 	p.cost, p.timed = min(max(sample, p.cost-step), p.cost+step), 0
 }
 
-// Interval returns how often the results of entries can leave, however soon those follow each other.
-func (p *Pacer) Interval() time.Duration { return max(p.cost, p.pause) }
+// Span returns how long the handlers of an entry with this gap may take. What they leave is a backlog, whose entries get no gap,
+// and so bring more packets just when CPU time is short. So it is several gaps, or pauses between rounds.
+func (p *Pacer) Span(gap time.Duration) time.Duration {
+	return max(p.cost, gapsPerSpan*max(gap, p.pause))
+}
 
 // Waited returns for how long some entry has been waiting for its commit, or 0.
 func (p *Pacer) Waited(now time.Duration) time.Duration {
