@@ -237,14 +237,6 @@ func (t *tracker) send(c *call) {
 	}
 }
 
-func (t *tracker) sendFrames() {
-	for _, g := range t.filled {
-		t.links.sendFrame(g)
-		g.filled = false
-	}
-	t.filled = t.filled[:0]
-}
-
 func (t *tracker) openAttempt(c *call) grid.AttemptID {
 	switch {
 	case len(c.open) == 0:

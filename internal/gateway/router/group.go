@@ -50,9 +50,11 @@ type group struct {
 
 	longWaits []*control.LongWait // at the last survey
 
-	frame  []byte // the FrameCalls being filled
-	filled bool   // listed in Router.filled
-	frames timeline.CallFrames
+	frame       []byte // the FrameCalls being filled
+	filled      bool   // listed in tracker.filled, or paused
+	paused      bool   // see frames.go
+	pausedUntil time.Duration
+	frames      timeline.CallFrames
 }
 
 func (g *group) leads(index uint16) bool { return g.leader.Known && g.leader.Index == index }

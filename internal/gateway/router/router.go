@@ -26,7 +26,6 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/replica/pacing"
 	"meridian/internal/tracing/timeline"
 )
 
@@ -67,7 +66,6 @@ type Router struct {
 	admitter *admitter
 	tracker  *tracker
 
-	rounds            pacing.Rounds
 	ticking, flushing bool
 }
 
@@ -151,6 +149,7 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 			g.answerFrames[from.Index]++
 			r.cfg.Timeline.Answers(timeline.Span{Kind: timeline.AnswersReceived, Peer: g.id}, content)
 			r.tracker.takeAnswers(g, content)
+			r.tracker.endPause(g)
 		case grid.FrameResponse:
 			r.asker.takeResponse(from.Group, content)
 		}
@@ -186,8 +185,8 @@ func (r *Router) do(f func()) { r.lane.Do(func() { r.run(f) }) }
 
 func (r *Router) after(d time.Duration, f func()) { r.lane.After(d, func() { r.run(f) }) }
 
-// run wraps all that happens on the lane. Sending queues behind whatever else is waiting there, and comes in
-// rounds. So frames grow with the load, and an idle router sends at once.
+// run wraps all that happens on the lane. Sending queues behind whatever else is waiting there, so frames
+// grow with the load, and an idle router sends at once.
 func (r *Router) run(f func()) {
 	if r.now = r.world.Elapsed(); r.lease.held && r.now >= r.lease.until {
 		r.lease.apply()
@@ -195,11 +194,7 @@ func (r *Router) run(f func()) {
 	f()
 	if !r.flushing && (len(r.tracker.filled) > 0 || r.resolver.mayLookUp()) {
 		r.flushing = true
-		if pause := r.rounds.Wait(r.now); r.cfg.Limits.Replica.MinPause.Reached(pause) {
-			r.after(pause, r.flush)
-		} else {
-			r.do(r.flush)
-		}
+		r.do(r.flush)
 	}
 	if !r.ticking && len(r.tracker.active)+len(r.asker.waiting) > 0 {
 		r.ticking = true
@@ -210,7 +205,6 @@ func (r *Router) run(f func()) {
 func (r *Router) flush() {
 	r.flushing = false
 	r.resolver.startLookups()
-	r.rounds.Begin(r.now, time.Duration(len(r.tracker.filled))*r.limits.FramePause.Use())
 	r.tracker.sendFrames()
 }
 

@@ -108,7 +108,7 @@ func newScript(t testing.TB, change ...func(*Config)) *script {
 func (s *script) start(cfg Config) {
 	s.events, s.sent = nil, nil
 	s.Router = New(cfg, s)
-	s.limits.FramePause.Set(0) // or the calls of one instant would be a flood
+	s.limits.FramePause.Set(0) // so that each call is sent at once
 	s.pass(0)
 	for _, g := range []grid.GroupID{0, 1, grid.Registry} {
 		s.lead(node(g, 0), 0, 1)
