@@ -57,6 +57,7 @@ type Replica struct {
 	// These belong to the control lane.
 	node       *consensus.Node
 	flushes    lastLane
+	carried    carried
 	leader     *leader            // while this replica leads
 	gateways   map[uint16]gateway // by index
 	state      state
@@ -245,6 +246,8 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		r.onStatus(int(from.Index), content)
 	case kind == grid.FrameHash && fromPeer:
 		r.onHashFrame(from.Index, content)
+	case kind == grid.FrameParcels:
+		r.onParcels(from.NodeID, content)
 	case kind == grid.FrameAsk:
 		r.onAsk(from, content)
 	case kind == grid.FrameLeader:
@@ -292,6 +295,7 @@ func (r *Replica) settle() {
 		r.node.Drive()
 		r.feed()
 	}
+	r.sendBundles(&r.carried.outward)
 	r.flushes.start()
 	r.delays.noteBusy(r.state.runnable(r.state.committed) > 0)
 	if !r.preparing && r.log.NeedsSpare() {

@@ -10,6 +10,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/replica/carriers"
 	"meridian/internal/statemachine/stream"
 	"meridian/internal/testing/sim/simworld"
 )
@@ -92,6 +93,16 @@ func FuzzSlices(f *testing.F) {
 	}
 	slice := wire.Bytes(nil, (&grid.Message{Kind: grid.KindCall, To: 1, Epoch: 1, From: 2, Number: 1}).Append(nil))
 	fuzzFrames(f, grid.FrameSlices, 1, wire.Bytes(wire.Bytes(header(0, 0, 1), slice), slice), wire.Bytes(header(9, 5, 7), slice))
+}
+
+func FuzzParcels(f *testing.F) {
+	var b carriers.Bundles
+	for in := range uint16(2) {
+		b.Add(grid.NodeID{}, &carriers.Parcel{From: grid.NodeID{Group: 1}, In: in, Stamp: 1, Slices: (&stream.Header{Term: 2, First: 1}).Append(nil)})
+	}
+	for _, frame := range b.Drain {
+		fuzzFrames(f, grid.FrameParcels, 1, frame[1:])
+	}
 }
 
 func FuzzStatus(f *testing.F) {

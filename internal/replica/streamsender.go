@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/replica/carriers"
 	"meridian/internal/replica/pacing"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/machine"
@@ -38,6 +39,8 @@ type streamSender struct {
 	acksDue   time.Duration // when the log must have those
 	missing   bool          // some link may have missed slices
 	chased    int           // in all, where the next tick begins
+
+	carriage
 }
 
 // A link is the two streams shared with one group.
@@ -49,6 +52,10 @@ type link struct {
 	pingedAt time.Duration
 	probed   int // the replica last asked who leads
 	doubt    doubt
+
+	path       carriers.Link
+	sentAt     time.Duration // its last frame
+	restsUntil time.Duration // see sendRound
 
 	slices   []stream.Slice // numbered from acked+1
 	waiting  int            // bytes that the machine holds back behind those
@@ -133,29 +140,6 @@ func (c *streamSender) forget(group grid.GroupID) {
 	c.dirty, c.unlogged = slices.DeleteFunc(c.dirty, gone), slices.DeleteFunc(c.unlogged, gone)
 }
 
-func (c *streamSender) sendDirty() {
-	now := c.r.world.Elapsed()
-	if len(c.dirty) == 0 || c.sendTimer {
-		return
-	}
-	if pause := c.rounds.Wait(now); c.r.limits.MinPause.Reached(pause) {
-		c.sendTimer = true
-		c.r.control.After(pause, func() {
-			c.sendTimer = false
-			if c.r.leader == c.l {
-				c.sendDirty()
-			}
-		})
-		return
-	}
-	c.rounds.Begin(now, time.Duration(len(c.dirty))*c.r.limits.FramePause.Use())
-	for _, k := range c.dirty {
-		k.dirty = false
-		c.send(k)
-	}
-	c.dirty = c.dirty[:0]
-}
-
 // ackDelay is how long an acknowledgement waits for something to travel with. The more peers there are, the
 // less each link carries.
 func (c *streamSender) ackDelay() time.Duration {
@@ -179,6 +163,7 @@ func (c *streamSender) sendAcks() {
 			c.send(k)
 		}
 	}
+	c.r.settle()
 }
 
 // drop forgets the slices that the peer has taken.
@@ -249,7 +234,7 @@ func (c *streamSender) sendFrame(k *link, h stream.Header) {
 	if k.told, k.urgent = k.received, false; k.told == k.queued {
 		k.untold = 0
 	}
-	c.r.world.Send(k.peer(), grid.Urgent, frame)
+	c.transmit(k, frame, h.Urgent)
 }
 
 func (c *streamSender) onSlices(from grid.NodeID, content []byte) {
@@ -423,6 +408,7 @@ func (c *streamSender) onHint(from grid.NodeID, content []byte) {
 func (c *streamSender) learn(k *link, from grid.NodeID, hint grid.Leadership) bool {
 	news := k.leader.Learn(hint)
 	if news {
+		k.path = carriers.NewLink(c.r.cfg.Self, k.peer(), c.r.world.Elapsed())
 		k.rewind(0)
 		c.endDoubt(k)
 	}
@@ -446,6 +432,7 @@ func (c *streamSender) probe(k *link) {
 
 func (c *streamSender) tick() {
 	now := c.r.world.Elapsed()
+	c.reviewCarriers(now)
 	first, chases := c.chased, 0
 	for i := range c.all {
 		at := (first + i) % len(c.all)

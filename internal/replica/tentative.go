@@ -170,6 +170,7 @@ func (r *Replica) tellHash(m entryHash) {
 	if m.index > r.state.committed {
 		h.Term, _ = r.log.Term(m.index)
 	}
+	r.sendBundles(&r.carried.inward) // the leader is about to be woken anyway
 	r.node.TellHash(h)
 }
 

@@ -163,6 +163,21 @@ type Replica struct {
 	// round trip and the time to the next entry.
 	HeardLately Duration `default:"300ms" draw:"150ms..1s"`
 
+	// Followers that carry frames: see package carriers.
+
+	// ManyPeers is the number of groups in a round from which a leader has carriers.
+	ManyPeers Count `default:"24" draw:"1.."`
+	// Carriers is how many it then has.
+	Carriers Count `default:"3" draw:"1.."`
+	// GatherTime is how long a carrier waits for more frames for its leader, unless it has a hash to send.
+	GatherTime Duration `default:"3ms" draw:"1us..10ms"`
+	// CarriedTimeout is the age, beyond the round trip, of the last answered parcel at which frames go directly again.
+	CarriedTimeout Duration `default:"100ms" draw:"10ms..500ms"`
+	// CarrierTenure is the least time between changes of carriers that are in touch, and between changes to and from having any.
+	CarrierTenure Duration `default:"1s" draw:"100ms..4s"`
+	// MaxCarriedBytes is how much may be unacknowledged by a group whose frames are carried. They queue with the entries.
+	MaxCarriedBytes Bytes `default:"256KiB" draw:"1KiB.."`
+
 	// Replicas' reports to their leader.
 
 	// StatusInterval is the time between a replica's reports.

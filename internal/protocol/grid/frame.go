@@ -55,6 +55,7 @@ const (
 	FrameFetch                           // asks for pages of a copy
 	FramePage                            // answers a FrameFetch
 	FrameHash                            // inside a group: asks for a peer's state hash, or gives it
+	FrameParcels                         // parts of streams, on their way through followers: see package carriers
 )
 
 // FrameUpgrade holds an upgrade.Exchange. It passes between any two nodes, whatever their formats, so its number is frozen.

@@ -19,19 +19,23 @@ const spareFollowers = 1
 
 // batching is a leader's record of this.
 type batching struct {
-	busy    bool
-	last    uint64 // the log's last index, at the last tick
-	commit  uint64
-	waiting bool // for the batch timer
+	busy      bool
+	last      uint64 // the log's last index, at the last tick
+	commit    uint64
+	steadiest []uint16
+	waiting   bool // for the batch timer
 }
 
 // Busy reports whether this node leads, and makes entries so often that its followers get them in batches.
 func (n *Node) Busy() bool { return n.batching.busy && n.Leading() }
 
+// Steadiest returns a leader's followers that are near and in touch. Those that have gone longest without dawdling come first.
+func (n *Node) Steadiest() []uint16 { return n.batching.steadiest }
+
 // chooseBatched is called at each tick.
 func (n *Node) chooseBatched() {
 	t, match, now := &n.batching, n.matches(), n.World.Elapsed()
-	var order []*peer
+	order := t.steadiest[:0]
 	for step := 1; step < n.Replicas; step++ { // as they would campaign
 		i := (int(n.Self.Index) + step) % n.Replicas
 		p := &n.peers[i]
@@ -44,13 +48,14 @@ func (n *Node) chooseBatched() {
 			p.dawdledAt = now
 		}
 		p.keepsUp = p.flowing && match[i] > t.last+1 && n.commit > t.last
-		order = append(order, p)
+		order = append(order, uint16(i))
 	}
-	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Compare(a.dawdledAt, b.dawdledAt) })
+	slices.SortStableFunc(order, func(a, b uint16) int { return cmp.Compare(n.peers[a].dawdledAt, n.peers[b].dawdledAt) })
 	t.busy, t.last, t.commit = n.Limits.BusyEntries.Reached(max(n.Log.Last(), t.last)-t.last), n.Log.Last(), n.commit
-	for rank, p := range order {
-		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
+	for rank, i := range order {
+		n.peers[i].batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
 	}
+	t.steadiest = slices.DeleteFunc(order, func(i uint16) bool { return !n.Live(int(i)) || n.far(int(i)) })
 }
 
 // hold reports whether it has kept an append back. Otherwise it has sent whatever must go before it.

@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/replica/carriers"
 	"meridian/internal/statemachine/stream"
 )
 
@@ -113,6 +114,12 @@ func (s *simulation) overhear(from, to grid.NodeID, frame []byte) {
 				if m, err := control.Decode(r.Bytes()); err == nil {
 					s.overhearControl(to.Group, m)
 				}
+			}
+		}
+	case grid.FrameParcels:
+		for p := range carriers.Parcels(frame[1:]) {
+			if p.From == from && len(p.Slices) > 0 {
+				s.overhear(from, p.To, append([]byte{byte(grid.FrameSlices)}, p.Slices...))
 			}
 		}
 	case grid.FrameFetch:

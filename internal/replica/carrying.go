@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/carriers"
+)
+
+// This file joins package carriers to a replica: as a carrier, and as a leader that has some.
+
+// carried is what a replica holds for other nodes. It belongs to the control lane.
+type carried struct {
+	outward    carriers.Bundles // these are sent as soon as the lane settles
+	inward     carriers.Bundles // for its leader
+	gatheredAt time.Duration    // when the first of those came
+}
+
+func (r *Replica) onParcels(from grid.NodeID, content []byte) {
+	c, urgent := &r.carried, false
+	gathering := c.inward.Bytes > 0
+	for p := range carriers.Parcels(content) {
+		switch next, valid := p.Next(from, r.cfg.Self, r.cfg.Replicas); {
+		case !valid:
+		case next.Group != r.cfg.Self.Group:
+			c.outward.Add(next, &p)
+		case next != r.cfg.Self:
+			c.inward.Add(next, &p)
+			urgent = urgent || p.Urgent
+		case r.leader == nil:
+			r.tellLeadership(sender{NodeID: p.From})
+		default:
+			r.leader.streamSender.onParcel(&p)
+		}
+	}
+	if urgent || r.limits.FrameBytes.Reached(c.inward.Bytes) {
+		r.sendBundles(&c.inward)
+	} else if now := r.world.Elapsed(); c.inward.Bytes > 0 && !gathering {
+		c.gatheredAt = now
+		r.control.After(r.limits.GatherTime.Use(), func() {
+			if c.gatheredAt == now {
+				r.sendBundles(&c.inward)
+			}
+		})
+	}
+}
+
+func (r *Replica) sendBundles(b *carriers.Bundles) {
+	for to, frame := range b.Drain {
+		r.world.Send(to, grid.Urgent, frame)
+	}
+}
+
+// carriage is a stream sender's use of carriers.
+type carriage struct {
+	roster      carriers.Roster
+	wantedUntil time.Duration
+	changedAt   time.Duration
+}
+
+// noteRound takes the number of peers in a round. Carried rounds come sooner, and so have fewer.
+func (c *streamSender) noteRound(now time.Duration, peers int) {
+	if c.r.limits.ManyPeers.Reached(peers * (1 + len(c.roster))) {
+		c.wantedUntil = now + c.r.limits.CarrierTenure.Use()
+	}
+}
+
+// reviewCarriers is called at each tick.
+func (c *streamSender) reviewCarriers(now time.Duration) {
+	if now >= c.wantedUntil {
+		c.roster = nil
+	} else if c.roster.Review(c.r.node.Steadiest(), c.r.limits.Carriers.Use(), c.r.limits.CarrierTenure.Reached(now-c.changedAt)) {
+		c.changedAt = now
+	}
+	for _, k := range c.all {
+		if k.path.Owes() && now-k.sentAt > c.r.tickInterval()/2 {
+			c.post(k.path.Wrap(0, nil, false))
+		}
+	}
+}
+
+// carries reports whether a link's frames now go by carriers.
+func (c *streamSender) carries(k *link, now time.Duration) bool {
+	if k.group != grid.Registry {
+		k.path.Choose(c.roster.For(k.group, c.r.cfg.Self.Index), now)
+	}
+	return k.path.HasCarrier() && k.path.Works(now-c.r.limits.CarriedTimeout.Use()-c.r.world.RoundTrip(k.peer()))
+}
+
+// transmit sends a frame of slices. If the link has carriers that are not known to work, an empty parcel tries them.
+func (c *streamSender) transmit(k *link, frame []byte, urgent bool) {
+	now := c.r.world.Elapsed()
+	if k.sentAt = now; c.r.limits.MaxCarriedBytes.Exceeded(k.flying) {
+		k.path.Shun(now + c.r.limits.CarrierTenure.Get())
+	}
+	if c.carries(k, now) {
+		c.r.cfg.Event("frame carried")
+		c.post(k.path.Wrap(now, frame[1:], urgent))
+		return
+	}
+	if c.r.world.Send(k.peer(), grid.Urgent, frame); k.path.HasCarrier() || k.path.Owes() {
+		c.post(k.path.Wrap(now, nil, false))
+	}
+}
+
+func (c *streamSender) post(p carriers.Parcel) {
+	out := &c.r.carried.outward
+	if out.Add(p.FirstHop(), &p); c.r.limits.FrameBytes.Reached(out.Bytes) {
+		c.r.sendBundles(out)
+	}
+}
+
+func (c *streamSender) onParcel(p *carriers.Parcel) {
+	if len(p.Slices) > 0 {
+		c.onSlices(p.From, p.Slices)
+	}
+	if k := c.links[p.From.Group]; k != nil && k.leader.Known {
+		k.path.Take(c.r.world.Elapsed(), p)
+	}
+}
