@@ -1,5 +1,7 @@
 package replica
 
+import "meridian/internal/x"
+
 import (
 	"time"
 
@@ -37,7 +39,7 @@ func (r *Replica) onParcels(from grid.NodeID, content []byte) {
 		r.sendBundles(&c.inward)
 	} else if now := r.world.Elapsed(); c.inward.Bytes > 0 && !gathering {
 		c.gatheredAt = now
-		r.control.After(r.limits.GatherTime.Use(), func() {
+		r.control.After(x.Now().Gather, func() {
 			if c.gatheredAt == now {
 				r.sendBundles(&c.inward)
 			}
@@ -98,6 +100,7 @@ func (c *streamSender) transmit(k *link, frame []byte, urgent bool) {
 		c.post(k.path.Wrap(now, frame[1:], urgent))
 		return
 	}
+	x.Direct.Add(1)
 	if c.r.world.Send(k.peer(), grid.Urgent, frame); k.path.HasCarrier() || k.path.Owes() {
 		c.post(k.path.Wrap(now, nil, false))
 	}

@@ -1,5 +1,7 @@
 package replica
 
+import "meridian/internal/x"
+
 import (
 	"slices"
 	"time"
@@ -26,7 +28,7 @@ func (c *streamSender) sendDirty() {
 // sendRound divides the pause among the carriers. If most frames are carried, the others go no more often than all would
 // without carriers, since their receiver may have none at all.
 func (c *streamSender) sendRound(now time.Duration) {
-	peers, carried, each := len(c.dirty), 0, c.r.limits.FramePause.Use()
+	peers, carried, each := len(c.dirty), 0, x.Now().FramePause
 	for _, k := range c.dirty {
 		if len(c.roster) > 0 && c.carries(k, now) {
 			carried++

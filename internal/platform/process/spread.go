@@ -1,5 +1,7 @@
 package process
 
+import "meridian/internal/x"
+
 import (
 	"runtime"
 	"sync"
@@ -18,17 +20,20 @@ type spread struct {
 	left sync.WaitGroup
 }
 
-func (s *spread) help() {
+func (s *spread) help(helper bool) {
 	for i := s.next.Add(1) - 1; i < s.n; i = s.next.Add(1) - 1 {
 		s.job(int(i))
 		s.left.Done()
+		if helper && s.next.Load() < s.n && x.Now().Yield {
+			yield()()
+		}
 	}
 }
 
 // helpWith stays between spreads, because growing a stack costs more than a job.
 func helpWith(spreads <-chan *spread) {
 	for s := range spreads {
-		s.help()
+		s.help(true)
 	}
 }
 
@@ -78,7 +83,7 @@ func (w *World) Spread(n int, job func(i int)) {
 	if w.sparing {
 		helpers, alone = w.spareSpreads, w.crowd.full
 	}
-	if alone {
+	if alone || x.Now().Alone {
 		parallelism = 1
 	}
 	s := &spread{job: job, n: int32(n)}
@@ -89,6 +94,6 @@ func (w *World) Spread(n int, job func(i int)) {
 		default:
 		}
 	}
-	s.help()
+	s.help(false)
 	s.left.Wait()
 }
