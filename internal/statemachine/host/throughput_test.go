@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"os"
 	"runtime"
+	"slices"
 	"sort"
 	"testing"
 	"time"
@@ -32,26 +34,38 @@ func BenchmarkThroughput(b *testing.B) {
 	for _, guest := range []string{"native", "wasm"} {
 		for _, tenants := range []int{0, 1, 10} {
 			b.Run(fmt.Sprintf("guest=%s/tenants=%d", guest, tenants), func(b *testing.B) {
-				code, load := []byte("code"), func([]byte) (sandbox.Program, error) { return new(nativeGuest), nil }
+				modules, load := [][]byte{[]byte("code")}, func([]byte) (sandbox.Program, error) { return new(nativeGuest), nil }
 				if guest == "wasm" {
-					code, load = wasmGuest(b)
+					modules, load = wasmGuests(b, 1)
 				}
-				newTraffic(b, code, load, tenants).measure()
+				newTraffic(b, modules, load, tenants).measure()
 			})
 		}
 	}
+	b.Run("guest=wasm/modules=101", func(b *testing.B) {
+		modules, load := wasmGuests(b, 101)
+		newTraffic(b, modules, load, 0).measure()
+	})
 }
 
-func wasmGuest(b *testing.B) (code []byte, load func([]byte) (sandbox.Program, error)) {
+// wasmGuests compiles the workload's service once. Each module has a copy of that machine code, and a last byte that tells it apart.
+func wasmGuests(b *testing.B, n int) (modules [][]byte, load func([]byte) (sandbox.Program, error)) {
 	code, err := testservice.Build(b.Context())
+	first := b.TempDir()
+	if engine, _ := sandbox.NewEngine(first); err == nil {
+		err = engine.Check(code)
+	}
+	var engines []*sandbox.Engine
+	for i := 0; i < n && err == nil; i++ {
+		cache := b.TempDir()
+		err = os.CopyFS(cache, os.DirFS(first))
+		engine, _ := sandbox.NewEngine(cache)
+		modules, engines = append(modules, append(slices.Clip(code), byte(i))), append(engines, engine)
+	}
 	if err != nil {
 		b.Fatal(err)
 	}
-	engine, err := sandbox.NewEngine("")
-	if err != nil {
-		b.Fatal(err)
-	}
-	return code, engine.Load
+	return modules, func(module []byte) (sandbox.Program, error) { return engines[module[len(code)]].Load(code) }
 }
 
 const (
@@ -98,11 +112,18 @@ func (t *traffic) skewed(n int, skew float64) func() int {
 	return func() int { return sort.SearchFloat64s(sums, t.Float64()*total) }
 }
 
-func newTraffic(b *testing.B, code []byte, load func([]byte) (sandbox.Program, error), tenants int) *traffic {
-	t, hash := &traffic{Rand: rand.New(rand.NewPCG(1, 2)), b: b, now: grid.Time(500_000 * time.Hour)}, sha256.Sum256(code)
+func newTraffic(b *testing.B, modules [][]byte, load func([]byte) (sandbox.Program, error), tenants int) *traffic {
+	t := &traffic{Rand: rand.New(rand.NewPCG(1, 2)), b: b, now: grid.Time(500_000 * time.Hour)}
+	var hashes [][]byte
+	var deploys []byte
+	for _, code := range modules {
+		hash := sha256.Sum256(code)
+		module := &control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash[:], Code: code}}}
+		hashes, deploys = append(hashes, hash[:]), wire.Bytes(deploys, module.Encode())
+	}
 	callee := t.skewed(trafficServices, 0.7)
 	for i := range trafficServices {
-		t.rows = append(t.rows, &control.Row{Service: uint32(i + 1), Address: fmt.Sprint("app-", i), Owner: uint32(i % trafficGroups), Epoch: 1, Module: hash[:]})
+		t.rows = append(t.rows, &control.Row{Service: uint32(i + 1), Address: fmt.Sprint("app-", i), Owner: uint32(i % trafficGroups), Epoch: 1, Module: hashes[i%len(hashes)]})
 		if tenants > 0 {
 			name := fmt.Sprint("tenant", i/trafficGroups%tenants)
 			t.rows[i].Access, t.callers[i] = &control.Access{Tenant: name, OpenToAll: true}, grid.NewCaller(name, "client", false)
@@ -120,9 +141,8 @@ func newTraffic(b *testing.B, code []byte, load func([]byte) (sandbox.Program, e
 		g.Machine, err = machine.Open(grid.GroupID(id), s, &defaults.Shared, func(env *machine.Env, saved []byte) (machine.Logic, error) { return Load(env, saved, load) })
 		t.check(err)
 		g.Lead(true)
-		module := &control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash[:], Code: code}}}
 		rows := &control.Message{Kind: &control.Message_Rows{Rows: &control.Rows{Rows: t.rows}}}
-		news := wire.Bytes(wire.Bytes(nil, module.Encode()), rows.Encode())
+		news := wire.Bytes(slices.Clip(deploys), rows.Encode())
 		for i := range tenants {
 			quota := &control.Quota{Tenant: fmt.Sprint("tenant", i), Bytes: 1 << 40, Millicores: 100_000}
 			news = wire.Bytes(news, (&control.Message{Kind: &control.Message_Quota{Quota: quota}}).Encode())
