@@ -3,11 +3,15 @@ package sandbox
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
 
+	"meridian/internal/sandbox/native"
 	"meridian/internal/sandbox/wasm"
 )
 
@@ -98,11 +102,34 @@ func fitToABI(m *wasm.Module) error {
 	return nil
 }
 
-// provideImports makes the imports available to the modules of r.
+// shared has the imports that all instances call. With a copy for each module, their code would seldom be in the processor's caches.
+var shared struct {
+	sync.Mutex
+	runtime wazero.Runtime
+}
+
+// withSharedImports returns a context for making an instance.
+func withSharedImports(ctx context.Context) (context.Context, error) {
+	shared.Lock()
+	defer shared.Unlock()
+	if shared.runtime == nil {
+		c, err := compile(new(wasm.Module).Encode(), wazero.NewRuntimeConfigCompiler())
+		if err != nil {
+			return nil, err
+		}
+		shared.runtime = c.runtime
+	}
+	r := shared.runtime
+	return experimental.WithImportResolver(ctx, func(name string) api.Module { return native.Importable(r.Module(name)) }), nil
+}
+
+// provideImports makes the imports available to the modules of r. A runtime numbers signatures as it meets them, and
+// accepts another's imports only if the numbers agree, so the order is fixed.
 func provideImports(ctx context.Context, r wazero.Runtime) error {
-	for module, funcs := range imports {
+	for _, module := range slices.Sorted(maps.Keys(imports)) {
 		b := r.NewHostModuleBuilder(module)
-		for name, f := range funcs {
+		for _, name := range slices.Sorted(maps.Keys(imports[module])) {
+			f := imports[module][name]
 			s := f.signature.parse()
 			b.NewFunctionBuilder().WithGoFunction(&f, engineTypes(s.Params), engineTypes(s.Results)).Export(name)
 		}

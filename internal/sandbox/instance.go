@@ -15,6 +15,7 @@ import (
 	"github.com/tetratelabs/wazero/api"
 	"github.com/tetratelabs/wazero/experimental"
 
+	"meridian/internal/sandbox/native"
 	"meridian/internal/sandbox/rewrite"
 )
 
@@ -29,7 +30,8 @@ type instance struct {
 	free        func()
 	handle      api.Function
 	nativeStack reflect.Value
-	fuel, stack api.MutableGlobal
+	fuel, stack *int64 // two of its globals
+	footprint
 	inbox       struct{ address, size uint32 }
 	imageTicks  uint64
 	args        [1]uint64
@@ -59,11 +61,15 @@ type scan struct {
 
 // newInstance instantiates a module. Unless that has a snapshot, it initialises it and takes its image.
 func newInstance(c *compiled) (*instance, error) {
+	ctx, err := withSharedImports(context.Background())
+	if err != nil {
+		return nil, err
+	}
 	mem, err := newMemory()
 	if err != nil {
 		return nil, err
 	}
-	ctx := experimental.WithMemoryAllocator(context.Background(), mem)
+	ctx = experimental.WithMemoryAllocator(ctx, mem)
 	module, err := c.runtime.InstantiateModule(ctx, c.module, wazero.NewModuleConfig().WithName("").WithStartFunctions())
 	if err != nil {
 		mem.unmap()
@@ -75,27 +81,33 @@ func newInstance(c *compiled) (*instance, error) {
 		compiled: c,
 		module:   module,
 		memory:   mem,
-		fuel:     module.ExportedGlobal(rewrite.Fuel).(api.MutableGlobal),
-		stack:    module.ExportedGlobal(rewrite.Stack).(api.MutableGlobal),
 	}
 	p.free = sync.OnceFunc(func() {
 		_ = module.Close(ctx) // it has no files to fail on
 		mem.unmap()
 	})
 	runtime.AddCleanup(p, func(free func()) { free() }, p.free)
-	p.renewHandle()
-	if c.start != nil {
-		err = p.restore(c.start, c.image)
-	} else if err = p.initialise(); err != nil {
-		err = invalid(fmt.Errorf("its initialisation failed: %w", err))
-	} else {
-		err = mem.saveImage()
-	}
-	if err != nil {
+	if err := p.start(); err != nil {
 		p.Close()
 		return nil, err
 	}
 	return p, nil
+}
+
+func (p *instance) start() (err error) {
+	p.renewHandle()
+	for name, global := range map[string]**int64{rewrite.Fuel: &p.fuel, rewrite.Stack: &p.stack} {
+		if *global, err = native.Address(p.handle, p.module.ExportedGlobal(name).(api.MutableGlobal)); err != nil {
+			return err
+		}
+	}
+	if c := p.compiled; c.start != nil {
+		return p.restore(c.start, c.image)
+	}
+	if err := p.initialise(); err != nil {
+		return invalid(fmt.Errorf("its initialisation failed: %w", err))
+	}
+	return p.memory.saveImage()
 }
 
 // renewHandle also lets go of the native stack, which the engine keeps at the largest that it has been. The engine has
@@ -117,9 +129,9 @@ func (p *instance) Bytes() (own, shared int) {
 func (p *instance) Close() { p.free() }
 
 func (p *instance) initialise() error {
-	p.fuel.Set(initFuel)
+	*p.fuel = initFuel
 	for _, name := range []string{rewrite.Start, exportInitialize, exportInbox, rewrite.Save} {
-		p.stack.Set(rewrite.MaxStack)
+		*p.stack = rewrite.MaxStack
 		if f := p.module.ExportedFunction(name); f != nil {
 			if err := p.enter(f); err != nil {
 				return err
@@ -141,13 +153,15 @@ func (p *instance) initialise() error {
 func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 	fuel = max(0, min(fuel, initFuel))
 	p.run = run{host: h, message: m, random: m.Seed, ticks: p.imageTicks, scan: scan{from: p.scan.from, to: p.scan.to}}
-	p.fuel.Set(uint64(fuel))
+	p.fetch(int(m.Kind&1))
+*p.fuel = fuel
 	err = p.deliver()
 	p.host, p.message = nil, nil
+p.learn(int(m.Kind&1),m)
 	if p.captured != nil {
 		p.handOverOutput(h)
 	}
-	left := int64(p.fuel.Get()) - p.owed - p.memory.reset()
+	left := *p.fuel - p.owed - p.memory.reset()
 	runtime.KeepAlive(p)   // or its memory could be unmapped during the reset
 	if err == ErrTooDeep { // how far it got must make no difference: see overflowed
 		return fuel, err
@@ -224,9 +238,9 @@ func (p *instance) trapOf(err error) error {
 		panic(fmt.Errorf("sandbox: %w", err))
 	}
 	switch {
-	case int64(p.fuel.Get()) < 0:
+	case *p.fuel < 0:
 		return ErrOutOfFuel
-	case int64(p.stack.Get()) < 0:
+	case *p.stack < 0:
 		p.renewHandle()
 		return ErrTooDeep
 	}
@@ -259,8 +273,8 @@ func (p *instance) pay(price int64) bool {
 }
 
 func (p *instance) settle() bool {
-	left := int64(p.fuel.Get()) - p.owed
-	p.fuel.Set(uint64(left))
+	left := *p.fuel - p.owed
+	*p.fuel = left
 	p.owed = 0
 	return left >= 0
 }

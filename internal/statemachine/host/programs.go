@@ -219,6 +219,7 @@ func (pool *programs) take(m *loadedModule) loan {
 func (pool *programs) takeBack(w *shard) {
 	for _, l := range w.loans {
 		pool.lent -= l.pinned
+sandbox.Cool(l.program)
 		pool.putIdle(l, w.limits)
 	}
 	clear(w.loans)

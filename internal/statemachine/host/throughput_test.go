@@ -241,6 +241,7 @@ func (t *traffic) measure() {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	t.run(min(t.b.N, 300_000))
+	t.xs()
 	t.applying, t.saving = 0, 0
 	t.b.ReportAllocs()
 	t.b.ResetTimer()

@@ -157,6 +157,7 @@ func (w *shard) work() {
 func (w *shard) serve(sh *share) {
 	before := w.spent
 	w.limit = before + sh.budget
+if sandbox.X&128!=0 {w.gather(&sh.woken)}
 	turnWork, satOut := fuel(w.limits.TurnWork.Use()), int64(0)
 	for prefetched := 0; sh.len() > 0 && !w.done(satOut); prefetched-- {
 		from := sh.next(w.spent-before, sh.budget)

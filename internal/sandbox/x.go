@@ -1,0 +1,3 @@
+package sandbox
+import "fmt"
+func fmtp(v any){fmt.Printf("%x\n",v)}
