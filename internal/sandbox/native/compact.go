@@ -42,7 +42,9 @@ func Compact(code []byte, offsets []int) ([]byte, []int, error) {
 		if err := f.decode(code, start, end); err != nil {
 			return nil, nil, err
 		}
-		f.fallThrough()
+		f.fallThrough(true)
+		f.reorder()
+		f.fallThrough(false)
 		f.shortenJumps()
 		l.out = append(l.out, make([]byte, -len(l.out)&(functionAlignment-1))...)
 		moved[i], l.functions[start] = len(l.out), len(l.out)
@@ -53,10 +55,10 @@ func Compact(code []byte, offsets []int) ([]byte, []int, error) {
 }
 
 // fallThrough turns a branch over a jump into the opposite branch to where that leads.
-func (f *function) fallThrough() {
+func (f *function) fallThrough(onlyTraps bool) {
 	for i := range len(f.pieces) - 2 {
 		branch, over := &f.pieces[i], &f.pieces[i+1]
-		if branch.kind == jumpIf && branch.target == i+2 && over.kind == jump && !over.landing {
+		if branch.kind == jumpIf && branch.target == i+2 && over.kind == jump && !over.landing && (over.trap != nil || !onlyTraps) {
 			branch.condition, branch.target, branch.trap = branch.condition^1, over.target, over.trap
 			*over = piece{}
 		}

@@ -10,8 +10,8 @@ import (
 
 // A function is amd64 code, cut into pieces that can be moved.
 type function struct {
-	pieces []piece
-	forms  forms
+	pieces, spare []piece
+	forms         forms
 }
 
 // A piece is one instruction, an entry of a jump table, or the report of a trap. That counts as a jump to a copy of itself.
