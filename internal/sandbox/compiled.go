@@ -36,6 +36,7 @@ type compiled struct {
 	module  wazero.CompiledModule
 
 	code       *native.Code
+	offsets    []int     // of its functions
 	start      *snapshot // if not nil, instances begin there, with this image
 	image      *image
 	own, bytes int // about the memory of an instance, beside its guest's, and of the module
@@ -149,7 +150,8 @@ func (a *artifact) open(code *native.Code) (*compiled, error) {
 		code.Close()
 		return nil, err
 	}
-	c.code, c.own, c.bytes = code, a.InstanceHeap, a.ModuleHeap+max(0, code.PrivateBytes()-usualCodePerByte*a.ModuleBytes)
+	c.code, c.offsets = code, a.Offsets
+	c.own, c.bytes = a.InstanceHeap, a.ModuleHeap+max(0, code.PrivateBytes()-usualCodePerByte*a.ModuleBytes)
 	if c.image != nil {
 		c.bytes += c.image.resident
 		runtime.AddCleanup(c, (*image).close, c.image)

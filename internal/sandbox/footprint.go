@@ -1,129 +1,133 @@
 package sandbox
 
 import (
-	"encoding/binary"
-	"encoding/json"
-	"os"
-	"sort"
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"meridian/internal/platform/prefetch"
 	"meridian/internal/sandbox/native"
 	"meridian/internal/sandbox/rewrite"
 )
 
+// In a group of many modules, an instance's code and memory leave the processor's caches between its rounds. A small handler then
+// waits for some seventy lines and pages, one after another. But a method touches much the same each time. So an instance now and
+// then notes what that is, and after a rest asks for all of it at once, so that the waits overlap.
+//
+// This changes nothing but the time. journal/many-modules.md has the figures.
+type footprints struct {
+	methods [keptFootprints]uint64 // their hashes
+	fetched [keptFootprints]bool   // since the instance's last rest
+	awake   bool                   // it has run since then
+	chances uint                   // to note one, so far
+	common  prefetch.List          // what every run touches
+	lists   [keptFootprints]prefetch.List
+}
+
+const (
+	keptFootprints = 7
+	// After the first few, one chance in so many is taken. It must share no factor with keptFootprints.
+	notingGap = 256
+	// Of a function and of the native stack, only so many bytes are asked for.
+	functionStart, stackTop = 12 << 10, 3 << 10
+)
+
 var X int
-var hot = func() (h [2][]int) { b, _ := os.ReadFile("/tmp/guest/hot.json"); json.Unmarshal(b, &h); return }()
 
-type footprint struct {
-	warm [3]bool
-	engine prefetch.List
-	runs [2]int
-	data, exact, funcs, heads [2]prefetch.List
+// Rest implements Resident.
+func (p *instance) Rest() { p.footprints.awake, p.footprints.fetched = false, [keptFootprints]bool{} }
+
+// fetch asks for what a message is likely to touch. If its run is to be noted, it returns the list for that.
+func (f *footprints) fetch(m *Message) *prefetch.List {
+	if X&1 != 0 {
+		return nil
+	}
+	method := xxh3.Hash(m.Method) + uint64(m.Kind)
+	i := slices.Index(f.methods[:], method)
+	if i >= 0 && f.fetched[i] {
+		return nil
+	}
+	if i >= 0 {
+		prefetch.Value(&f.lists[i])
+	}
+	if !f.awake {
+		f.awake = true
+		f.common.Fetch(X)
+	}
+	if i >= 0 {
+		f.fetched[i] = true
+		f.lists[i].Fetch(X)
+	}
+	f.chances++
+	switch free := slices.Index(f.methods[:], 0); {
+	case i < 0 && free >= 0:
+		i = free
+	case f.chances%notingGap != 0:
+		return nil
+	case i < 0:
+		i = int(f.chances % keptFootprints)
+	}
+	f.methods[i], f.fetched[i] = method, true
+	return &f.lists[i]
 }
 
-func Cool(p Program) {
-	if p, ok := p.(*instance); ok {
-		p.warm = [3]bool{}
+// noteFootprint lists what a watched run has touched, before its memory is put back. What it needs first comes first.
+func (p *instance) noteFootprint(l *prefetch.List) {
+	m, common := p.memory, &p.footprints.common
+	*common, *l = prefetch.List{}, prefetch.List{}
+	records, _ := native.Records(p.handle) // a test fails if that stops working
+	for _, r := range records {
+		common.Add(r, 0)
 	}
-}
+	if p.nativeStack.IsValid() {
+		stack := p.nativeStack.Bytes()
+		common.Add(stack[max(0, len(stack)-stackTop):], 0)
+	}
+	common.Add(m.marks[rewrite.SavedGlobals:rewrite.Tags+rewrite.TagsBytes], 0)
+	common.Add(m.liveMarks(), 2)
 
-func (p *instance) fetch(k int) {
-	if p.warm[k] {
-		return
-	}
-	var ls [3]prefetch.List
-	if !p.warm[2] && X&1 != 0 {
-		ls[0] = p.engine
-	}
-	p.warm[2], p.warm[k] = true, true
-	if X&2 != 0 {
-		ls[1] = p.data[k]
-	}
-	if X&4 != 0 {
-		ls[2] = p.exact[k]
-	}
-	if X&8 != 0 {
-		ls[2] = p.funcs[k]
-	}
-	if X&16 != 0 {
-		p.funcs[k].Starts()
-	}
-	if X&64 != 0 {
-		ls[2] = p.heads[k]
-	}
-	if X&32 != 0 {
-		for _, l := range ls {
-			l.Starts()
+	for address := range rewrite.Loaded(m.marks) {
+		if b, ok := m.read(address, 1); ok {
+			l.Add(b, 0)
 		}
 	}
-	for _, l := range ls {
-		l.Fetch()
+	addWritten := func(of []byte) {
+		for from, to := range ones(m.liveMarks()) {
+			l.Add(of[from*rewrite.BlockSize:to*rewrite.BlockSize+rewrite.Overhang], 0)
+		}
 	}
+	addWritten(m.guest[:span])
+	offsets := p.compiled.offsets
+	ran := m.marks[rewrite.Ran:][:len(offsets)]
+	l.Add(p.compiled.code.Function(offsets, len(offsets)-2), 4)
+	l.Add(p.compiled.code.Function(offsets, len(offsets)-5), 4)
+	for from, to := range ones(ran) {
+		for i := from; i < to; i++ {
+			code := p.compiled.code.Function(offsets, i)
+			l.Add(code[:min(len(code), functionStart)], 4)
+		}
+	}
+	clear(ran)
+	addWritten(m.image)
 }
 
-func (p *instance) learn(k int, msg *Message) {
-	if len(msg.Method) != 1 || msg.Method[0] == 'd' {
-		return
-	}
-	if p.runs[k]++; p.runs[k] != 1 {
-		return
-	}
-	m := p.memory
-	p.engine = nil
-	rs, err := native.Records(p.handle)
-	if err != nil {
-		panic(err)
-	}
-	for _, r := range rs {
-		p.engine.Add(r)
-	}
-	st := p.nativeStack.Bytes()
-	p.engine.Add(st[len(st)-3072:])
-	p.engine.Add(m.marks[rewrite.Tags-512:][:64])
-	p.engine.Add(m.tags())
-	d := &p.data[k]
-	marks := m.liveMarks()
-	var im prefetch.List
-	for i := 0; i < len(marks); i++ {
-		if marks[i] != 0 {
-			d.Add(marks[i : i+1])
-			from := i * 512
-			for marks[i] != 0 {
-				i++
+// ones yields the runs of ones among zeros.
+func ones(b []byte) iter.Seq2[int, int] {
+	return func(yield func(from, to int) bool) {
+		for to := 0; ; {
+			skip := bytes.IndexByte(b[to:], 1)
+			if skip < 0 {
+				return
 			}
-			d.Add(m.guest[from : i*512+128])
-			im.Add(m.image[from : i*512+128])
-		}
-	}
-	for s := range 1024 {
-		if tag := int(binary.LittleEndian.Uint16(m.tags()[2*s:])); tag != 0 {
-			if a := tag<<16 | (s-tag&31*33)&1023<<6; marks[a>>9] == 0 {
-				d.Add(m.guest[a : a+1])
+			from := to + skip
+			for to = from; to < len(b) && b[to] != 0; {
+				to++
 			}
-		}
-	}
-	*d = append(*d, im...)
-	f, _ := native.FieldsOf(p.compiled.module)
-	last := -1
-	h := hot[k]
-	for i := 0; i < len(h); i++ {
-		from := h[i]
-		for i+1 < len(h) && h[i+1]>>6 <= h[i]>>6+1 {
-			i++
-		}
-		p.exact[k].Add((*f.Code)[from : h[i]+1])
-	}
-	for _, a := range h {
-		if n := sort.SearchInts(*f.Offsets, a+1) - 1; n != last {
-			last = n
-			end := (*f.Offsets)[n] + 500
-			if n+1 < len(*f.Offsets) {
-				end = (*f.Offsets)[n+1]
+			if !yield(from, to) {
+				return
 			}
-			b := (*f.Code)[(*f.Offsets)[n]:end]
-			p.funcs[k].Add(b)
-			p.heads[k].Add(b[:min(len(b), 512)])
 		}
 	}
 }
-var dump int

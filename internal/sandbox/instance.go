@@ -30,12 +30,13 @@ type instance struct {
 	free        func()
 	handle      api.Function
 	nativeStack reflect.Value
-	fuel, stack *int64 // two of its globals
-	footprint
+	fuel, stack *int64 // its globals of those names
+	watch       *int64
 	inbox       struct{ address, size uint32 }
 	imageTicks  uint64
 	args        [1]uint64
 	run
+	footprints footprints
 }
 
 // A run is what the host knows of the message at hand.
@@ -96,7 +97,7 @@ func newInstance(c *compiled) (*instance, error) {
 
 func (p *instance) start() (err error) {
 	p.renewHandle()
-	for name, global := range map[string]**int64{rewrite.Fuel: &p.fuel, rewrite.Stack: &p.stack} {
+	for name, global := range map[string]**int64{rewrite.Fuel: &p.fuel, rewrite.Stack: &p.stack, rewrite.Watch: &p.watch} {
 		if *global, err = native.Address(p.handle, p.module.ExportedGlobal(name).(api.MutableGlobal)); err != nil {
 			return err
 		}
@@ -151,13 +152,19 @@ func (p *instance) initialise() error {
 
 // Run implements Program.
 func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
+	footprint := p.footprints.fetch(m)
+	if footprint != nil {
+		*p.watch = rewrite.Watched
+	}
 	fuel = max(0, min(fuel, initFuel))
 	p.run = run{host: h, message: m, random: m.Seed, ticks: p.imageTicks, scan: scan{from: p.scan.from, to: p.scan.to}}
-	p.fetch(int(m.Kind&1))
-*p.fuel = fuel
+	*p.fuel = fuel
 	err = p.deliver()
 	p.host, p.message = nil, nil
-p.learn(int(m.Kind&1),m)
+	if footprint != nil {
+		*p.watch = 0
+		p.noteFootprint(footprint)
+	}
 	if p.captured != nil {
 		p.handOverOutput(h)
 	}

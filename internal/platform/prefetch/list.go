@@ -3,29 +3,34 @@ package prefetch
 import "unsafe"
 
 // A List is memory that is asked for again and again. It keeps none of that alive, and may outlast it: asking for an address
-// that is not mapped does no harm.
-type List []span
+// that is not mapped does no harm. The zero value is empty.
+type List struct {
+	n, bytes int
+	spans    [95]span
+}
 
-type span struct{ start, bytes uintptr }
+type span struct{ start uintptr; bytes, tag uint32 }
 
-// Add appends a slice.
-func (l *List) Add(b []byte) { l.AddAt(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
+// maxListBytes is a small part of the processor's second cache.
+const maxListBytes = 96 << 10
 
-// AddAt appends so many bytes.
-func (l *List) AddAt(start unsafe.Pointer, bytes uintptr) { *l = append(*l, span{uintptr(start), bytes}) }
-
-// Fetch asks for all of it.
-func (l List) Fetch() {
-	for _, s := range l {
-		far(s.start, s.bytes)
+// Add appends as much of a slice as there is room for.
+func (l *List) Add(b []byte, tag uint32) {
+	if size := min(len(b), maxListBytes-l.bytes); size > 0 && l.n < len(l.spans) {
+		l.spans[l.n] = span{uintptr(unsafe.Pointer(&b[0])), uint32(size), tag}
+		l.n, l.bytes = l.n+1, l.bytes+size
 	}
 }
-func (l List) Starts() {
-	for _, s := range l {
-		far(s.start, 1)
-		for a := s.start|4095 + 1; a < s.start+s.bytes; a += 4096 {
-			far(a, 1)
-		}
+
+// Fetch asks for all of it.
+func (l *List) Fetch(x int) {
+	if x&16 != 0 {
+	for _, s := range l.spans[:l.n] {
+		if int(s.tag)&x == 0 { far(s.start, 1) }
+	}
+	}
+	for _, s := range l.spans[:l.n] {
+		if int(s.tag)&x == 0 { if x&32!=0 && s.tag==4 {far(s.start, uintptr(min(s.bytes,4096)))} else {far(s.start, uintptr(s.bytes)) }}
 	}
 }
 func far(start, bytes uintptr)

@@ -40,3 +40,13 @@ func Address(f api.Function, g api.MutableGlobal) (_ *int64, err error) {
 func Importable(host api.Module) api.Module {
 	return reflect.ValueOf(host).FieldByName("Module").Interface().(api.Module)
 }
+
+func Entries(f api.Function, code []byte) [][]byte {
+	refs := field(field(field(field(reflect.ValueOf(f), "parent"), "module"), "Tables").Index(0), "References").Interface().([]uintptr)
+	for i := range refs {
+		if p := *(***byte)(unsafe.Pointer(&refs[i])); p != nil && *p == &code[0] {
+			return [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&refs[i])), 8), unsafe.Slice((*byte)(unsafe.Pointer(p)), 24)}
+		}
+	}
+	return nil
+}

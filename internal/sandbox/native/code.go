@@ -100,6 +100,14 @@ func (c *Code) Intact() bool {
 	return c.file == nil || c.fileMatches()
 }
 
+// Function returns the code from the nth of some offsets to the next.
+func (c *Code) Function(offsets []int, nth int) []byte {
+	if nth+1 == len(offsets) {
+		return c.bytes[offsets[nth]:]
+	}
+	return c.bytes[offsets[nth]:offsets[nth+1]]
+}
+
 // PrivateBytes returns the memory that the system can't take back.
 func (c *Code) PrivateBytes() int {
 	c.mu.Lock()

@@ -1,6 +1,11 @@
 package rewrite
 
-import "meridian/internal/sandbox/wasm"
+import (
+	"encoding/binary"
+	"iter"
+
+	"meridian/internal/sandbox/wasm"
+)
 
 // A load that misses the processor's cache takes a hundred times as long as one that hits, if the next load needs its
 // result. No fixed price fits both. So the module keeps a model of a direct-mapped cache, and pays for its misses in that.
@@ -9,7 +14,7 @@ import "meridian/internal/sandbox/wasm"
 // would multiply the compiler's work. journal/S2-handlers-that-outlast-their-fuel.md has what it costs.
 const (
 	// The model's tags are in memory at Tags. The host clears them after each run.
-	Tags      = savedGlobals + 8*maxMutableGlobals
+	Tags      = SavedGlobals + 8*maxMutableGlobals
 	TagsBytes = 1 << (slotBits + tagShift)
 	slotBits  = 10
 	tagShift  = 1 // a tag has 2 bytes, and says in which 64 KiB the line is
@@ -51,6 +56,24 @@ func (f *function) lookUp() {
 	f.size.values += 2
 }
 
+// Loaded yields addresses that the last run has probably loaded from, given the memory below Base: those in its globals, which
+// may be anchors, and those that the model holds.
+func Loaded(base []byte) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for at := SavedGlobals; at < Tags; at += 8 {
+			if address := binary.LittleEndian.Uint32(base[at:]); address != 0 && !yield(address) {
+				return
+			}
+		}
+		for slot := range uint32(1 << slotBits) {
+			tag := uint32(binary.LittleEndian.Uint16(base[Tags+slot<<tagShift:]))
+			if line := (slot - tag%skews*(skews+1)) % (1 << slotBits); tag != 0 && !yield((tag<<slotBits|line)<<lineShift) {
+				return
+			}
+		}
+	}
+}
+
 // Code misses the cache too: megabytes of it run thirty times as slowly as a small loop. So the module also keeps a model of a
 // cache of whole functions, which leave it in the order that they came. A function's size is about the price of all its stretches.
 // A clock advances by the size of each that is fetched, and each has a stamp of when that was. Filling the cache once is free,
@@ -59,7 +82,11 @@ const (
 	unmodelledFuel = 50_000
 
 	codeStamps = Tags + TagsBytes
-	codeEnd    = codeStamps + 8*wasm.MaxFuncs
+	// While the global Watch is Watched, each of the guest's functions sets its byte at Ran to 1. That takes no fuel. It shares
+	// the model's test, and so takes no time in other runs.
+	Ran     = codeStamps + 8*wasm.MaxFuncs
+	Watched = unmodelledFuel + 1
+	codeEnd = Ran + wasm.MaxFuncs
 
 	codeCache     = 512 << 10
 	sizeOfStretch = 10 // beside its price: a jump may land there
@@ -72,15 +99,17 @@ const (
 
 // A codeModel has the indices of the model's globals.
 type codeModel struct {
+	watch            uint32
 	clock, freeUntil uint32
-	below            uint32 // the model runs while the fuel is less
+	below            uint32 // the model runs while the fuel plus watch is less
 }
 
+// codeModelGlobals are those that are not exported.
 const codeModelGlobals = 3
 
 // emptyCodeCache appends what begins a message. Until the first, the clock stands still and nothing is fetched.
 func (a added) emptyCodeCache(c wasm.Code) wasm.Code {
-	c = c.Op(wasm.GlobalGet, a.fuel).I64(unmodelledFuel).Op(wasm.I64Sub).Op(wasm.GlobalSet, a.code.below)
+	c = c.Op(wasm.GlobalGet, a.fuel).I64(unmodelledFuel).Op(wasm.I64Sub).Op(wasm.GlobalGet, a.code.watch).Op(wasm.I64Add).Op(wasm.GlobalSet, a.code.below)
 	c = c.Op(wasm.GlobalGet, a.code.clock).I64(codeCache+1).Op(wasm.I64Add).Op(wasm.GlobalSet, a.code.clock)
 	return c.Op(wasm.GlobalGet, a.code.clock).I64(codeCache).Op(wasm.I64Add).Op(wasm.GlobalSet, a.code.freeUntil)
 }
@@ -89,7 +118,9 @@ func (a added) emptyCodeCache(c wasm.Code) wasm.Code {
 func (f *function) fetch(nth int) (size wasm.Blank) {
 	stamp, own, zero, clock := uint32(codeStamps+8*nth), f.scratch(wasm.I64), f.scratch(wasm.I32), f.code.clock
 	c := f.out.Op(wasm.GlobalGet, f.fuel).Op(wasm.GlobalGet, f.code.below).Op(wasm.I64LtS).Op(wasm.If)
-	c = c.I64(codeCache).Op(wasm.GlobalGet, clock).Get(zero).Access(wasm.I64Load, stamp).Op(wasm.I64Sub).Op(wasm.I64LtS).Op(wasm.If)
+	c = c.Get(zero).I32(1).Access(wasm.I32Store8, uint32(Ran+nth))
+	c = c.Op(wasm.GlobalGet, f.fuel).Op(wasm.GlobalGet, f.code.watch).Op(wasm.I64Add).Op(wasm.GlobalGet, f.code.below).Op(wasm.I64LtS)
+	c = c.I64(codeCache).Op(wasm.GlobalGet, clock).Get(zero).Access(wasm.I64Load, stamp).Op(wasm.I64Sub).Op(wasm.I64LtS).Op(wasm.I32And).Op(wasm.If)
 	c, size = c.Op(wasm.GlobalGet, clock).I64Blank()
 	c = c.Op(wasm.LocalTee, own).Op(wasm.I64Add).Op(wasm.GlobalSet, clock)
 	c = c.Get(zero).Op(wasm.GlobalGet, clock).Access(wasm.I64Store, stamp)

@@ -17,7 +17,7 @@
 // below Base, which is added to every address that the guest uses, in a way that
 // can't wrap around:
 //
-//	0       savedGlobals    Tags     Base
+//	0       SavedGlobals    Tags     Base
 //	| marks | saved globals | caches | the guest's memory, from its address 0 ...
 package rewrite
 
@@ -38,12 +38,13 @@ const (
 	// serve a store that straddles two blocks, and all the fields of a small frame.
 	BlockSize = 1 << blockShift
 	Overhang  = 128
+	// SavedGlobals has eight bytes for each mutable global.
+	SavedGlobals = MaxMemory/BlockSize + 8
 	// Base is where the guest's address 0 is.
 	Base = basePages * wasm.PageSize
 
-	blockShift   = 9
-	savedGlobals = MaxMemory/BlockSize + 8
-	basePages    = codeEnd/wasm.PageSize + 1
+	blockShift = 9
+	basePages  = codeEnd/wasm.PageSize + 1
 )
 
 // MaxStack is what Stack starts from, in bytes. wazero allows 50 MB.
@@ -55,6 +56,7 @@ const maxMutableGlobals = 64
 const (
 	Fuel  = "sandbox.fuel"  // an i64 global
 	Stack = "sandbox.stack" // an i64 global
+	Watch = "sandbox.watch" // an i64 global: 0 or Watched
 	Start = "sandbox.start" // the original's start function, if it had one
 	Save  = "sandbox.save"  // a function that records the globals
 )
@@ -86,7 +88,7 @@ func Module(m *wasm.Module, entry string) error {
 	}
 	// Until the bodies are done, m must have nothing that the guest may not name.
 	globals, funcs := uint32(len(m.Globals)), m.NumFuncs()
-	a := added{fuel: globals, stack: globals + 1, code: codeModel{globals + 2, globals + 3, globals + 4}, copy: funcs, fill: funcs + 1, grow: funcs + 2}
+	a := added{fuel: globals, stack: globals + 1, code: codeModel{globals + 2, globals + 3, globals + 4, globals + 5}, copy: funcs, fill: funcs + 1, grow: funcs + 2}
 	if err := rewriteBodies(m, a); err != nil {
 		return err
 	}
@@ -139,7 +141,7 @@ func saveAndRestore(globals []wasm.Global) (save, restore wasm.Code, err error) 
 		if n == maxMutableGlobals {
 			return nil, nil, fmt.Errorf("it has more than %d mutable globals", maxMutableGlobals)
 		}
-		nth, at := wasm.Op(wasm.I32-g.Type), savedGlobals+8*n // types and opcodes have one order
+		nth, at := wasm.Op(wasm.I32-g.Type), SavedGlobals+8*n // types and opcodes have one order
 		save = save.I32(0).Op(wasm.GlobalGet, uint32(i)).Access(wasm.I32Store+nth, at)
 		restore = restore.I32(0).Access(wasm.I32Load+nth, at).Op(wasm.GlobalSet, uint32(i))
 		n++

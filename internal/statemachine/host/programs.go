@@ -219,7 +219,9 @@ func (pool *programs) take(m *loadedModule) loan {
 func (pool *programs) takeBack(w *shard) {
 	for _, l := range w.loans {
 		pool.lent -= l.pinned
-sandbox.Cool(l.program)
+		if p, ok := l.program.(sandbox.Resident); ok {
+			p.Rest()
+		}
 		pool.putIdle(l, w.limits)
 	}
 	clear(w.loans)
@@ -267,8 +269,11 @@ func (w *shard) program(hash *moduleHash) (sandbox.Program, error) {
 // lend returns an instance of a module.
 func (h *Host) lend(hash moduleHash) (loan, error) {
 	pool := &h.programs
-	pool.openBeside(hash)
 	m := pool.modules[hash]
+	if m == nil {
+		pool.openBeside(hash)
+		m = pool.modules[hash]
+	}
 	if m != nil && len(m.idle) > 0 {
 		return pool.take(m), nil
 	}

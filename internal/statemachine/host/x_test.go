@@ -5,11 +5,11 @@ func (t *traffic) xs() {
 	sandbox.X,_=strconv.Atoi(xs[0])
 if len(xs)<2 || t.b.N==1 {return}
 	res := make([][]float64,len(xs)); rel := make([][]float64,len(xs))
-	for r := range 60 { for i,x := range xs {
+	for r := range 100 { for i,x := range xs {
 		sandbox.X,_ = strconv.Atoi(x)
 		t.applying=0
-		n := t.run(12000)
+		n := t.run(5000)
 		res[i]=append(res[i],float64(t.applying)/float64(n)); rel[i]=append(rel[i],res[i][r]/res[0][r])
 	}}
-	for i,x := range xs { slices.Sort(res[i]); slices.Sort(rel[i]); fmt.Printf("X=%s %.0f %.0f rel %.3f\n",x,res[i][3],res[i][30],rel[i][30]) }
+	for i,x := range xs { slices.Sort(res[i]); slices.Sort(rel[i]); fmt.Printf("X=%s %.0f %.0f rel %.3f\n",x,res[i][3],res[i][50],rel[i][50]) }
 }
