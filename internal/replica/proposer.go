@@ -1,6 +1,7 @@
 package replica
 
 import (
+"meridian/internal/sandbox"
 	"slices"
 	"time"
 
@@ -65,6 +66,7 @@ func (p *proposer) propose() bool {
 	if p.heldByCommit && p.backlogged { // commits have been slower than usual, and the handlers have that time to make up
 		gap = max(gap, now-p.pacer.ProposedAt())
 	}
+if sandbox.X&256!=0 {gap=max(gap,2*p.pacer.Gap(now,false,true))}
 	stamp, observations := p.l.stamp(p.gatherObservations(gap))
 	if !r.node.Propose(r.build.Entry(stamp, observations, p.l.streamSender.acks(), batch)) {
 		return false // leadership is being handed over

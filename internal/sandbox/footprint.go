@@ -3,6 +3,8 @@ package sandbox
 import (
 	"bytes"
 	"iter"
+"os"
+"strconv"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -34,7 +36,7 @@ const (
 	functionStart, stackTop = 12 << 10, 3 << 10
 )
 
-var X int
+var X, _ = strconv.Atoi(os.Getenv("XX"))
 
 // Rest implements Resident.
 func (p *instance) Rest() { p.footprints.awake, p.footprints.fetched = false, [keptFootprints]bool{} }

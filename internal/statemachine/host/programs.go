@@ -255,6 +255,7 @@ func (w *shard) program(hash *moduleHash) (sandbox.Program, error) {
 		pool.returned.Wait()
 	}
 	l, err := w.host.lend(*hash)
+xs.l++
 	if err == nil {
 		w.loans, pool.lent = append(w.loans, l), pool.lent+l.pinned
 		pool.trim(w.limits)

@@ -86,6 +86,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 			break
 		}
 		h.runRound(busy)
+xs.r++
 		h.noteSlowSteps()
 		for _, w := range busy {
 			budget, mostServed = budget-w.spent, max(mostServed, h.settleRound(w))
@@ -103,6 +104,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 		w.recallPassed()
 	}
 	h.raiseFloor(mostServed)
+h.xstat(budget<=0)
 	wake := grid.Never
 	for _, w := range h.shards {
 		if w.turns.len() > 0 {
