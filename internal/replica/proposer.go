@@ -54,7 +54,7 @@ func (p *proposer) propose() bool {
 	}
 	hurried := p.urgent || p.l.observations.news != nil || len(p.l.queue.batches) > 1 || p.backlogged
 	gap := p.pacer.Gap(now, hurried, last > commit)
-	at = max(at, p.pacer.ProposedAt()+gap)
+	at = max(at, p.pacer.Due(gap))
 	if rate := p.l.observations.logRate(); rate > 0 {
 		at = max(at, p.pacer.ProposedAt()+time.Duration(float64(p.proposedBytes)/rate*float64(time.Second)))
 	}
@@ -81,7 +81,7 @@ func (p *proposer) propose() bool {
 	p.l.recordProposal(last+1, len(batch))
 	p.l.queue.pop(r.limits.EntryBytes.Get())
 	p.l.streamSender.askForMissed()
-	p.pacer.Proposed(now, last+1)
+	p.pacer.Proposed(now, gap, last+1)
 	p.proposedBytes, p.urgent, p.heldByCommit = len(batch), false, false
 	return true
 }
@@ -155,7 +155,7 @@ func (p *proposer) gatherObservations(gap time.Duration) *control.Observations {
 	if reach := p.r.state.tasks.Reach; len(reach) > 0 {
 		f.Reachable, f.RoundTripMicros = p.l.streamSender.reachable(reach), uint32(p.r.longestRoundTrip(reach).Microseconds())
 	}
-	if work := p.budget.work(max(gap, p.pacer.CommitTime()-p.r.node.MajorityRoundTrip()), p.r.cfg.Limits); work > p.r.cfg.Limits.Host.DefaultWork.Get() {
+	if work := p.budget.work(max(gap, p.pacer.Interval()), p.r.cfg.Limits); work > p.r.cfg.Limits.Host.DefaultWork.Get() {
 		f.WorkMicros = uint32(work.Microseconds())
 	}
 	if tasks := &p.r.state.tasks; len(tasks.Offers)+len(tasks.Copies) > 0 || tasks.Moving {

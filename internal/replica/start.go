@@ -41,7 +41,7 @@ func (r *Replica) start(index uint64) (err error) {
 	r.flushes.Lane = r.world.NewLane("log", world.Sync)
 	r.node, err = consensus.New(consensus.Config{
 		Self: r.cfg.Self, Replicas: r.cfg.Replicas, OldDisks: r.cfg.OldDisks, Limits: &r.cfg.Limits.Consensus, Log: r.log, World: r.world,
-		Lane: r.control, Disk: &r.flushes, Changed: r.settle, Hashed: r.onHash, Failed: r.fail, Event: r.cfg.Event,
+		Lane: r.control, Disk: &r.flushes, Changed: r.settle, Hashed: r.onHash, Running: r.running, Failed: r.fail, Event: r.cfg.Event,
 		Timeline: r.cfg.Timeline, LogFull: r.logFull, Burdened: r.burdened, Memory: *r.cfg.Memory,
 	})
 	if err != nil {

@@ -88,7 +88,6 @@ func (c *streamSender) link(group grid.GroupID) *link {
 
 func (c *streamSender) begin(streams []stream.Update) {
 	c.begun, c.links, c.all, c.dirty, c.unlogged = true, [grid.Registry + 1]*link{}, nil, nil, nil
-	c.rounds = pacing.NewRounds(c.r.limits.LeastFrameCost.Use())
 	for _, u := range streams {
 		c.hearOfCut(u.Cut)
 		if u.Closed {
@@ -149,7 +148,7 @@ func (c *streamSender) sendDirty() {
 		})
 		return
 	}
-	c.rounds.Begin(now, len(c.dirty))
+	c.rounds.Begin(now, time.Duration(len(c.dirty))*c.r.limits.FramePause.Use())
 	for _, k := range c.dirty {
 		k.dirty = false
 		c.send(k)
@@ -250,9 +249,7 @@ func (c *streamSender) sendFrame(k *link, h stream.Header) {
 	if k.told, k.urgent = k.received, false; k.told == k.queued {
 		k.untold = 0
 	}
-	began := c.r.world.Elapsed()
 	c.r.world.Send(k.peer(), grid.Urgent, frame)
-	c.rounds.Observe(len(frame), c.r.world.Elapsed()-began)
 }
 
 func (c *streamSender) onSlices(from grid.NodeID, content []byte) {

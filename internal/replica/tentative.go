@@ -158,6 +158,12 @@ func (r *Replica) onApplied(e result) (news bool) {
 	return news
 }
 
+// running reports whether an entry is the one that the machine lane is at work on.
+func (r *Replica) running(index uint64) bool {
+	s := &r.state
+	return r.fit() && s.waitsFor == 0 && index == s.executed+1 && index <= s.fed
+}
+
 // tellHash gives the leader the hash of the state after an entry that has just been run.
 func (r *Replica) tellHash(m entryHash) {
 	h := consensus.StateHash{Index: m.index, Hash: m.hash}

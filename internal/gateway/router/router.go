@@ -26,6 +26,7 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/pacing"
 	"meridian/internal/tracing/timeline"
 )
 
@@ -66,6 +67,7 @@ type Router struct {
 	admitter *admitter
 	tracker  *tracker
 
+	rounds            pacing.Rounds
 	ticking, flushing bool
 }
 
@@ -184,8 +186,8 @@ func (r *Router) do(f func()) { r.lane.Do(func() { r.run(f) }) }
 
 func (r *Router) after(d time.Duration, f func()) { r.lane.After(d, func() { r.run(f) }) }
 
-// run wraps all that happens on the lane. Sending queues behind whatever else is waiting there, so frames
-// grow with the load, and an idle router sends at once.
+// run wraps all that happens on the lane. Sending queues behind whatever else is waiting there, and comes in
+// rounds. So frames grow with the load, and an idle router sends at once.
 func (r *Router) run(f func()) {
 	if r.now = r.world.Elapsed(); r.lease.held && r.now >= r.lease.until {
 		r.lease.apply()
@@ -193,7 +195,11 @@ func (r *Router) run(f func()) {
 	f()
 	if !r.flushing && (len(r.tracker.filled) > 0 || r.resolver.mayLookUp()) {
 		r.flushing = true
-		r.do(r.flush)
+		if pause := r.rounds.Wait(r.now); r.cfg.Limits.Replica.MinPause.Reached(pause) {
+			r.after(pause, r.flush)
+		} else {
+			r.do(r.flush)
+		}
 	}
 	if !r.ticking && len(r.tracker.active)+len(r.asker.waiting) > 0 {
 		r.ticking = true
@@ -204,6 +210,7 @@ func (r *Router) run(f func()) {
 func (r *Router) flush() {
 	r.flushing = false
 	r.resolver.startLookups()
+	r.rounds.Begin(r.now, time.Duration(len(r.tracker.filled))*r.limits.FramePause.Use())
 	r.tracker.sendFrames()
 }
 

@@ -59,6 +59,8 @@ type Consensus struct {
 	HedgeEntries Entries `default:"4" draw:"1..16"`
 	// FarBy is by how much a follower's round trip must exceed twice a majority's, for it to be the first to get batches.
 	FarBy Duration `default:"1ms" draw:"1us.."`
+	// HashWait is how long a follower's acknowledgement may be expected to wait for the hash that would share its packet.
+	HashWait Duration `default:"6ms" draw:"1us..20ms"`
 	// BusyEntries is the number of entries in one tick from which a leader batches.
 	BusyEntries Entries `default:"5" draw:"1.."`
 }

@@ -28,6 +28,8 @@ type Replica struct {
 	MinGap Duration `default:"500us" draw:"1us..5ms"`
 	// MaxGap is the most.
 	MaxGap Duration `default:"40ms" draw:"1us.."`
+	// LongGap is the gap from which a late entry shortens the next. Below it, timers are late by as much.
+	LongGap Duration `default:"4ms" draw:"1us.."`
 	// BusyGap is the gap of a group whose state machine works all the time.
 	BusyGap Duration `default:"20ms" draw:"1us.."`
 	// MaxTravelling is the most entries that are made in one round trip. They don't count toward MaxUncommitted or MaxUnverified.
@@ -143,8 +145,8 @@ type Replica struct {
 	FrameBytes Bytes `default:"512KiB" draw:"1B.."`
 	// FlightBytes is how much may be sent to a near group and not acknowledged. It grows with the round trip.
 	FlightBytes Bytes `default:"4MiB" draw:"1B.."`
-	// LeastFrameCost is the least that sending a frame is taken to cost. The measured cost spaces the rounds of sending: see pacing.Rounds.
-	LeastFrameCost Duration `default:"5us" draw:"1us..625us"`
+	// FramePause is how long a leader pauses after a round of frames to other groups, for each frame: see pacing.Rounds.
+	FramePause Duration `default:"300us" draw:"1us..5ms"`
 	// MinPause is the shortest pause between rounds that is worth a timer.
 	MinPause Duration `default:"1ms" draw:"1us..10ms"`
 	// AckDelay is how long an acknowledgement waits for something to travel with, plus a millisecond for each peer.

@@ -30,6 +30,8 @@ type Router struct {
 	// TakenResend is the wait before a call is sent again that the service has taken, and whose outcome has not come,
 	// if there is no sign that any answer was lost.
 	TakenResend Duration `default:"8s" draw:"100ms.."`
+	// FramePause is how long a router pauses after a round of frames of calls, for each frame: see pacing.Rounds.
+	FramePause Duration `default:"150us" draw:"1us..1ms"`
 	// FrameBytes is the size at which a frame of calls is closed.
 	FrameBytes Bytes `default:"256KiB" draw:"1B.."`
 	// LargeCallsBytes is how many bytes of calls above Replica.SmallCallBytes may be on their way to one group.

@@ -43,6 +43,7 @@ func (n *Node) chooseBatched() {
 		case n.far(i):
 			p.dawdledAt = now
 		}
+		p.keepsUp = p.flowing && match[i] > t.last+1 && n.commit > t.last
 		order = append(order, p)
 	}
 	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Compare(a.dawdledAt, b.dawdledAt) })

@@ -10,6 +10,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -45,6 +46,8 @@ type Config struct {
 	Burdened func() bool
 	// Hashed is given each hash that a follower sends. It must not call the node.
 	Hashed func(from int, h StateHash)
+	// Running, if set, reports whether the state machine is at work on an entry, so that its hash will be the next.
+	Running func(index uint64) bool
 	// Failed is called when the log can't be written or read.
 	Failed func(error)
 	Event  func(name string)
@@ -74,8 +77,9 @@ type Node struct {
 	beatenAt uint64 // the log's last index at the last heartbeat
 
 	hashes       []StateHash // for the next envelope to the leader
-	awaited      uint64      // see AwaitCommit
-	acknowledged uint64      // the last index of the last flush
+	ack          ackWait
+	awaited      uint64 // see AwaitCommit
+	acknowledged uint64 // the last index of the last flush
 
 	flushing  bool
 	flushedAt time.Duration // when the last flush began
@@ -99,6 +103,7 @@ type peer struct {
 	answeredAt time.Duration // an append or a heartbeat
 	flowing    bool          // its last response accepted an append
 	batched    bool          // it gets its entries in batches
+	keepsUp    bool          // it has taken several entries in the last tick, and so needs no heartbeat
 	dawdledAt  time.Duration
 	held       *pb.Message // an append that has been kept back
 	heldBytes  int
@@ -225,11 +230,16 @@ func (n *Node) Tick() {
 	n.measureDistance()
 	if n.Leading() {
 		n.learnCommit(n.knownCommit())
+		spared := slices.ContainsFunc(n.peers, func(p peer) bool { return p.keepsUp })
 		n.chooseBatched()
-		n.releaseHeld()
+		for i, p := range n.others {
+			if !p.keepsUp {
+				n.release(i)
+			}
+		}
 		// An idle group beats half as often: that is most of what it costs.
 		n.ticks++
-		if n.ticks%2 == 0 || n.beatenAt != n.Log.Last() || n.floor != n.beatenAt {
+		if n.ticks%2 == 0 || spared || n.beatenAt != n.Log.Last() || n.floor != n.beatenAt {
 			n.beatenAt = n.Log.Last()
 			n.beat()
 		}
@@ -239,6 +249,7 @@ func (n *Node) Tick() {
 		n.findFloor()
 		return
 	}
+	n.releaseAck()
 	n.countVotes()
 	n.maybeCampaign()
 	// Replicas whose ticks coincide would split their votes again and again, if they campaigned only at ticks.
@@ -377,9 +388,9 @@ func (n *Node) deliver(responses []*pb.Message) {
 
 func (n *Node) changeRole(state *raft.SoftState) {
 	began := state.RaftState == raft.StateLeader
-	n.role, n.lead = state.RaftState, state.Lead
+	n.role, n.lead, n.ack.held = state.RaftState, state.Lead, nil
 	for _, p := range n.others {
-		p.held, p.toldCommit = nil, 0
+		p.held, p.toldCommit, p.keepsUp = nil, 0, false
 	}
 	if began {
 		n.Event("elected")

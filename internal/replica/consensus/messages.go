@@ -18,12 +18,15 @@ func (n *Node) send(m *pb.Message) {
 		if !n.Leading() || m.GetTo() != p.id {
 			return
 		}
-		if m.GetType() == pb.MsgApp && n.hold(to, m) {
+		if m.GetType() == pb.MsgApp && n.hold(to, m) || m.GetType() == pb.MsgHeartbeat && p.keepsUp {
 			return
 		}
 	}
 	if m.GetType() == pb.MsgVoteResp && p.life != p.candidate {
 		return // the candidate restarted while our vote was being flushed, and its log may now be older
+	}
+	if m.GetTo() == n.lead && n.holdAck(m) {
+		return
 	}
 	n.shareCommit(to, m)
 	n.transmit(to, m)

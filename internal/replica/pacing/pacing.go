@@ -7,9 +7,12 @@
 //     entries relieve. Distance is no cost, since any number of entries can be on the wire.
 //   - BusyGap, times the square of the share of the time in which the state machine works. A busy group has better uses for
 //     its cores than small entries, and one that has room has none.
-//   - The pause between rounds of frames to other groups. What a sooner entry produced would only wait for the round, and
-//     a call would wait twice: for its entry, and then for its frame.
+//   - A little more than the pause between rounds of frames to other groups. What a sooner entry produced would only wait for
+//     the round, and a call would wait twice: for its entry, and then for its frame.
 //   - The round trip, divided among MaxTravelling entries.
+//
+// An entry that is late lets the next be early. A leader that has been held up makes one as soon as it runs again, and what
+// has come meanwhile is then still in its sockets.
 //
 // A lone caller has nothing to gain from a gap, and a move's messages can't afford one. journal/pacing-entries.md has the figures.
 package pacing
@@ -30,6 +33,7 @@ type Pacer struct {
 	pause     time.Duration // between rounds of frames
 
 	proposedAt time.Duration
+	lateBy     time.Duration // that entry
 	crowdedAt  time.Duration // when an input last found another ahead of it
 	timed      uint64        // the entry whose commit is being timed, or 0
 	timedAt    time.Duration
@@ -41,7 +45,7 @@ func New(l *limits.Replica) Pacer { return Pacer{limits: l} }
 // Observe takes, at each tick, the round trip to the nearest majority, for what share of the tick the state machine worked, and
 // the usual pause between rounds of frames.
 func (p *Pacer) Observe(roundTrip time.Duration, busyShare float64, pause time.Duration) {
-	p.roundTrip, p.pause = roundTrip, pause
+	p.roundTrip, p.pause = roundTrip, pause+pause/usualRounds
 	p.busyShare += (min(busyShare, 1) - p.busyShare) / busyTicks
 }
 
@@ -50,6 +54,8 @@ const (
 	busyTicks = 4
 	// medianSteps is by what part of itself the cost moves toward each sample. So a hiccup counts no more than any slow commit.
 	medianSteps = 16
+	// earliest is the part of a gap or a pause, one in this many, that is left of it after the latest entry or round.
+	earliest = 4
 	// leastStep lets it grow from zero.
 	leastStep = 20 * time.Microsecond
 )
@@ -57,8 +63,16 @@ const (
 // Crowded notes that an input has found another ahead of it.
 func (p *Pacer) Crowded(now time.Duration) { p.crowdedAt = now }
 
-// Proposed notes a new entry.
-func (p *Pacer) Proposed(now time.Duration, index uint64) {
+// Due returns when the next entry may be made, given its gap.
+func (p *Pacer) Due(gap time.Duration) time.Duration {
+	return p.proposedAt + max(gap-p.lateBy, gap/earliest)
+}
+
+// Proposed notes a new entry, and its gap.
+func (p *Pacer) Proposed(now, gap time.Duration, index uint64) {
+	if p.lateBy = now - p.Due(gap); !p.limits.LongGap.Reached(gap) {
+		p.lateBy = 0
+	}
 	if p.proposedAt = now; p.timed == 0 {
 		p.timed, p.timedAt = index, now
 	}
@@ -73,8 +87,8 @@ func (p *Pacer) Committed(now time.Duration, index uint64) {
 	p.cost, p.timed = min(max(sample, p.cost-step), p.cost+step), 0
 }
 
-// CommitTime returns how long a commit usually takes.
-func (p *Pacer) CommitTime() time.Duration { return p.roundTrip + p.cost }
+// Interval returns how often the results of entries can leave, however soon those follow each other.
+func (p *Pacer) Interval() time.Duration { return max(p.cost, p.pause) }
 
 // Waited returns for how long some entry has been waiting for its commit, or 0.
 func (p *Pacer) Waited(now time.Duration) time.Duration {

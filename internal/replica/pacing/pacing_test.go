@@ -14,7 +14,7 @@ func after(roundTrip time.Duration, busyShare float64, commits ...time.Duration)
 	p = New(&limits.Default().Replica)
 	for index := range uint64(500) {
 		p.Observe(roundTrip, busyShare, 0)
-		p.Proposed(now, index+1)
+		p.Proposed(now, 0, index+1)
 		now += commits[int(index)%len(commits)]
 		p.Committed(now, index+1)
 		p.Crowded(now)
@@ -49,7 +49,7 @@ func TestTheGapFollowsCostAndNotDistance(t *testing.T) {
 
 func TestEntriesComeNoMoreOftenThanRoundsOfFrames(t *testing.T) {
 	p, now := after(0, 0, ms)
-	if p.Observe(0, 0, 7*ms); p.Gap(now, false, true) != 7*ms || p.Gap(now, true, false) != 0 {
+	if p.Observe(0, 0, 8*ms); p.Gap(now, false, true) != 9*ms || p.Gap(now, true, false) != 0 {
 		t.Fatal(p.Gap(now, false, true), p.Gap(now, true, false))
 	}
 }
@@ -60,5 +60,16 @@ func TestEntriesOnTheWireAreNotOverdue(t *testing.T) {
 	most := far.limits.MaxTravelling.Get()
 	if near.Overdue(5) != 5 || far.Overdue(most) != 0 || far.Overdue(most+5) != 5 {
 		t.Fatal(near.Overdue(5), far.Overdue(most), far.Overdue(most+5))
+	}
+}
+
+func TestALateEntryLetsTheNextBeEarlyOnce(t *testing.T) {
+	const gap = 16 * ms
+	p, now := after(0, 0, ms)
+	for _, c := range []struct{ late, next time.Duration }{{0, gap}, {2 * ms, gap - 2*ms}, {time.Second, gap / earliest}, {0, gap}} {
+		now = p.Due(gap) + c.late
+		if p.Proposed(now, gap, 1); p.Due(gap)-now != c.next {
+			t.Errorf("after an entry that is %v late the next waits %v, not %v", c.late, p.Due(gap)-now, c.next)
+		}
 	}
 }

@@ -2,53 +2,22 @@ package pacing
 
 import "time"
 
-const (
-	// pausePerCost makes sending take an eighth of a leader's time at most. Receiving the peers' frames takes about as much again.
-	pausePerCost = 8
-	// smallFrameBytes is the size up to which a frame's cost is mostly fixed. Batching saves only that part.
-	smallFrameBytes = 16 << 10
-	// maxFrameCost is more than a send takes on any healthy machine. A longer one has waited for a CPU.
-	maxFrameCost = 60 * time.Microsecond
-	// costStep is the part of itself, one in this many, by which the estimate moves toward each sample.
-	costStep = 32
-	// usualRounds is over about how many rounds the usual pause is averaged.
-	usualRounds = 8
-)
+// usualRounds is over about how many rounds the usual pause is averaged.
+const usualRounds = 8
 
-// Rounds spaces the rounds in which a leader sends a frame to each peer that has slices waiting. A leader with few peers, or
-// with cheap packets, sends after every entry. One with many batches more, and doesn't spend its core on packets.
-// It has no clock. journal/pacing-streams.md has the figures.
+// Rounds spaces the rounds in which a node sends a frame to each peer for which something waits. One with few peers sends at
+// once. One with many batches more, and neither it nor they spend their cores on packets.
+//
+// The pause for a frame is a limit, and isn't measured: most of a packet's cost falls outside the process, on the kernel, a
+// tunnel, the hypervisor and the receiver. It has no clock. journal/packets-of-a-leader.md has the figures.
 type Rounds struct {
-	least time.Duration
-	cost  time.Duration // about the median of the samples, so a send that was interrupted counts for little
 	next  time.Duration
 	usual time.Duration
 }
 
-// NewRounds takes a frame to cost no less than least.
-func NewRounds(least time.Duration) Rounds { return Rounds{least: least, cost: least} }
-
-// Observe takes the time that it took to send one frame.
-func (r *Rounds) Observe(bytes int, took time.Duration) {
-	switch step := r.cost/costStep + 1; {
-	case bytes > smallFrameBytes:
-	case min(took, maxFrameCost) > r.cost:
-		r.cost += step
-	default:
-		r.cost = max(r.cost-step, r.least)
-	}
-}
-
-// Pause is the time from a round of so many frames to the next.
-func (r *Rounds) Pause(frames int) time.Duration {
-	return time.Duration(frames) * r.cost * pausePerCost
-}
-
-// Begin notes that a round of so many frames begins now. One that is late lets the next be early by up to half a pause. So
-// entries that are a pause apart find their rounds open, though some take longer than others.
-func (r *Rounds) Begin(now time.Duration, frames int) {
-	pause := r.Pause(frames)
-	r.next, r.usual = max(r.next+pause, now+pause/2), r.usual+(pause-r.usual)/usualRounds
+// Begin notes that a round begins now, which is to be followed by this pause. One that is late lets the next be early.
+func (r *Rounds) Begin(now, pause time.Duration) {
+	r.next, r.usual = max(r.next+pause, now+pause/earliest), r.usual+(pause-r.usual)/usualRounds
 }
 
 // UsualPause returns the mean pause of the latest rounds, or 0 if there has been none lately.

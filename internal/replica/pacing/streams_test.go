@@ -7,29 +7,13 @@ import (
 
 const µs = time.Microsecond
 
-func TestThePauseFollowsWhatAFrameUsuallyCosts(t *testing.T) {
-	r := NewRounds(5 * µs)
-	for _, c := range []struct{ usual, want time.Duration }{{40 * µs, 40 * µs}, {10 * µs, 10 * µs}, {time.Second, maxFrameCost}, {0, 5 * µs}} {
-		for range 200 {
-			r.Observe(100, time.Second) // it was interrupted
-			for range 3 {
-				r.Observe(100, c.usual)
-				r.Observe(1<<20, time.Millisecond)
-			}
-		}
-		if got, want := r.Pause(47), 47*pausePerCost*c.want; (got - want).Abs() > want/10 {
-			t.Errorf("frames of %v give a pause of %v, not %v", c.usual, got, want)
-		}
-	}
-}
-
 func TestRoundsAreAPauseApartOnAverage(t *testing.T) {
-	r, now := NewRounds(10*µs), time.Second
+	r, now := Rounds{}, time.Second
 	for range 101 {
 		now += r.Wait(now)
-		r.Begin(now, 50)
+		r.Begin(now, 4*ms)
 	}
-	if took := now - time.Second; took != 398*ms {
+	if took := now - time.Second; took != 397*ms {
 		t.Errorf("100 pauses of 4 ms have taken %v", took)
 	}
 	if usual, later := r.UsualPause(now), r.UsualPause(now+time.Second); (usual-4*ms).Abs() > 10*µs || later != 0 {
@@ -38,13 +22,13 @@ func TestRoundsAreAPauseApartOnAverage(t *testing.T) {
 }
 
 func TestEntriesThatAreAPauseApartNeverWaitForARound(t *testing.T) {
-	r := NewRounds(10 * µs)
+	var r Rounds
 	for i := range time.Duration(100) {
 		now := time.Second + i*4*ms + i%3*ms // some take longer to commit
 		if r.Wait(now) != 0 {
 			t.Fatalf("entry %d waits %v", i, r.Wait(now))
 		}
-		r.Begin(now, 50)
+		r.Begin(now, 4*ms)
 	}
 }
 
