@@ -1,5 +1,7 @@
 package node
 
+import "meridian/internal/x"
+
 import (
 	"cmp"
 	"context"
@@ -37,7 +39,7 @@ const (
 
 // tuneRuntime fits Go's defaults to a node, wherever the environment hasn't chosen.
 func tuneRuntime(ctx context.Context, config *topology.Config) {
-	shortenTimeSlices()
+	go x.Log(shortenTimeSlices)
 	slack := gatewayHeapSlack
 	if config.ID().Group != grid.Gateways {
 		slack = replicaHeapSlack

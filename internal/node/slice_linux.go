@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,7 +11,7 @@ import (
 // shortenTimeSlices asks Linux, from 6.12 on, to give this process's threads their share of a busy processor
 // in short pieces, and so sooner after they wake. A call wakes some twenty-five threads on its way, and each
 // could otherwise wait 4 ms behind a neighbour. Threads that start later inherit it.
-func shortenTimeSlices() {
+func shortenTimeSlices(timeSlice time.Duration) {
 	threads, _ := os.ReadDir("/proc/self/task") // it is only a hint, so every error is ignored
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())

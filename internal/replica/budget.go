@@ -1,5 +1,7 @@
 package replica
 
+import "meridian/internal/x"
+
 import (
 	"time"
 
@@ -55,7 +57,7 @@ func (b *budget) work(interval time.Duration, l *limits.Set) time.Duration {
 	// A few short turns say little of the speed, so they are joined by one at which fuel and time agree.
 	prior := max(l.Host.DefaultWork.Get(), 1)
 	speed := float64(b.recent.turns.Work+prior) / float64(b.recent.turns.Took+prior)
-	return l.Replica.MaxWork.Clamp(time.Duration(span * speed))
+	return l.Replica.MaxWork.Clamp(x.Now().Budget * time.Duration(span*speed))
 }
 
 // busyShare returns for what share of the time since it was last called the machine lane has done work that longer entries make cheaper.

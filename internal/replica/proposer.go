@@ -1,5 +1,7 @@
 package replica
 
+import "meridian/internal/x"
+
 import (
 	"slices"
 	"time"
@@ -81,6 +83,11 @@ func (p *proposer) propose() bool {
 	p.l.recordProposal(last+1, len(batch))
 	p.l.queue.pop(r.limits.EntryBytes.Get())
 	p.l.streamSender.askForMissed()
+	x.Entries.Add(1)
+	x.Bytes.Add(int64(len(batch)))
+	if hurried {
+		x.Hurried.Add(1)
+	}
 	p.pacer.Proposed(now, gap, last+1)
 	p.proposedBytes, p.urgent, p.heldByCommit = len(batch), false, false
 	return true

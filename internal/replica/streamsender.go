@@ -1,5 +1,7 @@
 package replica
 
+import "meridian/internal/x"
+
 import (
 	"slices"
 	"time"
@@ -148,7 +150,7 @@ func (c *streamSender) sendDirty() {
 		})
 		return
 	}
-	c.rounds.Begin(now, time.Duration(len(c.dirty))*c.r.limits.FramePause.Use())
+	c.rounds.Begin(now, time.Duration(len(c.dirty))*x.Now().FramePause)
 	for _, k := range c.dirty {
 		k.dirty = false
 		c.send(k)

@@ -18,6 +18,8 @@
 // The router holds what it is given until its timeout: callers bound how much that is.
 package router
 
+import "meridian/internal/x"
+
 import (
 	"errors"
 	"sync/atomic"
@@ -210,7 +212,7 @@ func (r *Router) run(f func()) {
 func (r *Router) flush() {
 	r.flushing = false
 	r.resolver.startLookups()
-	r.rounds.Begin(r.now, time.Duration(len(r.tracker.filled))*r.limits.FramePause.Use())
+	r.rounds.Begin(r.now, time.Duration(len(r.tracker.filled))*x.Now().GatewayPause)
 	r.tracker.sendFrames()
 }
 

@@ -1,5 +1,7 @@
 package process
 
+import "meridian/internal/x"
+
 import (
 	"runtime"
 	"sync"
@@ -18,10 +20,13 @@ type spread struct {
 	left sync.WaitGroup
 }
 
-func (s *spread) help() {
+func (s *spread) help(helper bool) {
 	for i := s.next.Add(1) - 1; i < s.n; i = s.next.Add(1) - 1 {
 		s.job(int(i))
 		s.left.Done()
+		if helper && s.next.Load() < s.n && x.Now().Yield {
+			yield()()
+		}
 	}
 }
 
@@ -33,7 +38,7 @@ func (w *World) Spread(n int, job func(i int)) {
 		for range w.parallelism - 1 {
 			go func(spreads <-chan *spread) { // they stay, because growing a stack costs more than a job
 				for s := range spreads {
-					s.help()
+					s.help(true)
 				}
 			}(w.spreads)
 		}
@@ -50,6 +55,9 @@ func (w *World) Spread(n int, job func(i int)) {
 	if w.crowd.look(began, readCPUTimes); w.crowd.alone {
 		parallelism = 1
 	}
+	if x.Now().Alone {
+		parallelism = 1
+	}
 	s := &spread{job: job, n: int32(n)}
 	s.left.Add(n)
 	for range parallelism - 1 {
@@ -58,6 +66,6 @@ func (w *World) Spread(n int, job func(i int)) {
 		default:
 		}
 	}
-	s.help()
+	s.help(false)
 	s.left.Wait()
 }

@@ -1,5 +1,7 @@
 package transport
 
+import "meridian/internal/x"
+
 import (
 	"crypto/tls"
 	"errors"
@@ -93,6 +95,7 @@ func (c *conn) put(p packet) error {
 	}
 	if p.kind == kindFrame {
 		c.carried.Store(true)
+		x.Frames.Add(1)
 		c.sent.Add(1)
 	}
 	if err := c.encryptStamps(p); err != nil {

@@ -1,5 +1,7 @@
 package consensus
 
+import "meridian/internal/x"
+
 import (
 	"cmp"
 	"slices"
@@ -49,7 +51,7 @@ func (n *Node) chooseBatched() {
 	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Compare(a.dawdledAt, b.dawdledAt) })
 	t.busy, t.last, t.commit = n.Limits.BusyEntries.Reached(max(n.Log.Last(), t.last)-t.last), n.Log.Last(), n.commit
 	for rank, p := range order {
-		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
+		p.batched = (t.busy || x.Now().Batch) && rank >= grid.Majority(n.Replicas)-1+spareFollowers
 	}
 }
 
@@ -86,7 +88,7 @@ func (n *Node) hold(to int, m *pb.Message) bool {
 func (n *Node) mayBatch(to int, m *pb.Message) bool {
 	p := &n.peers[to]
 	behind := m.GetIndex()+uint64(len(m.Entries)) <= n.commit
-	return p.batched && p.flowing && !behind && !n.eager && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
+	return p.batched && p.flowing && !behind && !n.eager && (!n.Limits.BatchBytes.Reached(p.heldBytes) || x.Now().Batch && p.heldBytes < 512<<10) &&
 		!n.Limits.BatchEntries.Reached(len(p.held.GetEntries())) && !n.answersLag()
 }
 

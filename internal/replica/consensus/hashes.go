@@ -1,5 +1,7 @@
 package consensus
 
+import "meridian/internal/x"
+
 import (
 	"time"
 
@@ -28,7 +30,7 @@ func (n *Node) holdAck(m *pb.Message) bool {
 	if m.GetType() != pb.MsgAppResp || m.GetReject() || n.Running == nil || !n.Running(m.GetIndex()) {
 		return false
 	}
-	if n.ack.index, n.ack.since = m.GetIndex(), n.World.Elapsed(); !n.Limits.HashWait.Exceeded(n.ack.took) {
+	if n.ack.index, n.ack.since = m.GetIndex(), n.World.Elapsed(); !x.Now().NoAckWait && !n.Limits.HashWait.Exceeded(n.ack.took) {
 		n.ack.held = m
 	}
 	return n.ack.held != nil

@@ -17,6 +17,8 @@
 // A lone caller has nothing to gain from a gap, and a move's messages can't afford one. journal/pacing-entries.md has the figures.
 package pacing
 
+import "meridian/internal/x"
+
 import (
 	"time"
 
@@ -70,9 +72,12 @@ func (p *Pacer) Due(gap time.Duration) time.Duration {
 
 // Proposed notes a new entry, and its gap.
 func (p *Pacer) Proposed(now, gap time.Duration, index uint64) {
-	if p.lateBy = now - p.Due(gap); !p.limits.LongGap.Reached(gap) {
+	if p.lateBy = now - p.Due(gap); !p.limits.LongGap.Reached(gap) || x.Now().NoCadence {
 		p.lateBy = 0
 	}
+	x.Cost.Add(p.cost.Microseconds())
+	x.Pause.Add(p.pause.Microseconds())
+	x.Busy.Add(int64(100 * p.busyShare))
 	if p.proposedAt = now; p.timed == 0 {
 		p.timed, p.timedAt = index, now
 	}
@@ -109,7 +114,7 @@ func (p *Pacer) Gap(now time.Duration, hurried, committing bool) time.Duration {
 	case hurried:
 		return p.leastGap()
 	}
-	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost, p.pause, time.Duration(p.busyShare*p.busyShare*float64(p.limits.BusyGap.Use()))))
+	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost, p.pause, time.Duration(p.busyShare*p.busyShare*float64(p.limits.BusyGap.Use()*x.Now().BusyPercent/100))))
 }
 
 func (p *Pacer) leastGap() time.Duration {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	worstWaits = 3 // that a report explains, beside the stalls
+	worstWaits = 80 // that a report explains, beside the stalls
 	// inGenerator is the stage of a call that is due, and has not been sent.
 	inGenerator = "generator"
 )

@@ -110,6 +110,7 @@ func sum(plan *workload.Plan, parts []*Part) (*Part, error) {
 	if len(seen) != lead.Share.Of {
 		return nil, fmt.Errorf("only %d of the %d generators' parts are given", len(seen), lead.Share.Of)
 	}
+	total.Notes = append(total.Notes, fmt.Sprintf("started at %d ms", lead.Start.UnixMilli()))
 	return total, nil
 }
 
