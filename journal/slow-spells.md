@@ -60,6 +60,19 @@ Single runs of shortened workloads, before (6d9f239c) and after. The later ones 
 **`lost-zone` has got worse in its waits.** When the zone returns, the grid answers a third of its load for two seconds. Refusals used to shed that backlog, and it now drains at a fifth above the load,
 so the next fault found it still there. On one machine a replica that catches up should leave the CPUs to those that serve. That has not been built.
 
+## Later: a cold start, and patience that was spent
+
+[The catch-up now gives way](catching-up-in-spare-time.md). Two more kinds of false refusal remained.
+
+**Traffic that begins at once** has no usual rate, so all growth was a flood. Two groups that carry 110,000 calls/s refused 23,000 calls when 90,000 a second began, in one run of two, though no call waited over 0.4 s.
+A fixed time of grace would let a great flood in for as long. So a queue may owe what its *gain* in speed would do in the rest of 1.3 s. Traffic that is mostly carried stays within that, and five times the capacity
+exceeds it at once. The price is that a small flood is recognized later: one of twice the capacity, at an idle service, only late in its first second. With 1.5 s that second had no refusal.
+
+**A nearly full group** has some wait of 50 ms in nearly every interval, so its queue was long all the time. It had spent its 5 s at the start, and each later hiccup was an overload. That was found by reading, and shown
+in the controller's test. The 5 s now begin anew whenever the queue is short again.
+
+Each rule has a test that fails without it. Neither has been timed on real processes.
+
 ## Leaders
 
 One lost leader is not the trouble. At 6,000 calls/s on groups of 7, the longest wait was 134 to 156 ms after a kill, and 381 to 438 ms after a pause or a cut, three times each. On rented machines the lead

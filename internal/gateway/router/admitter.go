@@ -151,7 +151,7 @@ func (a *admitter) policy() *admission.Policy {
 	l := a.limits
 	return &admission.Policy{
 		Target: l.DelayTarget.Get(), Tolerance: l.DelayTolerance.Use(), Rises: l.OverloadRises.Use(), LeastRise: l.LeastRise.Use(),
-		Standing: l.StandingWait.Use(), Patience: l.SlowSpell.Use(), Linger: l.OverloadLinger.Use(), Memory: l.OverloadMemory.Use(),
+		Standing: l.StandingWait.Use(), Patience: l.SlowSpell.Use(), WarmUp: l.WarmUp.Use(), Linger: l.OverloadLinger.Use(), Memory: l.OverloadMemory.Use(),
 	}
 }
 

@@ -14,7 +14,8 @@ import "time"
 //
 // A queue grows when more is offered, and also when it is served more slowly: in an election, beside a copy or a catch-up, with cold
 // caches. That passes, and the queue then drains. So for a while its growth counts only if most of that would be there had it been
-// served all along at a rate that it has shown to be possible. No cause of slowness needs a rule of its own.
+// served all along at a rate that it has shown to be possible. No cause of slowness needs a rule of its own. That while begins
+// anew whenever it is below its peak with a delay of under half of the tolerance, since a nearly full queue may be long for hours.
 //
 // The overload lasts until little or nothing has had to be refused for a while. A nearly full queue is long by chance now and then, so
 // it would otherwise go on refusing a load that it had carried before. The zero value is a calm queue.
@@ -29,7 +30,7 @@ type Controller struct {
 	talliedAt time.Duration // in an overload, when Tally was last 0
 	tally     Tally
 
-	first   Load // when it became long
+	first   Load // when its patience began
 	firstAt time.Duration
 
 	peak   Sample // at the last rise, or when the count of those began
@@ -73,6 +74,7 @@ type Policy struct {
 	LeastRise int           // in items, which come and go in batches
 	Standing  time.Duration // the delay above which it must shrink
 	Patience  time.Duration // for how long it may grow for being served slowly
+	WarmUp    time.Duration // within how long the backlog of a rise in traffic may form, while its servers come up to speed
 	Linger    time.Duration // how long an overload outlasts its last refusal
 	Memory    time.Duration // for how long after an overload or a warning half of Rises and of Tolerance are enough
 }
@@ -114,6 +116,8 @@ func (c *Controller) Observe(now time.Duration, s Sample, p *Policy) {
 		c.countFrom(now, s)
 	case c.keepsGrowing(now, s, p) || c.stands(now, s, p):
 		c.state, c.refusedAt, c.talliedAt, c.tally = Overloaded, now, now, Tally{}
+	case 2*s.Delay <= p.Tolerance && s.Waiting < c.peak.Waiting:
+		c.first, c.firstAt = s.Load, now
 	}
 	c.warned = false
 }
@@ -137,20 +141,25 @@ func (c *Controller) keepsGrowing(now time.Duration, s Sample, p *Policy) bool {
 	} else if !c.warned {
 		return false
 	}
-	if elapsed := now - c.firstAt; elapsed < p.Patience && !c.flooded(s, elapsed) {
+	elapsed, wary := now-c.firstAt, now < c.waryUntil
+	warming := max(0, p.WarmUp-elapsed)
+	if wary {
+		warming = 0
+	}
+	if elapsed < p.Patience && !c.flooded(s, elapsed, warming) {
 		return false
 	}
-	if now < c.waryUntil {
+	if wary {
 		return 2*c.rises >= p.Rises && 2*s.Delay > p.Tolerance
 	}
 	return c.rises >= p.Rises && s.Waiting >= 2*c.floor && s.Delay > p.Tolerance
 }
 
 // flooded reports whether the kinds that flood have most of the waits.
-func (c *Controller) flooded(s Sample, elapsed time.Duration) bool {
+func (c *Controller) flooded(s Sample, elapsed, warming time.Duration) bool {
 	var balance float64
 	for kind, waits := range s.Waits {
-		if s.Of[kind].floodsSince(c.first.Of[kind], elapsed) {
+		if s.Of[kind].floodsSince(c.first.Of[kind], elapsed, warming) {
 			balance += waits
 		} else {
 			balance -= waits

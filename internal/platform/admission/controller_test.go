@@ -117,6 +117,49 @@ func TestAQueueMayGrowForAWhileIfItIsOnlyServedSlowly(t *testing.T) {
 	}
 }
 
+// served returns the samples of a queue with these rates at each time. The longest delay is four times the mean, and least at least.
+func served(least time.Duration, rates func(t float64) (offered, capacity int)) func(float64) Sample {
+	var traffic Traffic
+	return func(t float64) Sample {
+		offered, capacity := rates(t)
+		c := &traffic.Of[0]
+		c.Admitted += offered / 10
+		c.Ended = min(c.Admitted-100-int(t*10)%7, c.Ended+capacity/10)
+		traffic.Measure(time.Duration(t*10+0.5) * interval)
+		s := Sample{Load: traffic.Load(), Waits: [Kinds]float64{1}}
+		s.Waiting, s.Delay = s.Open, max(least, 4*time.Duration(s.Open)*time.Second/time.Duration(capacity))
+		return s
+	}
+}
+
+func TestTrafficThatBeginsAtOnceIsNoFloodIfItIsSoonCarried(t *testing.T) {
+	for offered, within := range map[int]time.Duration{9000: 0, 20_000: 700 * time.Millisecond, 50_000: 400 * time.Millisecond} {
+		at := served(0, func(t float64) (int, int) { return offered, int(min(10_000, 6000+4000*t)) })
+		c, p, got := new(Controller), *policy, time.Duration(0)
+		p.WarmUp = 1300 * time.Millisecond
+		for now := interval; now < time.Minute && got == 0; now += interval {
+			if c.Observe(now, at(now.Seconds()), &p); c.State() == Overloaded {
+				got = now
+			}
+		}
+		if got > within || got == 0 && within != 0 {
+			t.Errorf("%d a second: overloaded after %v", offered, got)
+		}
+	}
+}
+
+func TestAQueueThatIsAlwaysALittleLongMayStillHaveSlowSpells(t *testing.T) {
+	at := served(2*policy.Target, func(t float64) (int, int) {
+		if int(t)%13 == 12 {
+			return 8000, 4000
+		}
+		return 8000, 10_000
+	})
+	if got := overloadedAfter(new(Controller), at); got != 0 {
+		t.Errorf("overloaded after %v", got)
+	}
+}
+
 func TestAWarnedControllerDecidesSooner(t *testing.T) {
 	var c Controller
 	c.Warn(0, policy)

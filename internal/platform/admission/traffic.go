@@ -69,8 +69,12 @@ type Flow struct {
 // floodsSince reports whether most of the backlog since an earlier time is due to more items having been offered than the queues
 // have shown they can carry. That is the greater of what they were usually given then, and what they are getting done now.
 // The rest is due to their having been slower than that.
-func (f Flow) floodsSince(before Flow, elapsed time.Duration) bool {
+//
+// Queues that have just sped up have not yet shown what they can carry. So for some time they may owe as much as
+// their gain in speed would do in the rest of that time. A great flood uses that up at once.
+func (f Flow) floodsSince(before Flow, elapsed, warming time.Duration) bool {
 	offered := float64(f.Offered - before.Offered)
 	excess := offered - max(before.Usual, f.Lately)*elapsed.Seconds()
-	return 2*excess > max(0, offered-float64(f.Ended-before.Ended))
+	backlog := max(0, offered-float64(f.Ended-before.Ended))
+	return 2*excess > backlog && backlog >= (f.Lately-before.Usual)*warming.Seconds()
 }

@@ -82,6 +82,8 @@ type Router struct {
 	OverloadMemory Duration `default:"10s" draw:"10ms.."`
 	// SlowSpell is for how long a queue may grow because calls end more slowly than they have been shown to.
 	SlowSpell Duration `default:"5s" draw:"1ms.."`
+	// WarmUp is for how long it may grow because traffic has risen, if most of that is being carried.
+	WarmUp Duration `default:"1300ms" draw:"1ms.."`
 
 	// Questions.
 

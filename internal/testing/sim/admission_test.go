@@ -117,29 +117,44 @@ func TestACallInDoubtIsNotRefusedInAFlood(t *testing.T) {
 }
 
 // H550.
-func TestAFloodThatIsMarkedAsInDoubtMakesNobodyWaitLong(t *testing.T) {
-	scenario(t, fewEntries(2), func(s *simulation) {
-		services := s.deployOn(0, 1, 0)
-		task := testservice.Task{Path: []string{services[1].address}, Fan: 4, CalleeWork: 4 * time.Millisecond, Ending: testservice.AfterCalls}
-		s.Weather.Delay = 5 * time.Millisecond
-		flood := func(d time.Duration) {
-			for end := s.Now() + d; s.Now() < end; s.pass(2 * time.Millisecond) {
-				s.perform(s.newLiarsSession(services[0]), task)
-			}
+func TestAFloodThatIsMarkedAsInDoubtDelaysOthersNoMoreThanAnyFlood(t *testing.T) {
+	longestWait := func(flooder func(*simulation, *service) *session) (longest time.Duration) {
+		t.Run("", func(t *testing.T) { // it returns only when the scenario within has ended
+			t.Run("", func(t *testing.T) {
+				scenario(t, fewEntries(2), func(s *simulation) { longest = s.longestWaitInAFlood(flooder) })
+			})
+		})
+		return longest
+	}
+	if marked, plain := longestWait((*simulation).newLiarsSession), longestWait((*simulation).newSession); marked == 0 || marked > plain*5/4 {
+		t.Errorf("another subject's call waited for %v, and for %v beside a flood with no marks", marked, plain)
+	}
+}
+
+// longestWaitInAFlood returns that of other subjects' resends, which are let in.
+func (s *simulation) longestWaitInAFlood(flooder func(*simulation, *service) *session) (longest time.Duration) {
+	services := s.deployOn(0, 1, 0)
+	task := testservice.Task{Path: []string{services[1].address}, Fan: 4, CalleeWork: 4 * time.Millisecond, Ending: testservice.AfterCalls}
+	s.Weather.Delay = 5 * time.Millisecond
+	flood := func(d time.Duration) {
+		for end := s.Now() + d; s.Now() < end; s.pass(2 * time.Millisecond) {
+			s.perform(flooder(s, services[0]), task)
 		}
-		flood(2 * time.Second)
-		var others []*call
-		for range 10 {
-			honest := s.newSession(services[2])
-			honest.marksAll = true // as a resend, it is let in, and shows the wait
-			others = append(others, s.perform(honest, task))
-			flood(200 * time.Millisecond)
-		}
-		for _, c := range others {
-			o := s.outcomeOf(c)
-			s.expect(o.status == grid.Replied && o.waited < time.Second/2, "another subject's call waited for %v", o.waited)
-		}
-	})
+	}
+	flood(2 * time.Second)
+	var others []*call
+	for range 10 {
+		honest := s.newSession(services[2])
+		honest.marksAll = true
+		others = append(others, s.perform(honest, task))
+		flood(200 * time.Millisecond)
+	}
+	for _, c := range others {
+		o := s.outcomeOf(c)
+		s.expect(o.status == grid.Replied, "a resend got no reply")
+		longest = max(longest, o.waited)
+	}
+	return longest
 }
 
 func TestACallOfASessionThatItsServiceHasLostIsRefusedAtOnce(t *testing.T) {
