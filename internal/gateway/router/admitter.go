@@ -193,7 +193,9 @@ func (a *admitter) sample(now time.Duration) (began []string) {
 			if q.tenant.avoid.Add(q.group); !was {
 				q.overloads++
 				q.cap.Begin(s.Waiting)
-				began = append(began, q.tenant.name)
+				if !slices.Contains(began, q.tenant.name) {
+					began = append(began, q.tenant.name)
+				}
 				a.warn(now, q.tenant.name)
 			}
 		}

@@ -60,6 +60,16 @@ func (t *tracker) noteOnward(c *call, a *grid.Answer) {
 	}
 }
 
+// recall follows the start of a tenant's overload. Most of a flood is by then in mailboxes, as attempts that don't avoid the group, and
+// would take seconds to run. So they are asked back, and are then judged like new calls.
+func (t *tracker) recall(tenant string) {
+	for _, s := range t.active {
+		if c := s.flying.first; c != nil && s.reachable() && s.groupQueue.tenant.name == tenant && !c.wasTaken {
+			t.post(s.group, grid.AppendRecall(nil, s.id, s.route.Epoch), nil)
+		}
+	}
+}
+
 // refusalFor counts and describes a refusal for the backlog to which a call leads.
 func (t *tracker) refusalFor(q *groupQueue) Outcome {
 	if t.admitter.noteRefusal(q); q.refusal.Body == nil {

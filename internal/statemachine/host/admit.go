@@ -140,3 +140,16 @@ func (s *service) hasExcess() bool {
 	l := s.shard.limits
 	return l.KeptClients.Exceeded(s.mail.Clients.Len()) && s.mail.Clients.MovedAt == s.shard.env.Now && l.LongestClientsWait.Exceeded(s.clientsWait())
 }
+
+// onRecall turns back the clients' calls that wait long for a service. A gateway has sent them before it knew of an overload, and can't
+// have them refused where they are.
+func (h *Host) onRecall(id grid.ServiceID) {
+	if !h.knows(id) || h.rows[id].service == nil {
+		return
+	}
+	s := h.rows[id].service
+	for returned := 0; h.limits.LongWait.Exceeded(s.clientsWait()) && !h.limits.MaxTurnedBack.Reached(returned); returned++ {
+		h.env.Note("call recalled")
+		h.desk().refuse(s.mail.TakeLast(&s.mail.Clients), grid.Busy)
+	}
+}
