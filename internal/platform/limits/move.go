@@ -108,7 +108,8 @@ type Transfer struct {
 	// move for all of them, so it must be more than the smallest pages.
 	LongVerifyStepBytes Bytes `default:"1MiB" draw:"1KiB.."`
 	// ScrubStepBytes is how much of a copy's tables is checked for damage before other work may have the lane.
-	ScrubStepBytes DiskBytes `default:"1MiB" draw:"64KiB.."`
+	// With a smaller draw, the number of steps would depend on when Pebble compacts, and a seed would not replay.
+	ScrubStepBytes DiskBytes `default:"1MiB" draw:"512KiB.."`
 	// RereadInterval is the least time between two readings of a verified copy whose move has yet to commit.
 	RereadInterval Duration `default:"500ms" draw:"10ms.."`
 	// RereadPause is how many times as long as a reading the time until the next is, if that is more.
