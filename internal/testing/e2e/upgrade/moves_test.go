@@ -58,6 +58,14 @@ func (l *ledgers) finish(ids []uint64) {
 	for _, id := range ids {
 		l.waitUntil(fmt.Sprintf("move %d has ended", id), func() bool { return l.move(id).Phase >= apiv1.Phase_PHASE_DONE })
 		move := l.move(id)
+		for _, afresh := range ask(l.oldGrid, l.api.ListMoves, &apiv1.ListMovesRequest{Active: true}).Moves {
+			// The rollout orders again what it has aborted, also the move that copies for ever.
+			if move.Phase == apiv1.Phase_PHASE_ABORTED && afresh.Address == move.Address && afresh.Destination == move.Destination {
+				l.run(l.present, "cancel %d", afresh.Id)
+				l.waitUntil("the new move has ended", func() bool { return l.move(afresh.Id).Phase >= apiv1.Phase_PHASE_DONE })
+				move = l.move(afresh.Id)
+			}
+		}
 		here, there := move.Destination, move.Source
 		if move.Phase == apiv1.Phase_PHASE_ABORTED {
 			here, there = there, here
