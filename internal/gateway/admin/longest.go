@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "meridian/api/v1"
@@ -31,11 +30,14 @@ const (
 	explainAfter = 10 * time.Second
 	// forgetAfter is the age beyond which a call is not worth asking about.
 	forgetAfter = 2 * time.Minute
-	// maxExplained calls are explained in each recordEvery, maxExplaining at a time. That bounds the cost of a large order.
-	maxExplained  = 100
-	maxExplaining = 2
-	// explainOver is the time over which those are spread. Each takes tens of milliseconds, so together they would delay calls.
-	explainOver = time.Second
+	// giveUpAfter is the age at which a wait is recorded unexplained, if the budget has had no room for it.
+	giveUpAfter = 45 * time.Second
+	// At most maxExplained calls are explained in each recordEvery. They are spread over explainOver, since together they would delay calls.
+	maxExplained = 100
+	explainOver  = time.Second
+	// spansPerSecond take about a hundredth of a core to read and explain. A recorder may get ahead of that by spanCredit.
+	spansPerSecond = 25_000
+	spanCredit     = 10 * time.Second
 	// keptShares is how many of an explanation's shares are kept with their nodes and details.
 	keptShares = 8
 )
@@ -52,10 +54,13 @@ type watchedMove struct {
 	call    *apiv1.Explanation // of that, once it has been explained
 }
 
+func (m *watchedMove) overdue(now grid.Time) bool { return now.Sub(m.longest.End) >= giveUpAfter }
+
 // A waitRecorder is one gateway's part in recording the moves' longest waits.
 type waitRecorder struct {
 	sequence *uint64 // of the last change to a move that it has seen
 	moves    map[uint64]*watchedMove
+	budget   spanBudget
 }
 
 func (s *Server) recordLongestWaits(ctx context.Context) {
@@ -144,18 +149,21 @@ func (w *waitRecorder) lookUp(x *explainer) {
 	}
 }
 
-// explain takes the calls that are due in the order of a map, so that two gateways seldom take the same ones at once.
+// explain takes the calls that are due, the longest first, as far as the budget allows.
 func (w *waitRecorder) explain(x *explainer) {
 	var ids []uint64
+	now := x.cfg.Timeline.Now()
 	for id, m := range w.moves {
 		_, to := x.periodOf(m.view)
-		if m.pending && m.call == nil && (m.searched >= to || m.searched.Sub(m.longest.End) >= explainAfter) {
+		age := m.searched.Sub(m.longest.End)
+		if m.pending && m.call == nil && (m.searched >= to || age >= explainAfter) && (w.budget.allows(now) || m.overdue(now)) {
 			ids = append(ids, id)
 		}
 	}
 	if len(ids) == 0 {
 		return
 	}
+	slices.SortFunc(ids, func(a, b uint64) int { return cmp.Compare(w.moves[b].longest.Length(), w.moves[a].longest.Length()) })
 	hurried, cancel := context.WithTimeout(x.ctx, glanceTimeout)
 	defer cancel()
 	if list, err := x.ListMoves(hurried, connect.NewRequest(&apiv1.ListMovesRequest{Ids: ids[:min(len(ids), 4*maxExplained)]})); err == nil {
@@ -166,20 +174,39 @@ func (w *waitRecorder) explain(x *explainer) {
 		}
 	}
 	ids = slices.DeleteFunc(ids, func(id uint64) bool { return !w.moves[id].pending })
-	var explaining errgroup.Group
-	explaining.SetLimit(maxExplaining)
 	ids = ids[:min(len(ids), maxExplained)]
-	for i, id := range ids {
-		if i > 0 && !process.Sleep(x.ctx, explainOver/time.Duration(len(ids))) {
-			break
+	for _, id := range ids {
+		m, now := w.moves[id], x.cfg.Timeline.Now()
+		explain := x.explain
+		if !w.budget.allows(now) {
+			if !m.overdue(now) {
+				continue
+			}
+			explain = x.leaveUnexplained
 		}
-		m := w.moves[id]
-		explaining.Go(func() error {
-			m.call = abridge(x.explainSlowCall(m.longest, m.others, grid.GroupID(m.view.Destination)))
-			return nil
-		})
+		m.call = abridge(x.explainSlowCall(m.longest, m.others, grid.GroupID(m.view.Destination), explain))
+		if w.budget.spend(now, x.spansRead.Swap(0)); !process.Sleep(x.ctx, explainOver/maxExplained) {
+			return
+		}
 	}
-	_ = explaining.Wait() // none fails
+}
+
+// leaveUnexplained gives only the length of a wait.
+func (x *explainer) leaveUnexplained(call stall.Call) *apiv1.Explanation {
+	cause := stall.Cause{Stage: stall.Unexplained, Detail: "there were too many slow calls to explain them all"}
+	return x.describe(call.Start, call.End, []stall.Share{{Cause: cause, Time: call.End.Sub(call.Start)}})
+}
+
+// A spanBudget bounds the work of explaining. That grows with the spans that are read, and so with a wait's length and the
+// load of the groups on its path: it is greatest just when the grid can least afford it.
+type spanBudget struct {
+	paidAt grid.Time // when all that has been read is paid for
+}
+
+func (b *spanBudget) allows(now grid.Time) bool { return b.paidAt.Sub(now) < spanCredit }
+
+func (b *spanBudget) spend(now grid.Time, spans int64) {
+	b.paidAt = max(b.paidAt, now).Add(time.Duration(spans) * time.Second / spansPerSecond)
 }
 
 // abridge adds up the smaller shares of each stage, so that the registry keeps under 1 KiB for a move.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -129,7 +130,7 @@ func (x *explainer) slowest(address string, from, to grid.Time, limit int, kept 
 		if span == keptSpan {
 			return kept
 		}
-		return x.explainSlowCall(span, all, service.Route.Owner)
+		return x.explainSlowCall(span, all, service.Route.Owner, x.explain)
 	})}
 	if remembered > from && (kept == nil || limit > 1) {
 		response.RememberedFrom = x.timestamp(remembered)
@@ -153,8 +154,9 @@ func slowestApart(calls []timeline.Span, limit int) (slowest []timeline.Span) {
 // An explainer serves one request. Its times are on the clock of the gateway's timeline.
 type explainer struct {
 	*Server
-	ctx    context.Context
-	silent sync.Map // of grid.NodeID: those that have not answered, and are not waited for again
+	ctx       context.Context
+	silent    sync.Map     // of grid.NodeID: those that have not answered, and are not waited for again
+	spansRead atomic.Int64 // by explain
 }
 
 func (x *explainer) onTimeline(t time.Time) grid.Time {
@@ -247,7 +249,7 @@ func (x *explainer) slowCalls(q timeline.Query) (calls []timeline.Span, remember
 
 // explainSlowCall takes the service's other slow calls too. A gateway doesn't know which calls a client's
 // call led to, so those that the service made within its wait stand in for them.
-func (x *explainer) explainSlowCall(span timeline.Span, others []timeline.Span, anyGroup grid.GroupID) *apiv1.Explanation {
+func (x *explainer) explainSlowCall(span timeline.Span, others []timeline.Span, anyGroup grid.GroupID, explain func(stall.Call) *apiv1.Explanation) *apiv1.Explanation {
 	caller, door, callees := grid.ServiceID(span.Number), span.Service, []grid.ServiceID(nil)
 	if caller != 0 {
 		door, callees = caller, []grid.ServiceID{span.Service}
@@ -274,7 +276,7 @@ func (x *explainer) explainSlowCall(span timeline.Span, others []timeline.Span, 
 				call.Onward = append(call.Onward, []stall.Service{serviceOf(rows[id])})
 			}
 		}
-		explanation = x.explain(call)
+		explanation = explain(call)
 	}
 	explanation.Caller, explanation.Address = rows[caller].GetAddress(), rows[span.Service].GetAddress()
 	return explanation
@@ -293,12 +295,14 @@ func (x *explainer) explain(call stall.Call) *apiv1.Explanation {
 		q.Services = append(q.Services, callee.ID)
 	}
 	unanswered := map[string]bool{}
-	shares := stall.Explain(call, func(group grid.GroupID, from, to grid.Time) []stall.Timeline {
+	shares := stall.Explain(call, func(group grid.GroupID, from, to grid.Time) (timelines []stall.Timeline) {
 		if q.From, q.To = from, to; group == grid.Gateways {
-			return []stall.Timeline{x.ownTimeline(q)}
+			timelines = []stall.Timeline{x.ownTimeline(q)}
+		} else {
+			timelines = x.timelines(x.replicasOf(group), q)
 		}
-		timelines := x.timelines(x.replicasOf(group), q)
 		for _, t := range timelines {
+			x.spansRead.Add(int64(len(t.Spans)))
 			if _, silent := x.silent.Load(t.Node); silent {
 				unanswered[t.Node.String()] = true
 			}

@@ -2,6 +2,7 @@ package stall
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -49,11 +50,22 @@ type node struct {
 
 func newNode(t Timeline) *node {
 	n := &node{name: t.Node.String(), index: uint64(t.Node.Index), spans: byKind{}}
-	for _, s := range t.Spans {
-		n.spans[s.Kind] = append(n.spans[s.Kind], span{s, n})
+	var counts [math.MaxUint8 + 1]int
+	for i := range t.Spans {
+		counts[t.Spans[i].Kind]++
 	}
-	for _, all := range n.spans {
-		all.sort()
+	var sorted [len(counts)]spans
+	for _, s := range t.Spans {
+		if sorted[s.Kind] == nil {
+			sorted[s.Kind] = make(spans, 0, counts[s.Kind])
+		}
+		sorted[s.Kind] = append(sorted[s.Kind], span{s, n})
+	}
+	for kind, all := range &sorted {
+		if all != nil {
+			all.sort()
+			n.spans[timeline.Kind(kind)] = all
+		}
 	}
 	return n
 }
@@ -104,19 +116,25 @@ func newGroup(id grid.GroupID, timelines []Timeline) *group {
 func (g *group) addTerm(leader *node, from, until grid.Time) {
 	term := byKind{}
 	for kind, all := range leader.spans {
-		for _, s := range all.from(from) {
+		all = all.from(from)
+		within := make(spans, 0, len(all)-len(all.from(until)))
+		for _, s := range all {
 			if s.Start < until && (s.End <= until || kind == timeline.Stopped || kind == timeline.Starved) {
 				s.Start, s.End = max(s.Start, from), min(s.End, until)
-				term[kind] = append(term[kind], s)
+				within = append(within, s)
 			}
 		}
-		g.leader[kind] = append(g.leader[kind], term[kind]...)
+		if term[kind] = within; len(g.leader[kind]) == 0 {
+			g.leader[kind] = within
+		} else {
+			g.leader[kind] = append(g.leader[kind], within...)
+		}
 	}
-	proposed := map[uint64]span{}
+	proposed := make(map[uint64]span, len(term[timeline.Proposed]))
 	for _, s := range term[timeline.Proposed] {
 		proposed[s.Entry] = s
 	}
-	verified := map[uint64]grid.Time{}
+	verified := make(map[uint64]grid.Time, len(term[timeline.Verified]))
 	for _, s := range term[timeline.Verified] {
 		verified[s.Entry] = s.End
 	}
