@@ -34,6 +34,28 @@ func TestEveryLinkInTheDocumentsLeadsToAFileAndAHeading(t *testing.T) {
 	}
 }
 
+var placeInCode = regexp.MustCompile("((?:`\\w+` and )?`\\w+`\\s+in\\s+)?`(\\w+/[\\w/]+\\.go)`")
+
+// The page shortens paths, as in "`Deliver` in `host/routes.go`".
+func TestTheArchitectureNamesFilesAndFunctionsThatExist(t *testing.T) {
+	for _, place := range placeInCode.FindAllStringSubmatch(readPage(t, "docs/architecture.md"), -1) {
+		var files []string
+		for _, folder := range []string{".", "internal", "internal/*", "internal/*/*"} {
+			found, _ := filepath.Glob(filepath.Join(folder, place[2]))
+			files = append(files, found...)
+		}
+		if len(files) != 1 {
+			t.Errorf("docs/architecture.md names %s, which should be one file, and is %v", place[2], files)
+			continue
+		}
+		for i, name := range strings.Split(place[1], "`") {
+			if i%2 == 1 && !regexp.MustCompile(`(?m)^func (\(.*?\) )?`+name+`\b`).MatchString(readPage(t, files[0])) {
+				t.Errorf("docs/architecture.md names %s in %s, which has no such function", name, files[0])
+			}
+		}
+	}
+}
+
 func anchors(page string) (names []string) {
 	for _, h := range heading.FindAllStringSubmatch(page, -1) {
 		names = append(names, strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(h[1]), ""), " ", "-"))
