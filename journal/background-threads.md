@@ -1,6 +1,6 @@
 # Why a copy slowed a leader that had idle cores
 
-**The problem.** While a destination's leader took in a copy, its machine lane went from 20% busy to over 50%, and near the mission's load to 80%. Yet the profile showed
+**The problem.** While a destination's leader took in a copy, its machine lane went from 20% busy to over 50%, and near the target load to 80%. Yet the profile showed
 nearly the same CPU time for calls (1.6 s of 6 before, 1.85 during), and the machine had 1.3 of its 4 cores idle.
 
 Sampling the threads' states showed that they were not blocked in the kernel, on a lock or on the disk. They were runnable: 2.5 to 4 on average, of which 1.3 to 1.6 ran.

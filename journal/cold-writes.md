@@ -1,6 +1,6 @@
 # Writing a key that is not in the cache
 
-**The problem.** At the mission's load, the hottest group of `eight-groups` was overloaded before any order (`af9ff86`, machines of 4 cores, the traffic cut to 50 s).
+**The problem.** At the target load, the hottest group of `eight-groups` was overloaded before any order (`af9ff86`, machines of 4 cores, the traffic cut to 50 s).
 Its leader's machine lane was 85% busy while 1.3 cores were idle. The order then stalled calls for 31 s, 711,000 were rejected, and the 4 GB service took 103 s.
 
 A profile and an execution trace of that leader showed why:

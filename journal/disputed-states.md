@@ -34,7 +34,7 @@ The simulation injects divergence as it did before `dccd703`. After the healing 
 has reported a dispute for ten seconds on end. It wipes the replica that it made diverge, which a real operator has to guess.
 
 Without the wait, both cases of `TestADisputedStateIsNotCopied` fail. Seeds 1 to 1,500 passed, but none of them reached a dispute.
-(At `c1bd04d` a reviewer found that 2 of seeds 1 to 300 do, and that [the healing is less strict](simulation.md#what-settledisputes-lets-through) than it was.)
+(At `c1bd04d` a second reading found that 2 of seeds 1 to 300 do, and that [the healing is less strict](simulation.md#what-settledisputes-lets-through) than it was.)
 So seeds were also run with a list of faults that was mostly divergence, kills and cuts:
 
 | | seeds | failed | seeds with a dispute | settled by the operator |

@@ -32,7 +32,7 @@ compactions were only ever off together with that pace in these runs. They have 
 
 ## Which copy goes first
 
-`crowd 7102` stalled for 59 ms without giving way, without passing in the registry and without a limit on the bytes of small moves, and for 82 with them. But at the mission's load,
+`crowd 7102` stalled for 59 ms without giving way, without passing in the registry and without a limit on the bytes of small moves, and for 82 with them. But at the target load,
 letting 512 MiB of small moves start at once put a source 1.5 s behind, on a machine that was also being denied CPU time. With 24 MiB, 498 small moves took 13 to 18 s, and with 64 MiB 7 to 9 s.
 The limit is now 64 MiB. One run is too little to delete the other two by.
 

@@ -2,7 +2,7 @@
 
 This is the list as it stood at the first release, d62a20c. [The guarantees](../docs/guarantees.md) have today's wording, under the same numbers.
 
-Everything that the brief, the owner's rules and the documents promised at `f65167d`, and how each can be checked from outside. Measured speeds are left out.
+Everything that the requirements and the documents promised at `f65167d`, and how each can be checked from outside. Measured speeds are left out.
 **This list is fixed: a later document may promise more, never less.** Sources are named as they were then.
 A *ledger* is a test service's own record of every message that it has handled, in which each entry is hashed with all before it. Its replies give their position and hash.
 
@@ -11,26 +11,26 @@ The results are of [the last runs](runs-of-the-outside-check.md#the-last-runs) o
 the few in `sim` and `host`, of D50, D53 and W12 to W14. *Held* doesn't mean that no aimed test can break it: see the README's
 [known issues](../docs/known-issues.md). Of the last runs, that of leaders, links and restarts had no *slack*: its limits of time were as promised. The check's others had a slack of 2. Their machine was overloaded.
 
-## The brief and the owner's rules
+## The requirements
 
 | | the promise | source | the check | checked by | result |
 |---|---|---|---|---|---|
-| B1 | Every accepted call gets exactly one outcome: a reply or an explicit reject. | brief | Record each request and answer. Every call ends, all its resends get the same answer, and each call in a service's ledger has one outcome there. | every run | **broken** once: a resend was told `expired` (seed 93004, [L57](L57-a-resend-joins-a-call-with-another-stamp.md)), which is mended since. Otherwise held, also through outages of 135 s. Only a call that its service never meant to answer, or whose service was deleted, got "no reply" (W1). But see W5 and W6 |
-| B2 | No call runs twice, even across a move. | brief | The callee writes each call's identity into a ledger. None is there twice. | every run | held |
-| B3 | Calls from one caller to one service run in the order sent, before, during and after a move. | brief | Along the ledger, each session's and each calling service's numbers rise, while either end moves. | every run | held |
-| B4 | At every registry version exactly one group may run a service: never two owners, never none. | brief | Receipts form one chain of owners and epochs. Each reply's group and epoch, and `Where` at each version, agree with it. | every run | held |
-| B5 | A service arrives whole. Its state continues exactly from the source's final committed state, and no call is applied to a stale copy. | brief | Each reply is a receipt (position and hash) for the one final ledger. Bulk data reads back as last written. | every run | held |
-| B6 | A service is reachable at the same address after a move. | brief | Clients and services keep calling the one address, through any gateway. | every run | held |
-| B7 | Saved means committed by a majority of the owning group, and it survives losing a minority of any group. | brief | Kill, wipe or rewind a minority, also of the registry. Every confirmed call is in the final ledger. | `bad-minority`, `forget-writes`, `last-holder`, `old-disks`, `trust-disks`, `blackout` | held, also with `trust-disks` and a foreign disk |
-| B8 | During a short freeze, calls may only be delayed or rejected with a retryable error. | brief | No call gets a final reject or refusal on account of a move. | every run | held |
-| B9 | A move that cannot finish aborts cleanly, and the source keeps ownership. | brief | Stop the destination, or cancel. The move ends as aborted, owner and epoch are as before, and B1 to B5 hold. | every run; `stuck-moves` | held. But see W11 |
-| B10 | When ownership flips, calls queued in all other groups toward the old one are not lost, repeated or reordered, though groups learn at different times. | brief | Flood a moving service from every group, with some groups cut off from the registry. | `flood-mover`, `cut-link` | held with up to 12 groups. With 47 it held under light load, with no cut links |
-| B11 | Most of a copy happens while the service runs, so a large service is not frozen for its copy. | brief | Move a large service under writes. Calls keep being answered, and the receipt's freeze is short. | `move-written`, `stuck-moves` | held for services of up to 1 GiB, which was frozen for 14 ms. Not checked with 4 GB |
-| B12 | 500 moves at once, with swaps, while replicas crash, neither overload the registry nor leave two owners or none. | brief | Order them and kill replicas. Every move ends, and B1 to B5 hold. | `crowd` | held, with orders of 500 moves among 600 services |
-| B13 | An operator can move any running service, also off a group that is hot. | brief | Move services that are busy, overloaded, write heavily or hold many calls and timers. The move is done. | `move-written`, `autopilot`, `full-disk` | held for a heavy writer, off full disks, and off a hot group |
-| B14 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | owner's rules | B1 to B5 under those faults. No read is older than a call that ended before it was sent. No reject or false answer is due to a fault. | every run | held, but for L57 (B1). See also W5 and W13. Aimed tests also **broke** it: an outage had accepted calls rejected for their replies' room ([L250](L250-calls-rejected-for-their-replies-room.md)), and ended a deferred reply (W3). Both are mended since, but for W3's known issues. At [`40f2a42`](runs-of-the-outside-check.md#the-runs-of-40f2a42) they **broke** it three times more, with nothing lost: a Go call that had waited out an outage was told `bad_stamp` or `expired` ([L434](L434-a-stamp-grew-old-in-an-outage.md)), a gateway never found a registry that had been replaced ([S430](S430-a-gateway-never-found-a-replaced-registry.md)), and one that hung stopped exports ([S431](S431-a-hanging-gateway-stopped-exports.md)). All are mended since |
-| B15 | A node that comes back with an old or empty disk catches up before it votes or answers. | owner's rules | Let a bare majority confirm calls, spoil some of those disks, and hide the rest. Nothing confirmed is lost. | `old-disks`, `forget-votes`, `laggards-first`, `last-holder-last`, `wipe-in-turn` | held |
-| B16 | Data that was confirmed as saved, or that can't be replaced, is never lost. | owner's rules | As B7, and with damaged and full disks, during moves and catch-ups. | `damage`, `holders-*`, `flip-*`, `full-*` | held |
+| B1 | Every accepted call gets exactly one outcome: a reply or an explicit reject. | requirements | Record each request and answer. Every call ends, all its resends get the same answer, and each call in a service's ledger has one outcome there. | every run | **broken** once: a resend was told `expired` (seed 93004, [L57](L57-a-resend-joins-a-call-with-another-stamp.md)), which is mended since. Otherwise held, also through outages of 135 s. Only a call that its service never meant to answer, or whose service was deleted, got "no reply" (W1). But see W5 and W6 |
+| B2 | No call runs twice, even across a move. | requirements | The callee writes each call's identity into a ledger. None is there twice. | every run | held |
+| B3 | Calls from one caller to one service run in the order sent, before, during and after a move. | requirements | Along the ledger, each session's and each calling service's numbers rise, while either end moves. | every run | held |
+| B4 | At every registry version exactly one group may run a service: never two owners, never none. | requirements | Receipts form one chain of owners and epochs. Each reply's group and epoch, and `Where` at each version, agree with it. | every run | held |
+| B5 | A service arrives whole. Its state continues exactly from the source's final committed state, and no call is applied to a stale copy. | requirements | Each reply is a receipt (position and hash) for the one final ledger. Bulk data reads back as last written. | every run | held |
+| B6 | A service is reachable at the same address after a move. | requirements | Clients and services keep calling the one address, through any gateway. | every run | held |
+| B7 | Saved means committed by a majority of the owning group, and it survives losing a minority of any group. | requirements | Kill, wipe or rewind a minority, also of the registry. Every confirmed call is in the final ledger. | `bad-minority`, `forget-writes`, `last-holder`, `old-disks`, `trust-disks`, `blackout` | held, also with `trust-disks` and a foreign disk |
+| B8 | During a short freeze, calls may only be delayed or rejected with a retryable error. | requirements | No call gets a final reject or refusal on account of a move. | every run | held |
+| B9 | A move that cannot finish aborts cleanly, and the source keeps ownership. | requirements | Stop the destination, or cancel. The move ends as aborted, owner and epoch are as before, and B1 to B5 hold. | every run; `stuck-moves` | held. But see W11 |
+| B10 | When ownership flips, calls queued in all other groups toward the old one are not lost, repeated or reordered, though groups learn at different times. | requirements | Flood a moving service from every group, with some groups cut off from the registry. | `flood-mover`, `cut-link` | held with up to 12 groups. With 47 it held under light load, with no cut links |
+| B11 | Most of a copy happens while the service runs, so a large service is not frozen for its copy. | requirements | Move a large service under writes. Calls keep being answered, and the receipt's freeze is short. | `move-written`, `stuck-moves` | held for services of up to 1 GiB, which was frozen for 14 ms. Not checked with 4 GB |
+| B12 | 500 moves at once, with swaps, while replicas crash, neither overload the registry nor leave two owners or none. | requirements | Order them and kill replicas. Every move ends, and B1 to B5 hold. | `crowd` | held, with orders of 500 moves among 600 services |
+| B13 | An operator can move any running service, also off a group that is hot. | requirements | Move services that are busy, overloaded, write heavily or hold many calls and timers. The move is done. | `move-written`, `autopilot`, `full-disk` | held for a heavy writer, off full disks, and off a hot group |
+| B14 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | requirements | B1 to B5 under those faults. No read is older than a call that ended before it was sent. No reject or false answer is due to a fault. | every run | held, but for L57 (B1). See also W5 and W13. Aimed tests also **broke** it: an outage had accepted calls rejected for their replies' room ([L250](L250-calls-rejected-for-their-replies-room.md)), and ended a deferred reply (W3). Both are mended since, but for W3's known issues. At [`40f2a42`](runs-of-the-outside-check.md#the-runs-of-40f2a42) they **broke** it three times more, with nothing lost: a Go call that had waited out an outage was told `bad_stamp` or `expired` ([L434](L434-a-stamp-grew-old-in-an-outage.md)), a gateway never found a registry that had been replaced ([S430](S430-a-gateway-never-found-a-replaced-registry.md)), and one that hung stopped exports ([S431](S431-a-hanging-gateway-stopped-exports.md)). All are mended since |
+| B15 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | Let a bare majority confirm calls, spoil some of those disks, and hide the rest. Nothing confirmed is lost. | `old-disks`, `forget-votes`, `laggards-first`, `last-holder-last`, `wipe-in-turn` | held |
+| B16 | Data that was confirmed as saved, or that can't be replaced, is never lost. | requirements | As B7, and with damaged and full disks, during moves and catch-ups. | `damage`, `holders-*`, `flip-*`, `full-*` | held |
 
 ## Calls and errors
 
@@ -152,11 +152,11 @@ the few in `sim` and `host`, of D50, D53 and W12 to W14. *Held* doesn't mean tha
 | D79 | A service can't read another's state or the machine's, nor attack a browser. | security.md; abi.md | Try WASI's files, sockets and environment. Read a reply's headers. | `edges` | held for files, the environment and a reply's headers |
 | D80 | Every change through the API is in the audit trail, with its subject and token. | security.md; operating.md | Make each kind of change, and list it. | `exit-codes`, `autopilot`; `e2e`: `TestAnOperatorsDay` | held for deploys, pins, upgrades, deletions and the autopilot's orders |
 
-## Where the documents weakened the brief
+## Where the documents weakened the requirements
 
-The brief's wording stands. Each of these is a broken promise whenever it happens, though a document lists it as a limit.
+The requirements' wording stands. Each of these is a broken promise whenever it happens, though a document lists it as a limit.
 
-| | the brief | the documents, then | checked by | result |
+| | the requirements | the documents, then | checked by | result |
 |---|---|---|---|---|
 | W1 | B1: a reply or an explicit reject | There is a third outcome, "ran, gave no reply" (`no_reply`, `NoReply`), when a deferred reply is not given in 2 minutes or the service is deleted first (guarantees.md, Bounds) | every run | **still so**: seen for calls that a service never meant to answer |
 | W2 | B1, B14 | A reply that the callee did give is thrown away, and becomes `NoReply`, when the caller's mailbox and group are overfull (overload.md) | `large-replies` | held: no reply of up to 1 MiB was dropped |
@@ -164,7 +164,7 @@ The brief's wording stands. Each of these is a broken promise whenever it happen
 | W4 | B1 | "An outcome whose handler traps is lost" (guarantees.md, last line). A timer whose handler traps is dropped too. Nobody is told | every run | held: each such timer and outcome ran in the end |
 | W5 | B1, B14 | An outcome is kept for 5 minutes. A client that is cut off for longer gets `expired`, which is neither a reply nor a reject (guarantees.md 1) | `old-calls` | mended until the room is needed (16 MiB a service, less on full disks): all 75 resends after up to 11:00 got their outcomes. Beyond that it is **still so** |
 | W6 | B1 | A fourth outcome, `Lost`, after `retire --dead`. A resend to a deleted service of that group is told "deleted" even if it ran (runbook.md). This is beyond the loss of a minority | `retire-dead` | narrowed: the callee keeps a copy of each outcome, now also on full disks and after it is deleted ([P11](P11-where-the-documents-promised-less.md)), which is left to the tests. It is **still so** if the callee was itself on that group, for which no fix is possible. No outcome was `Lost` here |
-| W7 | B14 | Accepted calls between services are shed after an outage, if more than five groups had filled their backlogs (overload.md). The brief's grid has 47 | `e2e`: `TestCallsThatManyGroupsHeldThroughAnOutageAreNotRejected` | mended (S16): such calls wait on the disk, unless that is full. Left to the test. No call was shed here |
+| W7 | B14 | Accepted calls between services are shed after an outage, if more than five groups had filled their backlogs (overload.md). The full grid has 47 | `e2e`: `TestCallsThatManyGroupsHeldThroughAnOutageAreNotRejected` | mended (S16): such calls wait on the disk, unless that is full. Left to the test. No call was shed here |
 | W8 | B7, B16 | Damage to an arriving copy that is first found after the takeover is damage to the whole state, "which only a minority may suffer" (guarantees.md, Bounds), though the source still has a sound copy | `flip-last` | held |
 | W9 | B15: catches up before it votes | After most of a group has restarted, replicas vote before they have caught up. With 5 or 6 in touch, two old disks can lose a confirmed call (guarantees.md, rows 2 and 3) | `old-disks` | held |
 | W10 | B7, B14: survives losing a minority | A group with a live majority can wait for an operator: 3 that stayed up and 2 that restarted, or in a group of 3 one dead replica and one restart (guarantees.md, row 4). Nothing is lost | `old-disks`, `trust-disks` | **still so**, and more often: after most of a group has restarted, it waits for all its replicas or an operator |

@@ -80,7 +80,7 @@ four broke D43, D45, D46 or D58 on the overloaded machine, one showed that W1, W
 | 98028, 98037 | recorder | 3 of 3, 3 of 5 | processes, links, disks, and groups that are retired while dead | 17,547 | 566 | **failed**, by the recorder's mistake: it timed the healing while it still had a group cut off or dead. All calls had ended 0.3 s after that was retired. Answers held |
 | 98023 | recorder | 3 of 3 | processes, deletions, and full disks that replicas share | 7,149 | 315 | **failed**, by the recorder's mistake: it didn't expect a reject for the end of fuel. That handler compared 2 MB byte by byte, and runs out of fuel with the same seed and value in a sandbox alone. All else held |
 | 98015, 98035 | recorder, aimed | 2 of 3 | a flood of one service, with one move and with three | | | **failed** D58: 56,639 and 16,980 calls timed out, where they should have been refused |
-| 98014 | recorder, aimed | 2 of 3 | where the documents weakened the brief | | | **failed**: W1, W5 and W10 are still so. D2, D42, D60 and D80 held |
+| 98014 | recorder, aimed | 2 of 3 | where the documents weakened the requirements | | | **failed**: W1, W5 and W10 are still so. D2, D42, D60 and D80 held |
 | 98016 | recorder, aimed | 2 of 3 | a move of 1 GiB under writes, with both leaders killed | | | held: the freeze took 14 ms |
 
 **The misses of time stand as failures.** That of 98008 and five of the seven of 98006 fell in those two minutes, in which a replica of 98006 also took 70 s to fetch a state. The other two followed `restart-loaded`. 98025 worked off 833 calls without a stall, on cores that were busy or waiting for the disk
@@ -140,7 +140,7 @@ These 36 runs had the same check and recorder, and much the same faults. Up to s
 | 97034, twice | recorder | the same | **failed**, by its service's mistake: it didn't repeat a call back that full disks had rejected. With that mended, it held |
 | 97015, 97033, 97035 | recorder, aimed | a flood, with moves | **broke** D58: 16,106, 63,517 and 89,284 calls timed out. The first passed, as that was not yet judged |
 | 97031, 97032 | recorder, aimed | the same with no move, and with one | no call timed out. The move took the backlog from 53,000 calls to 85,000 |
-| 97014 | recorder, aimed | where the documents weakened the brief | **failed**: W1, W5 and W10 were still so |
+| 97014 | recorder, aimed | where the documents weakened the requirements | **failed**: W1, W5 and W10 were still so |
 | 97010 | recorder | violations that were planted | they were caught |
 
 Aimed tests of that commit broke more, all mended since: B14, D23, D38, D43, D60, D61 and D63. [The list](results-by-promise.md) names the bugs.
@@ -212,7 +212,7 @@ without waiting for recoveries. It replays each ledger on a model of the store, 
 Cases that were aimed by hand:
 
 - **W3 was broken,** 3 times of 3. A deferred reply was to come round a ring of three services, and the third's group was paused or dead for 135 s. The client got `no_reply` after 121 s. After a pause of 100 s it got its reply.
-- W1, W5 and W10 were as [the list](results-by-promise.md#where-the-documents-weakened-the-brief) says. For W5, 14 of 30 outcomes of 1 MB were `expired` after 375 s. That of the last call was among them, since all 30 had the same stamp, and the newest are kept by their stamps.
+- W1, W5 and W10 were as [the list](results-by-promise.md#where-the-documents-weakened-the-requirements) says. For W5, 14 of 30 outcomes of 1 MB were `expired` after 375 s. That of the last call was among them, since all 30 had the same stamp, and the newest are kept by their stamps.
 - The script for these also called D35 broken, twice, by its own mistake: it compared a receipt's digest with an export's, which covers less.
 
 A dead group's backlog reached 32.1 MiB, which is over the 32 of D49 as worded.

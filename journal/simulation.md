@@ -50,7 +50,7 @@ Each was reviewed by someone who didn't write the change.
 | `8e7457e`: heavier loads for the slowed writer and the calls to self | Yes. With the old loads at that commit, each fails only at its premise ("slowed", "forwarded"), and passes all else. | Yes. No check changed. |
 | `8e7457e`: full disks have 1 to 256 MiB free, not 1 KiB to 32 MiB | It was narrow. The disk only reports the figure, and all of the old ones were below the reserve. | Yes. It now reaches both thresholds, though one draw in nine is no shortage. |
 | `c166f2c`: a row of `TestWhoIsEnough` | Yes. It demanded that 3 steady and 2 restarted replicas go on, which is how entries were lost. | Stricter. A row for the boundary, 3 restarts, has been added. |
-| `2b05cf7`: the ambushes skip one more field of a frame | Yes. The frame had gained one in `5d1b826`. | Yes. In between, stories failed but seeds passed without seeing the phases, so runs at those commits don't count. A second reviewer counted the five fields in `streamsender.go`, and agrees. |
+| `2b05cf7`: the ambushes skip one more field of a frame | Yes. The frame had gained one in `5d1b826`. | Yes. In between, stories failed but seeds passed without seeing the phases, so runs at those commits don't count. A second reading counted the five fields in `streamsender.go`, and agrees. |
 | `f8ab5da`: a story's trap for the freeze shuts at once | Yes. The trap could wait 5 ms, and in the failing run Prepared left 1.2 ms after the freeze. The move committed, so no call was held: the story missed its premise, and no promise was broken. | Yes. No check changed, the draw is still made, and seeds keep their late traps. |
 | `f8ab5da`: the story of cancels cuts the link only for its first move | Yes. The cancel beat the first move's Expect, so the trap cut the link for the second, which was rightly aborted. | Yes in what it checks. The cancel at `begin` now has that link cut too if Expect is sent, as all other phases do, where it had none cut. |
 | `c1bd04d`: the trace of a fetched state is checked too (`applier.announce`) | Yes. In an idle group a rebuilt replica applied no entry, so it was taken to be still diverged. | Yes, and a little stricter. The same comparison decides, a rebuilt replica is held to it sooner, and a wrong state now fails as it is fetched. Judged by reading. |
@@ -98,7 +98,7 @@ To measure that, the system was broken so that it outvotes nobody and calls ever
 | as it is | 6 |
 | if it also failed the run when a majority is running, ready and agrees | 18, and the unbroken system passes all 300 |
 
-The nineteenth is seed 191, a true tie. The third row is now in the code; its reviewer found that it only adds a way to fail, and 2,500 seeds pass with it. No check of a call, a diary or a move
+The nineteenth is seed 191, a true tie. The third row is now in the code; a second reading found that it only adds a way to fail, and 2,500 seeds pass with it. No check of a call, a diary or a move
 was loosened, and `TestADivergedReplicaIsRebuiltAndSaysSo` still catches this mutant.
 
 The simulated operator also knows which replica is wrong. So the runbook's advice, to keep the leader's state, is not what is

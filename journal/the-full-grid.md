@@ -2,7 +2,7 @@
 
 ## The first question
 
-[Four groups](where-time-goes-on-separate-machines.md) hold the mission's load on machines of four cores. The mission has 48 groups on machines of two.
+[Four groups](where-time-goes-on-separate-machines.md) hold the target load on machines of four cores. The target has 48 groups on machines of two.
 One machine of 32 cores can't run a twentieth of that load, and there a packet costs nothing and has no round trip.
 
 Does `full-grid` carry 1.5 million calls a second, and if not, what do its leaders, followers and gateways spend their time on, before and after the order?

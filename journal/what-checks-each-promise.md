@@ -10,7 +10,7 @@ the simulation held them, and tests on real processes that each try one case. A 
 
 | | the promise | checked by |
 |---|---|---|
-| B1 to B16, D1 to D80 | those of the brief and the first release | record, as [its table](../docs/promises.md#the-check-of-each-promise) says for each. D50 (divergence) and unflushed writes: simulation. D55 and D59 (shares, memory): tests in `e2e/hostile` |
+| B1 to B16, D1 to D80 | those of the requirements and the first release | record, as [its table](../docs/promises.md#the-check-of-each-promise) says for each. D50 (divergence) and unflushed writes: simulation. D55 and D59 (shares, memory): tests in `e2e/hostile` |
 | B1 to B5 | they hold while followers carry a leader's frames, as in a busy grid of over 24 groups | record: **`--carriers`**, a build in which three lines are changed |
 | D7, D13, D58 | a call that is refused for overload never runs, also among resends of calls in doubt; the backlog drains | record: **`overload`** |
 | D20 | `DeferUntil` keeps a reply until its timeout's handler has run | test: `TestATimeoutGivesItsReplyAfterAMoveARestartAndAnUpgrade` |

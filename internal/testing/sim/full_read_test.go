@@ -6,7 +6,7 @@ import (
 	"meridian/internal/testing/sim/testservice"
 )
 
-// S460. Full disks hold up the work that a deferred reply waits for, and its record used to fill the service meanwhile.
+// S460. Full disks hold up the work that a deferred reply waits for. Its record must not fill the service meanwhile.
 func TestAServiceThatIsFullOfOutcomesAnswersAReadOnFullDisks(t *testing.T) {
 	shape := calm(1, 3)
 	shape.drawn.values = map[string]int64{"Host.MaxSavedBytes": 1, "Replica.ReserveBytes": 32 << 20}

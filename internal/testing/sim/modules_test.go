@@ -83,7 +83,7 @@ func TestAServiceDoesNotFreezeBeforeItsModuleIsLoadedAtTheDestination(t *testing
 	})
 }
 
-// Its tasks still ask for the module, since they change only with a commit. The missing code used to be taken for damage.
+// Its tasks still ask for the module, since they change only with a commit. The missing code must not be taken for damage.
 func TestAModuleMayBeDroppedByAnEntryThatIsNotYetCommitted(t *testing.T) {
 	scenario(t, calm(2, 3), func(s *simulation) {
 		services, destination := s.deployOn(0, 1), s.groups[1]

@@ -11,7 +11,7 @@ import (
 	"meridian/internal/testing/sim/testservice"
 )
 
-// A mirror used to last until its source had written a checkpoint, and until the copies of all moves that began with it were made.
+// A mirror must wait neither for a checkpoint of its source, nor for the copies of all moves that began with it.
 func TestSmallMovesNeedNoCheckpointAndFewAreMirroredAtOnce(t *testing.T) {
 	const services, stateBytes, running = 24, 100 << 10, 4
 	shape := calm(3, 3)
