@@ -26,8 +26,7 @@ func (t *tracker) takeAnswers(from *group, content []byte) {
 }
 
 // takeAnswer believes a route only from the service's owner, and an answer only from a group to which the call was sent.
-// Else one stolen key could draw any service's calls, or answer them. A reply that was put off may come from the next owner
-// before the last has named it. The call is then sent again as soon as the route is known, and gets its saved outcome.
+// Else one stolen key could draw any service's calls, or answer them. See carried.go for the attempts that move with a service.
 func (t *tracker) takeAnswer(from *group, a *grid.Answer) {
 	s := t.resolver.byID[a.Service]
 	if s == nil {
@@ -40,6 +39,8 @@ func (t *tracker) takeAnswer(from *group, a *grid.Answer) {
 	backlog := s.backlog()
 	if c != nil && slices.Contains(c.sentTo, from) {
 		t.settle(c, a)
+	} else {
+		t.takeCarried(s, from, a)
 	}
 	if from == s.group && (a.Status < grid.Expired || a.Status == grid.Taken) {
 		s.answeredAt = t.now // also if it has only answered a call again: it is working through its queue

@@ -44,6 +44,8 @@ type service struct {
 	lookedUp  time.Duration
 	rumours   int // how often a lookup has brought a newer route that was not believed
 
+	unproven []unprovenRefusal
+
 	waits waits
 }
 
@@ -170,6 +172,7 @@ func (t *tracker) learnRoute(s *service, route grid.Route) {
 		s.window.Size = 0
 	}
 	t.holdAgain(s)
+	t.takeUnproven(s)
 	t.release(s)
 }
 
@@ -187,7 +190,7 @@ func (t *tracker) holdAgain(s *service) {
 func (t *tracker) tend() {
 	t.active = slices.DeleteFunc(t.active, func(s *service) bool {
 		if s.calls.first == nil {
-			s.listed, s.held, s.flows.others = false, nil, nil
+			s.listed, s.held, s.flows.others, s.unproven = false, nil, nil, nil
 			t.resolver.forgetIfUnknown(s)
 			return true
 		}
