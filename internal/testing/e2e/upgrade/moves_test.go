@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "meridian/api/v1"
@@ -20,8 +21,8 @@ func (l *ledgers) holdMovesInEachPhase() (ids []uint64) {
 		return ask(l.oldGrid, l.api.Order, &apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: address, Group: to}}, BytesPerSecond: rate}).Moves
 	}
 	l.cutGroupsApart(2)
-	order("first", 2, 0)        // it waits for the module to be compiled there
-	order(l.addresses[1], 1, 1) // it copies for ever
+	order("first", 2, 0) // it waits for the module to be compiled there
+	endless := order(l.addresses[1], 1, 1)[0].Id
 	caught := map[apiv1.Phase]uint64{}
 	l.waitUntil("moves are queued, copying, following, frozen and committed", func() bool {
 		l.cutGroupsApart(2)
@@ -36,7 +37,10 @@ func (l *ledgers) holdMovesInEachPhase() (ids []uint64) {
 		}
 		return len(caught) == int(apiv1.Phase_PHASE_COMMITTED)
 	})
-	return slices.Collect(maps.Values(caught))
+	if ids = slices.Collect(maps.Values(caught)); !slices.Contains(ids, endless) {
+		ids = append(ids, endless)
+	}
+	return ids
 }
 
 // cutGroupsApart cuts every replica off from these groups, except for its own.
@@ -56,15 +60,9 @@ func (g *oldGrid) move(id uint64) *apiv1.Move {
 // finish checks that each move has ended with its service in the right place, and that the service can move again.
 func (l *ledgers) finish(ids []uint64) {
 	for _, id := range ids {
-		l.waitUntil(fmt.Sprintf("move %d has ended", id), func() bool { return l.move(id).Phase >= apiv1.Phase_PHASE_DONE })
-		move := l.move(id)
-		for _, afresh := range ask(l.oldGrid, l.api.ListMoves, &apiv1.ListMovesRequest{Active: true}).Moves {
-			// The rollout orders again what it has aborted, also the move that copies for ever.
-			if move.Phase == apiv1.Phase_PHASE_ABORTED && afresh.Address == move.Address && afresh.Destination == move.Destination {
-				l.run(l.present, "cancel %d", afresh.Id)
-				l.waitUntil("the new move has ended", func() bool { return l.move(afresh.Id).Phase >= apiv1.Phase_PHASE_DONE })
-				move = l.move(afresh.Id)
-			}
+		move := l.letEnd(id)
+		if strings.Contains(move.AbortReason, "switch to another build") {
+			move = l.letEnd(l.orderedAgain(move))
 		}
 		here, there := move.Destination, move.Source
 		if move.Phase == apiv1.Phase_PHASE_ABORTED {
@@ -75,4 +73,26 @@ func (l *ledgers) finish(ids []uint64) {
 		}
 		l.run(l.present, "move %s --to %d", move.Address, there)
 	}
+}
+
+// letEnd waits for a move to end. It speeds up the one that would copy for ever.
+func (g *oldGrid) letEnd(id uint64) *apiv1.Move {
+	if g.move(id).RateLimit != 0 {
+		ask(g, g.api.Steer, &apiv1.SteerRequest{Ids: []uint64{id}, BytesPerSecond: new(int64(100 << 20))})
+	}
+	g.waitUntil(fmt.Sprintf("move %d has ended", id), func() bool { return g.move(id).Phase >= apiv1.Phase_PHASE_DONE })
+	move := g.move(id)
+	g.Logf("move %d of %s: %v %s", id, move.Address, move.Phase, move.AbortReason)
+	return move
+}
+
+// orderedAgain returns the move that a rollout has put in the place of one that it aborted. That may have ended too.
+func (g *oldGrid) orderedAgain(aborted *apiv1.Move) uint64 {
+	for _, move := range ask(g, g.api.ListMoves, &apiv1.ListMovesRequest{ChangedSince: new(uint64)}).Moves {
+		if move.Id > aborted.Id && move.Address == aborted.Address && move.Destination == aborted.Destination {
+			return move.Id
+		}
+	}
+	g.Fatalf("this move was not ordered again: %v", aborted)
+	return 0
 }
