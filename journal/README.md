@@ -294,6 +294,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S605](S605-a-checkpoint-took-the-logs-space.md): on a small, full disk a checkpoint took the space of entries that the log had accepted.
 - [S641](S641-moves-outpace-a-slow-follower.md): a follower whose copies take many seconds loses ground while moves keep coming.
 - [S680](S680-a-move-left-a-refused-call-in-doubt.md): a call that a service's next owner refused during the move waited 6 s, and ended in doubt.
+- [S681](S681-a-crowd-outlasted-its-groups-wariness.md): on a slow machine, a neighbour again waited for a long step of each of a crowd.
 - [S560](S560-a-held-copy-stayed-held.md): a copy that had been held stayed so while its source was cut from the registry.
 - [S561](S561-a-freeze-on-a-late-answer.md): a service was frozen for 6 s on the word of a registry that was far behind.
 

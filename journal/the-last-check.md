@@ -17,4 +17,4 @@ With that seed's limits its services are made to rest again and again, and a res
 **Seed 1062 ran in three ways:** 9 of 110 runs differed. They parted while a copy was being scrubbed in steps of 64 KiB, whose number depends on the tables that Pebble has compacted by then, in real time.
 Seeds now draw no step under 512 KiB, and 120 of 120 runs agree. So seeds scrub in several steps less often, and a larger copy could still do the same.
 
-**`TestACrowdOfLongHandlersDoesNotHoldUpANeighbour` failed once** in a whole run of the tests, beside the soak and the check from outside: a wait of 10.3 s, against 10.1. The test is unchanged, and the cause is not traced.
+**`TestACrowdOfLongHandlersDoesNotHoldUpANeighbour` failed once** in a whole run of the tests, beside the soak and the check from outside: a wait of 10.3 s, against 10.1. That was [S681](S681-a-crowd-outlasted-its-groups-wariness.md).

@@ -409,7 +409,13 @@ func TestHandlersAreToldOfTheLargestValueThatTheirServiceHasStored(t *testing.T)
 }
 
 // A service counts as slow only once it has had a long step, and each of this crowd begins at once.
-func TestANeighbourDoesNotWaitForALongStepOfEachOfACrowd(t *testing.T) {
+func TestANeighbourDoesNotWaitForALongStepOfEachOfACrowd(t *testing.T) { waitBesideACrowd(t, 0) }
+
+// The first entry's long steps then last for longer than their services count as slow.
+func TestANeighbourDoesNotWaitForACrowdOnASlowMachine(t *testing.T) { waitBesideACrowd(t, 20) }
+
+// waitBesideACrowd has handlers take so many times as long as their fuel says.
+func waitBesideACrowd(t *testing.T, slowness time.Duration) {
 	const offenders, first = 280, 10
 	g := newBench(t)
 	hash := sha256.Sum256([]byte("code"))
@@ -419,10 +425,17 @@ func TestANeighbourDoesNotWaitForALongStepOfEachOfACrowd(t *testing.T) {
 		calls = append(calls, call(first+id, 1, 0, "endless"))
 	}
 	g.stream(1, calls...)
-	for g.stream(1, call(b, 1, 0, "set")); len(g.ran) == 0; {
-		g.wait(time.Millisecond)
+	var worked time.Duration
+	took := func() time.Duration {
+		before := worked
+		worked = g.host.Work()
+		return (worked - before) * slowness
 	}
-	if g.host.Work() > 2*time.Second {
+	g.now = g.now.Add(took())
+	for g.stream(1, call(b, 1, 0, "set")); len(g.ran) == 0; {
+		g.wait(time.Millisecond + took())
+	}
+	if t.Log("it waited for", g.host.Work()); g.host.Work() > 2*time.Second {
 		t.Errorf("the neighbour waited for %v of others' handlers", g.host.Work())
 	}
 }

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/executor"
@@ -54,12 +56,23 @@ func (h *Host) noteSlowSteps() {
 	}
 }
 
-func (h *Host) wary() bool {
+// stayWary begins an entry. On a slow machine one entry of a crowd's long steps can outlast all the wariness that they cause, and then
+// so would the next. So the time since the last entry counts for no more than the shortest of long steps is remembered.
+func (h *Host) stayWary() {
+	if h.overrun > 0 && h.env.Before < h.slowUntil && h.hasCrowd() {
+		counted := h.limits.LongStep.Get() * time.Duration(h.limits.SlowSteps.Get())
+		h.slowUntil = h.slowUntil.Add(max(0, h.env.Now.Sub(h.env.Before)-counted))
+	}
+}
+
+func (h *Host) wary() bool { return h.env.Now < h.slowUntil && h.hasCrowd() }
+
+func (h *Host) hasCrowd() bool {
 	waiting := 0
 	for _, w := range h.shards {
 		waiting += w.turns.len() + len(w.passed)
 	}
-	return h.env.Now < h.slowUntil && h.limits.Crowd.Exceeded(waiting)
+	return h.limits.Crowd.Exceeded(waiting)
 }
 
 // allowedFuel is what the service's next handler gets.

@@ -65,6 +65,7 @@ type round struct {
 func (h *Host) takeTurns(budget int64) grid.Time {
 	h.dropLapsedNotices()
 	h.countStranded()
+	h.stayWary()
 	h.noteSlowSteps()
 	whole, mostServed := budget, int64(0)
 	for budget > 0 {

@@ -76,6 +76,7 @@ type Env struct {
 	Group   grid.GroupID
 	Index   uint64    // of the entry being applied
 	Now     grid.Time // its stamp, in steady time: see clock.go
+	Before  grid.Time // that of the entry before it
 	Blank   bool      // the entry is an election's: no leader chose to make it, and it has nothing in it
 	Limits  *limits.Shared
 	Store   *store.Store
@@ -313,7 +314,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 	if entry.Halt != nil {
 		return m.halt(entry.Halt)
 	}
-	e.Now, e.Blank = max(e.Now, entry.Stamp), entry.Stamp == 0
+	e.Before, e.Now, e.Blank = e.Now, max(e.Now, entry.Stamp), entry.Stamp == 0
 	e.wall.advance(e.Now, entry.Observations, &e.Limits.Machine.SettlingTime)
 	e.passCut(entry.Observations.GetCut())
 	e.Streams.Begin(e.Now)
