@@ -209,7 +209,7 @@ func TestALongMailboxIsNamed(t *testing.T) {
 func TestAFreezeThatAPausedRegistryHoldsIsNamed(t *testing.T) {
 	f := start(t, 1)
 	// Slow disks at the destination leave time to pause the registry between the freeze and the commit.
-	for pause := held; ; f.moveUntil(apiv1.Phase_PHASE_DONE, f.order(1)) {
+	for pause := held; ; {
 		f.slowDisks(0, held/5)
 		id := f.moveUntil(apiv1.Phase_PHASE_FROZEN, f.order(0)).Id
 		f.must(f.onGroup(grid.Registry, (*localgrid.Node).Pause))
@@ -218,7 +218,11 @@ func TestAFreezeThatAPausedRegistryHoldsIsNamed(t *testing.T) {
 		_, err := f.client.Call(f.Context(), "caller", testservice.MethodDrive, nil)
 		f.must(err)
 		request := f.driveFor(pause, func() error { return f.onGroup(grid.Registry, (*localgrid.Node).Resume) })
-		switch freeze := f.moveUntil(apiv1.Phase_PHASE_DONE, id).Receipt.GetFreeze().AsDuration(); {
+		move := f.moveUntil(apiv1.Phase_PHASE_DONE, id)
+		switch freeze := move.Receipt.GetFreeze().AsDuration(); {
+		case move.Phase == apiv1.Phase_PHASE_ABORTED: // it was frozen for too long
+			pause = held
+			continue
 		case freeze < pause || request.Wait.AsDuration() < pause/2: // the commit came first
 		case freeze >= 2*pause:
 			pause *= 2
@@ -227,6 +231,7 @@ func TestAFreezeThatAPausedRegistryHoldsIsNamed(t *testing.T) {
 			f.want(pause/2, "freeze", "", "not running on registry/0", f.slowest(&apiv1.SlowCallsRequest{Period: &apiv1.SlowCallsRequest_Move{Move: id}})...)
 			return
 		}
+		f.moveUntil(apiv1.Phase_PHASE_DONE, f.order(1))
 	}
 }
 
