@@ -1,7 +1,6 @@
 package router
 
 import (
-	"bytes"
 	"slices"
 
 	"meridian/internal/protocol/grid"
@@ -17,18 +16,15 @@ type unprovenRefusal struct {
 	grid.Answer
 }
 
-// maxRefusalBytes is more than any group says in a refusal.
-const maxRefusalBytes = 256
-
 // takeCarried takes an answer from a group to which the call was not sent.
 func (t *tracker) takeCarried(s *service, from *group, a *grid.Answer) {
 	switch c := s.flows.find(a.Session).call(a.Number); {
 	case a.Status < grid.Expired || c == nil || !slices.Contains(c.open, a.Attempt):
 	case from == s.group:
 		t.settle(c, a)
-	case len(s.unproven) < (s.sent+len(s.held))*t.limits.MaxOpen.Get() && len(a.Body) <= maxRefusalBytes: // so that a liar takes little memory
+	case len(s.unproven) < (s.sent+len(s.held))*t.limits.MaxOpen.Get(): // so that a liar takes little memory
 		kept := unprovenRefusal{from, *a}
-		kept.Body = bytes.Clone(a.Body)
+		kept.Body = nil // it would pin its frame
 		s.unproven = append(s.unproven, kept)
 	}
 }
