@@ -23,12 +23,14 @@ import (
 	"meridian/internal/sandbox/guestbuild"
 )
 
-// withdraw has one call of a new session expire at the service "own" for each stamp. Each leaves a mark there, as a forgotten session does.
-func withdraw(t *testing.T, pipe io.Writer, in io.Reader, stamps []time.Time) {
+// withdraw has one call of a new session expire at the service "own" for each stamp. Each leaves a mark there, as a forgotten session does,
+// unless it is refused.
+func withdraw(t *testing.T, pipe io.Writer, in io.Reader, stamps []time.Time) (refused []time.Time) {
 	var batch pipeline.Batch
 	for i, stamp := range stamps {
 		c := callOfOwn(fmt.Sprint(time.Now().UnixNano(), " ", i), 1, nil)
 		c.FirstSent, c.Deadline, c.Timeout = uint64(stamp.UnixMilli()), 1, uint64(pipeline.MaxTimeout.Milliseconds())
+		c.Tag = uint64(i + 1)
 		batch.AddCall(c)
 	}
 	must(t, batch.Flush(pipe))
@@ -37,11 +39,14 @@ func withdraw(t *testing.T, pipe io.Writer, in io.Reader, stamps []time.Time) {
 		must(t, err)
 		for r := wire.Read(frame); r.More(); left-- {
 			var o pipeline.Outcome
-			if o.Read(&r); o.Code != outcome.Expired && o.Code != outcome.Overloaded {
+			if o.Read(&r); o.Code == outcome.Overloaded {
+				refused = append(refused, stamps[o.Tag-1])
+			} else if o.Code != outcome.Expired {
 				t.Fatalf("a withdrawn call is answered %v: %s", o.Code, o.Body)
 			}
 		}
 	}
+	return refused
 }
 
 func TestFreshCallsRunOnceAmongTheStampsThatAServiceHasForgotten(t *testing.T) {
@@ -65,7 +70,12 @@ func TestFreshCallsRunOnceAmongTheStampsThatAServiceHasForgotten(t *testing.T) {
 		body, _ := io.ReadAll(response.Body)
 		return string(body), response.Header.Get("Meridian-Era")
 	}
-	fresh := func() string { return fmt.Sprint(time.Now().UnixNano(), "/1/", time.Now().UnixMilli()) }
+	stamped := func(at time.Time) string { return fmt.Sprint(time.Now().UnixNano(), "/1/", at.UnixMilli()) }
+	fresh := func() string { return stamped(time.Now()) }
+	expires := func(identity string) bool {
+		answer, _ := post("get", identity)
+		return strings.Contains(answer, `"reason":"expired"`)
+	}
 	restartAll := func(ahead time.Duration) {
 		for _, n := range g.Nodes() {
 			must(t, errors.Join(n.Stop(), n.SetClock(ahead)))
@@ -91,16 +101,15 @@ func TestFreshCallsRunOnceAmongTheStampsThatAServiceHasForgotten(t *testing.T) {
 		nextHour = append(nextHour, time.Now().Add(second*time.Second))
 	}
 	for range 110 { // a sixth more than there is room for, so the marks of the first ten minutes go
-		withdraw(t, pipe, in, nextHour)
-	}
-	r.await("a call with no era is told expired", func() bool {
-		restartAll(0)
-		if answer, _ := post("get", fresh()); strings.Contains(answer, `"reason":"expired"`) {
-			return true
+		for left := nextHour; len(left) > 0; {
+			left = withdraw(t, pipe, in, left)
 		}
-		restartAll(2 * time.Hour)
-		return false
-	})
+	}
+	// They go one by one, and only while the clocks are ahead.
+	r.await("five minutes of stamps are forgotten", func() bool { return expires(stamped(nextHour[5*60])) })
+	if restartAll(0); !expires(fresh()) {
+		t.Fatal("a call with no era is not told expired")
+	}
 
 	total := 0
 	expectNext := func(how, reply string) {

@@ -13,3 +13,6 @@ A call in doubt [may not change its era](eras.md). A `gap`, or a refusal for a q
 | **keep it until the service's owner names that group** | chosen: [`carried.go`](../internal/gateway/router/carried.go) |
 
 **The tests.** `TestAMoveLeavesNoCallInDoubtThatTheNextOwnerHasTurnedAway` and `TestARefusalCountsOnlyIfTheServiceMovesToItsGroup`. The seeds missed it because a call may always end in doubt among their faults.
+A copy of the test on real processes that moves its service again and again failed so at its second move, and at its eighth.
+
+**That test had a race of its own.** It set the clocks right as soon as it had filled the service with marks, which go one by one. So only 20 to 65 s of stamps were forgotten, or less, and a slow run outlasted those. It now waits for five minutes of them.
