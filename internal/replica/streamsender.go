@@ -68,6 +68,7 @@ type link struct {
 	waitedAt time.Duration // since when we have waited for the next acknowledgement
 	freed    int           // bytes whose acknowledgement isn't in the log yet
 	pass     uint64        // counts the times that we have gone back to send slices again
+	start    pacing.SlowStart
 
 	queued      uint64 // the peer's slices that are in our log, or about to be
 	received    uint64 // and applied
@@ -173,6 +174,7 @@ func (c *streamSender) drop(k *link, acked uint64) {
 	for ; k.acked < acked && len(k.slices) > 0; k.acked++ {
 		if k.sent > k.acked {
 			k.flying -= len(k.slices[0].Data)
+			k.start.Acked(c.r.world.Elapsed(), len(k.slices[0].Data))
 		}
 		k.slices[0], k.ackedAt = stream.Slice{}, c.r.world.Elapsed()
 		k.slices, k.waitedAt = k.slices[1:], c.r.world.Elapsed()
@@ -181,16 +183,27 @@ func (c *streamSender) drop(k *link, acked uint64) {
 }
 
 // rewind makes the slices from a number on unsent again.
-func (k *link) rewind(from uint64) {
+func (c *streamSender) rewind(k *link, from uint64) {
 	for ; k.sent > k.acked && k.sent >= from; k.sent-- {
 		k.flying -= len(k.slices[k.sent-k.acked-1].Data)
 	}
 	k.pass++
+	k.start.Begin(c.r.world.Elapsed(), c.window(k)/len(c.all), c.r.limits.ProbeAfter.Get()+c.ackTime(k))
+}
+
+// window returns how many bytes may be on their way to a peer.
+func (c *streamSender) window(k *link) int {
+	return pacing.Window(c.r.limits.FlightBytes.Get(), c.r.world.RoundTrip(k.peer()))
+}
+
+// ackTime returns how long a peer may hold an acknowledgement back, with its way here.
+func (c *streamSender) ackTime(k *link) time.Duration {
+	return pacing.AckTime(c.ackDelay(), c.r.world.RoundTrip(k.peer()))
 }
 
 // unsent returns the slices that may go now.
 func (c *streamSender) unsent(k *link) []stream.Slice {
-	if near := &c.r.limits.FlightBytes; near.Reached(k.flying) && k.flying >= pacing.Window(near.Get(), c.r.world.RoundTrip(k.peer())) {
+	if c.r.limits.FlightBytes.Reached(k.flying) && k.flying >= c.window(k) || !k.start.Allows(k.flying) {
 		return nil
 	}
 	return k.slices[k.sent-k.acked:]
@@ -215,7 +228,7 @@ func (c *streamSender) sendFrame(k *link, h stream.Header) {
 	slices, size := c.unsent(k), 0
 	for i, slice := range slices {
 		size += len(slice.Data) + 4
-		if c.r.limits.FrameBytes.Reached(size) {
+		if c.r.limits.FrameBytes.Reached(size) || !k.start.Allows(k.flying+size) {
 			slices = slices[:i+1]
 			break
 		}
@@ -232,6 +245,9 @@ func (c *streamSender) sendFrame(k *link, h stream.Header) {
 	}
 	if len(slices) > 0 {
 		c.recordSlices(timeline.Sent, k, k.sent)
+	}
+	if k.sent == k.acked+uint64(len(k.slices)) && k.waiting == 0 {
+		k.start.End()
 	}
 	if k.told, k.urgent = k.received, false; k.told == k.queued {
 		k.untold = 0
@@ -252,7 +268,7 @@ func (c *streamSender) onSlices(from grid.NodeID, content []byte) {
 	// Each frame that follows a loss makes the peer ask. Only its first request is for the present pass.
 	if h.Want > k.acked && h.WantPass == k.pass {
 		c.r.cfg.Event("slice resent")
-		k.rewind(h.Want)
+		c.rewind(k, h.Want)
 	}
 	k.peerPass = h.Pass
 	if h.First > k.queued+1 && (h.Poll || r.More()) {
@@ -411,7 +427,7 @@ func (c *streamSender) learn(k *link, from grid.NodeID, hint grid.Leadership) bo
 	news := k.leader.Learn(hint)
 	if news {
 		k.path = carriers.NewLink(c.r.cfg.Self, k.peer(), c.r.world.Elapsed())
-		k.rewind(0)
+		c.rewind(k, 0)
 		c.endDoubt(k)
 	}
 	if hint == k.leader && from.Index == hint.Index {
@@ -443,7 +459,7 @@ func (c *streamSender) tick() {
 		at := (first + i) % len(c.all)
 		k := c.all[at]
 		waiting, waitLimit := k.sent > k.acked, &c.r.limits.ProbeAfter
-		ackTime := pacing.AckTime(c.ackDelay(), c.r.world.RoundTrip(k.peer()))
+		ackTime := c.ackTime(k)
 		silent := waitLimit.Exceeded(now - k.heardAt - ackTime)
 		overdue := waiting && waitLimit.Exceeded(now-k.waitedAt-ackTime)
 		lost := !k.leader.Known || silent && overdue || now < k.doubt.until

@@ -96,7 +96,8 @@ type Host struct {
 
 	// StreamShareBytes is how much of a service's messages may wait for a long stream before it sits out its turns.
 	StreamShareBytes Bytes `default:"256KiB" draw:"1B.."`
-	// Stalled is how long a group may acknowledge none of a stream before it is taken not to be answering.
+	// Stalled is how long a group may acknowledge none of a stream before it is taken not to be answering. If it does answer,
+	// and yet a slice has waited as long, gateways are told of that wait.
 	Stalled Duration `default:"1s" draw:"1ms.."`
 	// BacklogBytes is the backlog toward such a group at which new calls to it are refused. Toward one that answers, only
 	// those of callers with over StreamShareBytes unanswered are. Large replies wait from twice that backlog. In a large grid

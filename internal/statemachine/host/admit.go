@@ -27,17 +27,27 @@ func (t *handler) longestOnwardWait(in grid.GroupSet) (longest time.Duration, at
 	if len(calls) > 0 {
 		consider(s.longWait(), h.env.Group)
 	}
-	if len(h.noticed) == 0 {
+	if len(h.noticed) == 0 && !h.round.lagging {
 		return longest, at
 	}
 	for i := range calls {
-		if r := &h.rows[calls[i].Callee]; r.notice != nil {
+		r := &h.rows[calls[i].Callee]
+		if consider(s.shard.streamWait(r.Owner), r.Owner); r.notice != nil {
 			consider(h.ifLong(r.notice.drainedAt), r.Owner)
 			further := h.beyond(r)
 			consider(further.Wait, further.Group)
 		}
 	}
 	return longest, at
+}
+
+// streamWait returns how long a call will wait on the stream to a group, or 0 if that isn't long, or the group is down. A group that is
+// short of network or disk has its backlog there, and none in its mailboxes. A shorter lag may be only that of its acknowledgements.
+func (w *shard) streamWait(to grid.GroupID) time.Duration {
+	if lag := w.env.Streams.Lag(to); w.limits.Stalled.Reached(lag) && !w.stalled(to) {
+		return lag
+	}
+	return 0
 }
 
 // crowdedGroups returns those in which the running handler's calls, or their outcomes, go to a service that has lately had a backlog.
@@ -49,7 +59,7 @@ func (t *handler) crowdedGroups() (groups grid.GroupSet) {
 	}
 	for i := range calls {
 		r := &h.rows[calls[i].Callee]
-		if r.crowded() {
+		if r.crowded() || s.shard.streamWait(r.Owner) > 0 {
 			groups.Add(r.Owner)
 		}
 		if further := h.beyond(r); further.Hops != 0 {

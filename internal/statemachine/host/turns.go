@@ -57,6 +57,7 @@ type round struct {
 	slowShard                    *shard     // the one that may run slow services, or nil
 	wary                         bool       // handlers run on trial
 	manyModules                  bool       // more than the processor's caches hold: see affinity.go
+	lagging                      bool       // some stream may have a long wait: see streamWait
 	full                         []*service // those with work whose outcomes are over their share
 }
 
@@ -73,7 +74,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 		waiting := h.waitingPool()
 		h.round = round{
 			Pools:   budgets.Pools{Records: h.unstrandedPool(), AllRecords: h.recordPool(), Disk: h.disk.usage()},
-			waiting: waiting, unanswered: h.unansweredPool(), streams: h.streamPool(),
+			waiting: waiting, unanswered: h.unansweredPool(), streams: h.streamPool(), lagging: h.limits.Stalled.Reached(h.env.Streams.LongestLag()),
 			budget: whole, full: h.fullMailboxes(waiting), slowShard: h.chooseSlowShard(), wary: h.wary(), manyModules: h.hasManyModules(),
 		}
 		h.round.growth, h.round.batch = h.round.Disk.Spare(diskspace.Growth), h.round.Disk.Batch()

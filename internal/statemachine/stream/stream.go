@@ -254,6 +254,22 @@ func (s *Set) Waited(to grid.GroupID) time.Duration {
 	return 0
 }
 
+// Lag returns for how long the oldest slice that a group has yet to acknowledge has waited.
+func (s *Set) Lag(to grid.GroupID) time.Duration {
+	if e := s.peers[to]; e != nil && len(e.unacked) > 0 {
+		return s.now.Sub(e.unacked[0].At)
+	}
+	return 0
+}
+
+// LongestLag returns that of any group.
+func (s *Set) LongestLag() (longest time.Duration) {
+	for _, e := range s.all {
+		longest = max(longest, s.Lag(e.peer))
+	}
+	return longest
+}
+
 // SinceAck returns the time since a group last acknowledged a slice, or the longest duration if it never has.
 func (s *Set) SinceAck(by grid.GroupID) time.Duration {
 	if e := s.peers[by]; e != nil && e.ackedAt != 0 {

@@ -6,6 +6,8 @@ import (
 
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/stream"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -70,5 +72,50 @@ func TestClientsCallsThatHadNoRoomAreSentAgainAtOnce(t *testing.T) {
 		}
 		s.expectCallsWithin(700 * time.Millisecond)
 		s.expectEvent("no room for clients' calls")
+	})
+}
+
+// S740.
+func TestWhatManyGroupsHaveHeldForOneIsNotSentOverAndOver(t *testing.T) {
+	const groups = 13
+	shape := calm(groups, 1)
+	shape.limits = func(l *limits.Set) { // a 256th of the defaults
+		l.Replica.MaxQueuedBytes.Set(64 << 10)
+		l.Replica.FlightBytes.Set(16 << 10)
+		l.Replica.EntryBytes.Set(4 << 10)
+	}
+	scenario(t, shape, func(s *simulation) {
+		services := s.deploy(groups)
+		for _, caller := range services {
+			for _, callee := range services {
+				s.ask(caller, relay(callee, 1))
+			}
+		}
+		s.awaitCalls()
+		mend := s.sever(func(from, to grid.NodeID) bool { return from.Group < groups && to.Group == 0 })
+		for range 100 {
+			for _, caller := range services[1:] {
+				s.ask(caller, testservice.Task{Ending: testservice.AfterCalls, Path: []string{services[0].address}, Fan: 24})
+			}
+			s.pass(10 * time.Millisecond)
+		}
+
+		sent, needed, highest := 0, 0, map[grid.GroupID]uint64{}
+		s.Tap = func(from, to grid.NodeID, frame []byte) {
+			if s.overhear(from, to, frame); to.Group != 0 || grid.FrameKind(frame[0]) != grid.FrameSlices {
+				return
+			}
+			r := wire.Read(frame[1:])
+			for number := stream.ReadHeader(&r).First; r.More(); number++ {
+				size := len(r.Bytes())
+				if sent += size; number > highest[from.Group] {
+					needed, highest[from.Group] = needed+size, number
+				}
+			}
+		}
+		mend()
+		s.awaitCalls()
+		t.Logf("%d bytes were sent, for %d", sent, needed)
+		s.expect(needed > 4*64<<10 && sent < 2*needed, "%d bytes were sent, for %d", sent, needed)
 	})
 }
