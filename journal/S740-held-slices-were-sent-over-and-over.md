@@ -15,6 +15,6 @@ Its new leaders lost elections within a second of taking office.
 | Ask the peers one after another | Does nothing for a new leader, to whom all send unasked. |
 | **A slow start after a loss or a new leader** | Chosen. The sender begins with its share of one window, and adds what has lately been acknowledged, until its backlog has gone. A healthy stream is untouched. |
 
-Only the last was built (`pacing.SlowStart`).
+Only the last was built (`pacing.SlowStart`). At first the registry counted as a sender, which halved the first window of two groups. One size in a test of two full groups then ran into [S29](S29-two-full-groups-wait-for-each-other.md), as one size in five does.
 
 **The test.** In `TestWhatManyGroupsHaveHeldForOneIsNotSentOverAndOver` (`sim`), twelve peers sent 9.2 times what they had held. Now they send 1.24 times.

@@ -188,7 +188,8 @@ func (c *streamSender) rewind(k *link, from uint64) {
 		k.flying -= len(k.slices[k.sent-k.acked-1].Data)
 	}
 	k.pass++
-	k.start.Begin(c.r.world.Elapsed(), c.window(k)/len(c.all), c.r.limits.ProbeAfter.Get()+c.ackTime(k))
+	senders := max(1, len(c.all)-1) // the peer is taken to have as many as we do, and the registry sends little
+	k.start.Begin(c.r.world.Elapsed(), c.window(k)/senders, c.r.limits.ProbeAfter.Get()+c.ackTime(k))
 }
 
 // window returns how many bytes may be on their way to a peer.
