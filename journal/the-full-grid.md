@@ -101,4 +101,9 @@ One run of each, at 7e114c03, built with the profile. The round trip was 2 ms. 4
 So S630 was not the whole cause. A guess: a drive call waits for sixteen callees, so one group's backlog holds a large share of all calls; that backlog lies in the other groups' streams, where admission sees too little of it; and the
 gateways then resend what they hold. [P642](P642-sessions-crawl-after-an-outage.md) may be part of it. The two loaded groups with an outage show a slow tail for a tenth of the cost, and are the place to start.
 
-All the clusters of this page took 724 core-hours.
+The clusters up to here took 724 core-hours.
+
+## The sixth question
+
+The logs of those runs led to [S740](S740-held-slices-were-sent-over-and-over.md) and [S741](S741-a-backlog-in-streams-was-not-seen.md), which the simulation shows. On one machine bytes cost too little for either to matter.
+Do their fixes shorten the recovery of a hot group on 2-core machines? The two loaded groups answer that, with the old build beside the new. The same machines can run `eight-groups`, to show what the slowest moves wait for.
