@@ -67,7 +67,7 @@ func (r *Replica) sendOwnStatus() {
 			s.Invalid = append(s.Invalid, uint64(c.Move))
 		}
 	}
-	s.Lacking, s.Squeeze = r.state.tasks.Lacking, r.tellSqueeze()
+	s.Lacking, s.AtTakeover, s.Squeeze = r.state.tasks.Lacking, r.state.awaited != 0, r.tellSqueeze()
 	s.VerifiedBytes = r.verifier.BytesRead()
 	r.noteDone(s)
 	if r.leader != nil {
