@@ -67,7 +67,7 @@ func (l *leader) onOutput(index uint64, out *machine.Output) {
 	}
 	l.whenVerified(index, func() {
 		l.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Verified, Entry: index})
-		l.waits.Add(l.r.world.Elapsed(), max(0, l.observations.steady.now().Sub(out.Now)), out.Wake <= out.Now, l.r.state.tasks.Moving)
+		l.timeEntry(out)
 		for _, f := range out.Frames { // first, since there are far fewer gateways than groups
 			l.r.sendToGateway(f.Gateway, f.Data)
 		}

@@ -152,7 +152,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: r.pull,
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes, Strain: r.server.Strain, Verifier: r.verifier,
-		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Cached: r.provideMemory,
+		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Accounted: r.logCopy, Cached: r.provideMemory,
 		NeedImage: r.recovery.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event,
 		Refused: func(peer int, alone bool, why error) {
 			if alone {

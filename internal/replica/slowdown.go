@@ -5,6 +5,8 @@ import (
 
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
+	"meridian/internal/replica/transfer"
+	"meridian/internal/statemachine/machine"
 )
 
 // A small move's copy can't be slowed for the sake of calls, since its mirror runs meanwhile. So it is their number that follows the
@@ -31,6 +33,14 @@ const (
 	// overloadedIntervals is after how many an overload is more than a hiccup.
 	overloadedIntervals = 3
 )
+
+// timeEntry is called when an entry's results may leave.
+func (l *leader) timeEntry(out *machine.Output) {
+	l.waits.Add(l.r.world.Elapsed(), transfer.Entry{
+		Wait: max(0, l.observations.steady.now().Sub(out.Now)), Steps: int64(l.proposer.budget.last.turns.Steps),
+		Backlogged: out.Wake <= out.Now, Copying: l.r.state.tasks.Moving,
+	})
+}
 
 // verdict is what copies are told. Those out of an overloaded group go faster, so an overload that they may have caused is only a delay.
 func (s *slowdown) verdict(strain control.Strain) control.Strain {

@@ -26,7 +26,7 @@ var fixed = map[string]string{
 		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
 	"the size of a buffer":               `host.gatheredTurns host.keptBufferBytes host.messageStart machine.foreseenMessages host.keptHitches mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
-	"it shapes only what is reported": `host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
+	"it shapes only what is reported": `transfer.accountIntervals host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.send
 		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers replica.budgetMemory replica.turnsPerRest replica.shortStep host.recordsPerMicrosecond sessions.deferredRecordBytes host.calendarSlack host.longestRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.scanWeight budgets.StepWork host.calleeWork
@@ -37,7 +37,7 @@ var fixed = map[string]string{
 	"the price of an item, in a pool whose size seeds draw": `mailbox.MessageBytes mailbox.HoldBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes
 		budgets.TimerBytes budgets.CallBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.outrun transfer.rateStep transfer.urgentRate transfer.catchUpBytesPerSecond replica.guessedSpeed`,
-	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.usualIntervals transfer.usualIntervalsWhileCopying transfer.staleIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,
+	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.usualIntervals transfer.usualStep transfer.quickIntervals transfer.staleIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,
 	"tenants': a key's layout, the size of a list, or a weight": `host.rowKeyBytes host.ringQueues host.maxLead registry.maxAudience registry.maxOrigins registry.minCores registry.tokenShare`,
 	"the size of a page of a service's lists or log":            `host.defaultListed host.maxListed host.maxListedBytes host.defaultExcerpt registry.maxFormerOwners`,

@@ -20,6 +20,7 @@ type pull struct {
 
 	// Of a move:
 	round      round
+	account    Account
 	leftBefore [2]int64 // to fetch when the round before that began, and when that did
 	writeRate  int64    // the bytes a second by which the source's changes have grown, in the last round that was long enough to tell
 	held       bool     // its last page waits to land
@@ -31,8 +32,9 @@ type pull struct {
 	staged
 	catchUp // of the whole store
 	window
-	ahead   *nextStripe // or nil
-	partner int         // the replica to ask for the next such stripe
+	ahead         *nextStripe   // or nil
+	partner       int           // the replica to ask for the next such stripe
+	stripeLatency time.Duration // the mean of the last stripe's pages
 
 	replica     int // of the source
 	turns       int // to another replica, since the last page

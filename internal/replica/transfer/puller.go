@@ -43,6 +43,8 @@ type Puller struct {
 
 	// Progressed says how far the wanted copies are: when one ends, and now and then between.
 	Progressed func([]Status)
+	// Accounted is called every few seconds of a move's copy.
+	Accounted func(Account)
 	// NeedImage says whether a catch-up is waiting for the followers to pin an image.
 	NeedImage func(needed bool)
 	// Cached says that a page may have been added to a cache.
@@ -309,6 +311,7 @@ func (p *Puller) turn(l *pull) {
 func (p *Puller) refused(l *pull, v verdict) {
 	now := p.World.Elapsed()
 	p.closeWindow(l)
+	l.account.Refusals++
 	l.dueAt = now + p.Limits.RetryInterval.Use()<<min(5, l.refusals/p.Replicas)
 	switch v {
 	case unknown:
@@ -440,7 +443,9 @@ func (p *Puller) write(l *pull, got page) {
 		p.endStagedRound(l)
 	}
 	l.Status.Bytes, l.Unavailable = l.Status.Bytes+int64(len(got.Pairs)), false
-	p.Cached()
+	if p.Cached(); l.Copy.Move != 0 {
+		p.book(l, got, now)
+	}
 	switch {
 	case l.at.Done && l.Copy.Move == 0:
 		l.close()

@@ -12,54 +12,6 @@ import (
 // is that entries take longer. So each leader times its entries (Waits) and logs a verdict, and each replica that
 // fetches copies follows the verdicts of both ends (Rate). See journal/one-rate.md.
 
-// Waits compares how long a leader's entries now take with how long they do when nothing is being copied.
-type Waits struct {
-	Limits *limits.Transfer
-
-	usual   time.Duration
-	beganAt time.Duration // the present interval
-	total   time.Duration
-	entries int
-	cleared bool // one of those has left no call waiting
-	strain  control.Strain
-}
-
-// The usual wait follows the mean over so many intervals. It goes on learning during copies, since the load may have changed.
-const (
-	usualIntervals             = 16
-	usualIntervalsWhileCopying = 256
-)
-
-// Add takes the time from an entry's proposal until its results could leave.
-func (w *Waits) Add(now, wait time.Duration, backlogged, copying bool) {
-	w.total, w.entries, w.cleared = w.total+wait, w.entries+1, w.cleared || !backlogged
-	if !w.Limits.RateInterval.Reached(now - w.beganAt) {
-		return
-	}
-	mean, memory := w.total/time.Duration(w.entries), time.Duration(usualIntervals)
-	if w.usual == 0 {
-		w.usual = mean
-	}
-	switch {
-	case !w.cleared:
-		w.strain = control.Strain_OVERLOADED
-	case mean > w.usual*3/2 && w.Limits.UnnoticedWait.Exceeded(mean-w.usual):
-		w.strain = control.Strain_DELAYED
-	default:
-		w.strain = control.Strain_CALM
-	}
-	if mean < w.usual/2 { // a spell of long waits, such as an import, must not hide the next delay for many seconds
-		memory = 2
-	} else if copying {
-		memory = usualIntervalsWhileCopying
-	}
-	w.usual += (mean - w.usual) / memory
-	w.beganAt, w.total, w.entries, w.cleared = now, 0, 0, false
-}
-
-// Strain returns the verdict on the last interval.
-func (w *Waits) Strain() control.Strain { return w.strain }
-
 // A Rate is how fast a replica may fetch without delaying the calls of one group.
 type Rate struct {
 	bytesPerSecond int64

@@ -1,6 +1,9 @@
 package transfer
 
-import "bytes"
+import (
+	"bytes"
+	"time"
+)
 
 // One link between two machines is often slower than either machine, so a long round is fetched from two
 // replicas of the source at once. The round is divided into stripes of a few MiB, and each stripe is one window. Only a sender
@@ -77,15 +80,28 @@ func (p *Puller) endStripe(l *pull) {
 		return
 	}
 	p.Event("stripe taken from a second sender")
-	l.ahead = nil
+	l.ahead, l.partner = nil, p.nextPartner(l)
 	p.closeWindow(l)
-	l.window, l.replica, l.partner = s.window, s.sender, l.replica
+	l.window, l.replica = s.window, s.sender
 	for _, got := range s.pages {
 		if p.write(l, got); l.nonce != s.nonce { // that was its last page, or the copy has failed
 			return
 		}
 	}
 	p.openStripe(l)
+}
+
+// nextPartner returns the sender of the stripe that has just ended, or another replica if its pages took far longer than those of the
+// stripe before. The two send in turn, so the slower sets the speed, and a sender that is short of CPU time gives copies little.
+func (p *Puller) nextPartner(l *pull) int {
+	before := l.stripeLatency
+	l.stripeLatency = l.latencies / time.Duration(max(l.taken, 1))
+	if before == 0 || l.stripeLatency <= 2*before || !p.Limits.LagTimeout.Reached(l.stripeLatency) {
+		return l.replica
+	}
+	p.Event("slow sender replaced")
+	l.account.SlowSenders++
+	return l.replica + 1
 }
 
 // endsAt reports whether a window has no page that starts at a key, which one of its pages has named as the next.

@@ -27,6 +27,7 @@ type window struct {
 	inFlight    int           // pages that have been asked for after those
 	charged     int64         // bytes, for the pages in flight
 	silentSince time.Duration // when the last page came, or when one was asked for with none in flight
+	latencies   time.Duration // of the pages taken, from their fetches, in all
 }
 
 // A cursor is how far a sender has got in one receiver's window.
@@ -98,7 +99,7 @@ func (p *Puller) count(l *pull, w *window, got page) {
 	expected := w.charged / int64(w.inFlight)
 	p.charge(l, int64(len(got.Pairs))-expected)
 	w.taken, w.inFlight, w.charged, w.silentSince = w.taken+1, w.inFlight-1, w.charged-expected, p.World.Elapsed()
-	if got.number == 0 {
+	if w.latencies += w.silentSince - got.askedAt; got.number == 0 {
 		w.end = got.end
 	}
 }

@@ -43,3 +43,30 @@ func TestACopyFromTwoSendersOutlivesEither(t *testing.T) {
 		s.expect(fetched < stateBytes*3/2, "each replica fetched %d bytes for a state of %d", fetched, stateBytes)
 	})
 }
+
+func TestACopyTurnsFromASenderThatIsFarSlowerThanItsOther(t *testing.T) {
+	const stateBytes, replicas = 4 << 20, 5
+	shape := calm(2, replicas)
+	shape.limits = func(l *limits.Set) { l.Move.RoundsAboveBytes.Set(64 << 10) }
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.PageBytes, t.CopyBytesPerSecond = 1<<10, 0
+		return t
+	}
+	scenario(t, shape, func(s *simulation) {
+		mover, source := s.deployOn(0)[0], s.groups[0]
+		s.fill(mover, stateBytes)
+		s.awaitCalls()
+		slow, sent, tap := except(source.members, source.leader())[0], 0, s.Tap
+		slow.hardware.Latency = 350 * time.Millisecond
+		s.Tap = func(from, to grid.NodeID, frame []byte) {
+			if tap(from, to, frame); grid.FrameKind(frame[0]) == grid.FramePage && from == slow.id {
+				sent += len(frame)
+			}
+		}
+		began := s.Now()
+		s.expectDone(s.startMove(mover, 1))
+		s.say("the move took %v, and the slow replica sent %d KiB", s.Now()-began, sent>>10)
+		s.expect(sent < stateBytes/2, "the slow replica sent %d bytes of five copies of %d", sent, stateBytes)
+	})
+}
