@@ -52,7 +52,7 @@ func (s *slowdown) verdict(strain control.Strain) control.Strain {
 
 // step is called at each tick.
 func (s *slowdown) step(l *limits.Set, now time.Duration, strain control.Strain, moving bool) {
-	interval, slowest := &l.Transfer.RateInterval, 100*l.Registry.MaxSlowdown.Get()
+	interval, slowest := &l.Transfer.RateInterval, 100*min(l.Transfer.SlowestMoves.Use(), l.Registry.MaxSlowdown.Get())
 	if moving {
 		s.movingAt = now
 	}

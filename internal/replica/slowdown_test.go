@@ -12,7 +12,7 @@ func TestMovesSlowDownOnlyForDelaysThatTheyMayHaveCaused(t *testing.T) {
 	l := limits.Default()
 	var s slowdown
 	var now time.Duration
-	most := uint32(100 * (l.Registry.MaxSlowdown.Get() - 1))
+	most := uint32(100 * (l.Transfer.SlowestMoves.Get() - 1))
 	for i, c := range []struct {
 		strain control.Strain
 		moving bool
@@ -47,7 +47,7 @@ func TestMovesStartSlowlyAndAPauseBetweenTwoChangesNothing(t *testing.T) {
 		return s.percent
 	}
 	first, second := step(control.Strain_CALM, true), step(control.Strain_CALM, true)
-	if paused := step(control.Strain_OVERLOADED, false); first != 700 || second >= first || paused != second || step(control.Strain_OVERLOADED, true) <= second {
+	if paused := step(control.Strain_OVERLOADED, false); first != 400 || second >= first || paused != second || step(control.Strain_OVERLOADED, true) <= second {
 		t.Errorf("the slowdown went from %d to %d, %d and %d", first, second, paused, s.percent)
 	}
 }
