@@ -107,7 +107,7 @@ func (a *applier) reread(h *host.Host, claim host.Claim, pause time.Duration) {
 			return
 		}
 		began, l := r.world.Elapsed(), &r.cfg.Limits.Transfer
-		r.verifier.Scrub(claim.Space, func() {
+		r.verifier.Scrub(claim.Space, claim.Sum.Bytes, func() {
 			a.reread(h, claim, max(l.RereadInterval.Use(), time.Duration(l.RereadPause.Use())*(r.world.Elapsed()-began)))
 		})
 	})

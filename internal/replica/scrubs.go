@@ -41,7 +41,7 @@ func (a *applier) readTakenOver() {
 	}}
 	a.unread = append(a.unread, scrub.index)
 	for _, f := range finals {
-		scrub.copies = append(scrub.copies, &store.Scrub{Store: a.r.store, Space: f.From})
+		scrub.copies = append(scrub.copies, &store.Scrub{Store: a.r.store, Space: f.From, Bytes: f.Sum.Bytes})
 	}
 	a.scrubs.mu.Lock()
 	a.scrubs.queue = append(a.scrubs.queue, scrub)

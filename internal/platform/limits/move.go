@@ -109,9 +109,8 @@ type Transfer struct {
 	// LongVerifyStepBytes is the most to which a step is lengthened for that. Other work waits for a step, and the
 	// move for all of them, so it must be more than the smallest pages.
 	LongVerifyStepBytes Bytes `default:"1MiB" draw:"1KiB.."`
-	// ScrubStepBytes is how much of a copy's tables is checked for damage before other work may have the lane.
-	// With a smaller draw, the number of steps would depend on when Pebble compacts, and a seed would not replay.
-	ScrubStepBytes DiskBytes `default:"1MiB" draw:"512KiB.."`
+	// ScrubStepBytes is how much of a copy is checked for damage before other work may have the lane. Tables are read whole, and this is the size of one.
+	ScrubStepBytes DiskBytes `default:"32MiB" draw:"4KiB.."`
 	// RereadInterval is the least time between two readings of a verified copy whose move has yet to commit.
 	RereadInterval Duration `default:"500ms" draw:"10ms.."`
 	// RereadPause is how many times as long as a reading the time until the next is, if that is more.

@@ -45,7 +45,7 @@ func (p *Puller) scrub(l *pull) {
 		l.scrubAt = began + stagedRest*interval
 	} else if l.scrubAt <= began {
 		l.scrubAt = math.MaxInt64
-		p.Verifier.Scrub(l.Space, func() {
+		p.Verifier.Scrub(l.Space, l.at.Sum.Bytes, func() {
 			p.Lane.Do(func() { l.scrubAt = began + stagedRest*max(interval, p.World.Elapsed()-began) })
 		})
 	}

@@ -76,9 +76,9 @@ func (v *Verifier) addsUp(claim host.Claim) bool {
 	return err == nil && claim.Whole && f.sum.Plus(added).Minus(replaced) == claim.Sum
 }
 
-// Scrub reads every block of a copy, and calls done on its own lane if none is damaged. It may be called from any lane.
-func (v *Verifier) Scrub(space store.SpaceID, done func()) {
-	scrub := &store.Scrub{Store: v.Store, Space: space}
+// Scrub reads every block of a copy of so many bytes, and calls done on its own lane if none is damaged. It may be called from any lane.
+func (v *Verifier) Scrub(space store.SpaceID, bytes int64, done func()) {
+	scrub := &store.Scrub{Store: v.Store, Space: space, Bytes: bytes}
 	var step func()
 	step = func() {
 		if more, err := scrub.Step(v.Limits.ScrubStepBytes.Use()); more {
