@@ -404,6 +404,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S440](S440-empty-functions-outlast-their-fuel.md): a handler that called thousands of empty functions lasted up to 3.9 s.
 - [S441](S441-short-steps-rested-a-service-as-a-long-one.md): many short steps rested a service as one long one does, again and again.
+- [S690](S690-a-resting-service-kept-its-group-logging.md): a service that rested, or waited for its quota, kept its group logging empty entries.
 - [H6](H6-modules-that-are-dear-to-compile.md): a small module took gigabytes to check, or panicked the check.
 - [H7](H7-slow-initialisation.md): a module's initialisation froze a gateway, and delayed restarts.
 - [P145](P145-an-overrun-took-a-minute-to-repay.md): with a tiny budget, making up for one long handler took a minute.

@@ -167,6 +167,11 @@ func (s *service) waitsForQuota() bool {
 	return debt > 0 && s.shard.limits.CPUBurst.Exceeded(debt/2) && !s.deleted
 }
 
+// quotaWaitEnds returns when waitsForQuota ends, unless the tenant is charged more.
+func (s *service) quotaWaitEnds() grid.Time {
+	return s.tenant.quota.paidAt.Add(-2 * s.shard.limits.CPUBurst.Get())
+}
+
 // ChargedBytes returns how many of a tenant's bytes are charged to this group. The simulation checks their sum.
 func (h *Host) ChargedBytes(name string) int64 {
 	if i, found := slices.BinarySearchFunc(h.tenants.sorted, name, compareName); found {

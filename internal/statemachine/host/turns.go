@@ -111,10 +111,9 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 		if w.turns.len() > 0 {
 			h.limits.DefaultWork.Use()
 			wake = h.env.Now
-		} else if len(w.resting) > 0 {
-			wake = min(wake, h.env.Now.Add(h.limits.RestTime.Use()))
 		}
 		for _, s := range w.resting {
+			wake = min(wake, s.nextTry())
 			s.ring().busy.Push(s)
 		}
 		w.resting = nil
@@ -206,6 +205,11 @@ func (w *shard) done(more int64) bool {
 // sitsOut reports whether a service must wait for what it has written to be sent or stored, for its module, for its tenant's quota, for the registry, or for having held up the group.
 func (s *service) sitsOut() bool {
 	return s.slowed() || s.waitsForStream() || s.waitsForStore() || s.waitsForModule() || s.waitsForQuota() || s.waitsForLookup() || s.shard.env.Now < s.restUntil
+}
+
+// nextTry returns when a service that sits out is worth another entry. Only the ends of a rest and of a wait for the quota are known beforehand.
+func (s *service) nextTry() grid.Time {
+	return max(s.shard.env.Now.Add(s.shard.limits.RestTime.Use()), s.restUntil, s.quotaWaitEnds())
 }
 
 // turn runs a service until its turn or the round is over, and reports whether it has nothing left that it may do.

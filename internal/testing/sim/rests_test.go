@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/sandbox"
+	"meridian/internal/testing/sim/testservice"
+)
+
+// A dawdler's handlers seem to last longer than their fuel.
+type dawdler struct {
+	sandbox.Program
+	s    *simulation
+	each *time.Duration
+}
+
+func (p dawdler) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, error) {
+	p.s.unclocked += *p.each
+	return p.Program.Run(h, m, fuel)
+}
+
+// expectFewEntries lets time pass in which a group has nothing to do.
+func (s *simulation) expectFewEntries(g *group, d time.Duration) {
+	before := g.committed.index()
+	s.pass(d)
+	s.expect(g.committed.index()-before < 20, "group %v logged %d entries in %v", g.id, g.committed.index()-before, d)
+}
+
+// S690: the group looked for the end of a rest with one entry after another.
+func TestAGroupDoesNotKeepLoggingWhileAServiceRests(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		const took, rest = 1050 * time.Millisecond, 10500 * time.Millisecond
+		each := time.Duration(0)
+		s.wrap = func(p sandbox.Program) sandbox.Program { return dawdler{p, s, &each} }
+		c := s.deployOn(0)[0]
+		each = took
+		s.outcomeOf(s.ask(c, testservice.Task{}))
+		each = 0
+		next := s.ask(c, testservice.Task{})
+		s.expectEvent("overtime")
+		s.expectFewEntries(s.groups[0], rest-time.Second)
+		s.expect(next.outcome == nil, "the service has not rested")
+		waited := s.outcomeOf(next).waited
+		s.expect(waited < rest+2*took, "a call waited %v for a rest of %v", waited, rest) // it also owes its overtime
+	})
+}
+
+func TestAGroupDoesNotKeepLoggingWhileATimerWaitsForItsQuota(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		const cpu, work, paidIn = 0.001, 20 * time.Millisecond, 20 * time.Second
+		c := s.deployForAcme(&apiv1.Quotas{Cpu: new(cpu)}, 0)[0]
+		s.pass(time.Second)
+		call := s.ask(c, testservice.Task{Work: work, Timer: 2 * time.Second, Ending: testservice.AfterTimer})
+		s.pass(3 * time.Second)
+		s.expectFewEntries(s.groups[0], paidIn/2)
+		s.expect(call.outcome == nil, "the timer has not waited")
+		waited := s.outcomeOf(call).waited
+		s.expect(waited < paidIn, "a call waited %v for work that was paid for in %v", waited, paidIn)
+	})
+}
