@@ -11,10 +11,13 @@ fb27ab3b lacks the last two fixes, L650 and S630. 7e114c03 has them.
 | the mutants | fb27ab3b | all 67 were caught |
 | [the soak](many-groups.md#the-soak) of an hour, on a new seed | fb27ab3b | all 1,798 moves were done, and every answer was right. After 49 minutes no node had over 57 open files or 67 MiB. The sampling before that had failed |
 
-**Seed 7000049 fails on both commits, and is not mended.** In a restored grid, one group never stops logging, so its followers are one entry behind whenever the seed looks.
-With that seed's limits its services are made to rest again and again, and a resting service is known to make a group log. No answer is wrong.
+**Seed 7000049 failed on both commits, and its check was wrong.** In a restored grid, one group's followers were an entry behind whenever the seed looked, for a minute.
+The backup held deferred replies that would never be given, and no client waited for them. The seed had drawn a `ReplyTick` of 100 ms, so three services made 32 entries a second. After their two minutes the replies ended, and the group logged nothing for the next five.
+In just that case the followers must now keep up within 250 ms, and be level once those replies have had their time (`awaitFollowers`).
 
-**Seed 1062 ran in three ways:** 9 of 110 runs differed. They parted while a copy was being scrubbed in steps of 64 KiB, whose number depends on the tables that Pebble has compacted by then, in real time.
-Seeds now draw no step under 512 KiB, and 120 of 120 runs agree. So seeds scrub in several steps less often, and a larger copy could still do the same.
+The first guess was that a resting service kept the group logging. That was a bug too ([S690](S690-a-resting-service-kept-its-group-logging.md)), and with its fix the seed passed, but only by taking another course. With the fix in the restored grid alone, it failed as before.
+
+**Seed 1062 ran in three ways:** 9 of 110 runs differed. They parted while a copy was being scrubbed, since the number of steps depended on the tables that Pebble had compacted by then.
+Drawing no step under 512 KiB only hid that. See [replays](replays.md).
 
 **`TestACrowdOfLongHandlersDoesNotHoldUpANeighbour` failed once** in a whole run of the tests, beside the soak and the check from outside: a wait of 10.3 s, against 10.1. That was [S681](S681-a-crowd-outlasted-its-groups-wariness.md).
