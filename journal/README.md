@@ -424,7 +424,6 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md): on few cores, an outage's backlog outlasts the 10 s.
 - [P550](P550-a-floods-first-calls-wait.md): the first calls of a flood wait for seconds.
 - [P640](P640-the-warm-up-lets-a-flood-in.md): the time that traffic has to warm up lets more of a flood in.
-- [P642](P642-sessions-crawl-after-an-outage.md): after an outage, sessions with many calls in flight are refused for minutes.
 - [P165](P165-a-great-flood-is-admitted-at-first.md): the first moments of a great flood are admitted, and time out.
 
 ### One limit was shared by things that should not compete
@@ -440,6 +439,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [H9](H9-one-subject-locks-a-service.md): one subject locked all others out of a service.
 - [H10](H10-one-token-uses-up-the-addresses.md): one deploy token used up the grid's addresses.
 - [H550](H550-every-call-claims-to-be-old.md): a client that marked every call as in doubt was never refused.
+- [P642](P642-sessions-crawl-after-an-outage.md): after an outage, sessions with many calls in flight were refused for minutes.
 - [H23](H23-a-large-pool-loses-calls.md): a large pool of honest connections lost calls.
 
 ### A token or a key was trusted with too much, or for too long

@@ -37,7 +37,7 @@ func (t *tracker) waitSoFar(s *service) time.Duration {
 	}
 	for c := s.calls.first; c != nil; c = c.links[byArrival].next {
 		switch {
-		case c.wasTaken || c.state == closing:
+		case c.wasTaken || c.state == closing || c.state == parked:
 		case s.window.Limited():
 			// It may have timed out and been resent. Only its stamp shows that, and the client's clock may be wrong,
 			// so the stamp is believed only for the time in which the service has been overloaded.

@@ -3,6 +3,7 @@ package router
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -43,6 +44,7 @@ type callState uint8
 const (
 	outside callState = iota // not in its service's queue
 	held                     // to be sent as soon as the service's route, leader and window allow
+	parked                   // it is out of order in an overload, and waits for its turn: see parked.go
 	flying                   // its latest attempt has had no answer
 	taken                    // it has left the service's queue, and its outcome is still to come
 	closing                  // refused in a way that resending won't cure; other attempts may be open
@@ -72,15 +74,18 @@ type call struct {
 	open     []grid.AttemptID // those that have not been turned away, oldest first
 	sentTo   []*group         // the groups whose word on it counts
 	opened   time.Duration    // none of them was sent before this
-	sentAt   time.Duration    // of the latest attempt; before the first, of arrival; when taken or closing, since when
+	sentAt   time.Duration    // of the latest attempt; before the first, of arrival; when taken or closing, since when; when parked, until when at least
 	takenAt  time.Duration    // when it first was, since it was last told of a gap; or 0
 	backoff  time.Duration
 
 	outcomeMayBeLost bool // some of its group's answers have been lost since it was last taken
 
-	avoided    bool // its latest attempt named groups to avoid
-	behindHole bool // its group has refused a lower number while it was on its way
-	avoidsNone bool // it is in doubt, or has come before a lower number and is to wait for that in its group
+	avoided    bool   // its latest attempt named groups to avoid
+	behindHole bool   // its group has refused a lower number while it was on its way
+	avoidsNone bool   // it is in doubt, or has come before a lower number and is to wait for that in its group
+	acksAll    bool   // its latest attempt acknowledged all lower numbers, so its client will send none of them
+	inTurn     bool   // it is parked, and the number before it has run or is about to
+	polls      uint16 // how often it has been parked with no call to wait for
 
 	ticket    ticket
 	claimant  *claimant   // if it counts as old work
@@ -95,6 +100,9 @@ type call struct {
 
 // inWindow reports whether a call counts in its service's window. One that was taken before costs the service little.
 func (c *call) inWindow() bool { return c.state == flying && !c.wasTaken }
+
+// expectedQueue returns the overloaded queue to which the call will probably lead, or nil.
+func (c *call) expectedQueue() *groupQueue { return c.service.lead.expected(c.payload[:c.methodLen]) }
 
 // timeLeft returns for how long its latest caller may go on waiting.
 func (c *call) timeLeft(now time.Duration) time.Duration {
@@ -117,8 +125,10 @@ func (t *tracker) accept(in *Call, done func(Outcome)) {
 	s.noteSubject(in.Session.Subject())
 	s.kind = kindOf(in.Method)
 	if c == nil {
-		old := (in.InDoubt || f.awaits(in.Number)) && t.claims.honours(in.Session.Subject(), t.now)
-		if o, refused := t.turnAway(id, f, in, old); refused {
+		above := f.above(in.Number)
+		old := (in.InDoubt || above != nil) && t.claims.honours(in.Session.Subject(), t.now)
+		awaited := above != nil && (old || !t.limits.MaxOvertaken.Exceeded(int(min(above.number-in.Number, math.MaxInt32))))
+		if o, refused := t.turnAway(id, in, old, awaited); refused {
 			if o.Tag, o.TurnedAway = in.Tag, true; o.Code == outcome.Overloaded {
 				s.groupQueue.tenant.traffic.Of[s.kind].Refused++
 			}
@@ -129,10 +139,14 @@ func (t *tracker) accept(in *Call, done func(Outcome)) {
 			f = s.flows.add(id)
 		}
 		c = t.newCall(f, in)
+		noRoom := awaited && !old && !c.ack && !t.hasRoomFor(c)
 		if !c.ack {
-			c.ticket.capBy(s.lead.expected(in.Method))
+			c.ticket.capBy(c.expectedQueue())
 		}
-		if t.enqueue(s, c, f.insert(c)); old {
+		f.insert(c)
+		if t.enqueue(s, c, above); noRoom {
+			t.park(c)
+		} else if old {
 			c.avoidsNone = in.InDoubt
 			if t.claim(c); s.window.Limited() && !t.links.down(s.group) {
 				t.chargeClaim(c, s.groupQueue, t.expectedWait(s, s.backlog()))
@@ -221,7 +235,7 @@ func (t *tracker) send(c *call) {
 	} else if refusable {
 		attempt.Avoid = s.groupQueue.tenant.avoid
 	}
-	c.avoided = attempt.Avoid != 0
+	c.avoided, c.acksAll = attempt.Avoid != 0, attempt.Received >= c.number-1
 	if c.takenAt != 0 {
 		attempt.Waited = t.now - c.takenAt
 	}
@@ -312,7 +326,12 @@ func (t *tracker) review(c *call) {
 		}
 		return w.until <= t.now
 	})
+	if c.state == parked && c.sentAt <= t.now {
+		t.unpark(c)
+	}
 	switch {
+	case c.state == parked && c.sentAt > t.now:
+		due = min(due, c.sentAt)
 	case c.state == closing:
 		due = min(due, c.sentAt+t.closingWait())
 	case c.state != taken || !s.reachable(): // it is resent when the group has a leader again
@@ -345,6 +364,7 @@ func (t *tracker) finish(c *call, o Outcome) {
 	c.service.remove(c)
 	c.service.flows.remove(c)
 	t.timers.stop(c)
+	t.unparkNext(c, o.Code.Ran())
 	for _, w := range c.waiters {
 		if o.Tag = w.tag; w.joined && (o.Code == outcome.Gap || o.Code == outcome.UnknownSession) {
 			// The service may have said so before this waiter came, and a client draws conclusions from when it was.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"meridian/internal/protocol/grid"
-	"meridian/internal/testing/knownbug"
 )
 
 // H550.
@@ -65,9 +64,6 @@ func TestOnlyTheSubjectThatHasOverdrawnLosesItsClaims(t *testing.T) {
 }
 
 func TestACallForWhichAnAcceptedOneWaitsIsLetInThoughItsSubjectHasOverdrawn(t *testing.T) {
-	if knownbug.Open(t, "P642", `the missing call was refused`) {
-		return
-	}
 	s := newBacklog(t)
 	s.callWith(Call{Number: 11, Patience: time.Hour})
 	for n := uint64(1); len(s.outcomes) == 0; n++ { // until its other sessions have overdrawn

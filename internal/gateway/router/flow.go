@@ -13,9 +13,10 @@ import (
 // can't run before the one that can. A hostile client chooses any order, so no step may walk a flow.
 type flow struct {
 	flowID
-	highest  *call                    // nil if the flow is not in use
-	lower    btree.Map[uint64, *call] // most flows never have any
-	received uint64                   // the highest that any of them has brought: a call that has been held passes on the latest
+	highest   *call                    // nil if the flow is not in use
+	lower     btree.Map[uint64, *call] // most flows never have any
+	received  uint64                   // the highest that any of them has brought: a call that has been held passes on the latest
+	hasParked bool                     // some call of it has been parked, so their places in the queue may be out of order
 }
 
 type flowID struct {
@@ -46,7 +47,7 @@ func (fs *flows) add(id flowID) *flow {
 		}
 		fs.others[id.session] = f
 	}
-	f.flowID, f.received = id, 0
+	f.flowID, f.received, f.hasParked = id, 0, false
 	return f
 }
 
@@ -72,8 +73,18 @@ func (f *flow) call(number uint64) (c *call) {
 	return c
 }
 
-// awaits reports whether a higher number is under way. The flow may be nil.
-func (f *flow) awaits(number uint64) bool { return f != nil && f.highest.number > number }
+// above returns the call with the next higher number, or nil. The flow may be nil, or have ended.
+func (f *flow) above(number uint64) (next *call) {
+	if f == nil || f.highest == nil || number >= f.highest.number {
+		return nil
+	}
+	next = f.highest
+	f.lower.Ascend(number+1, func(_ uint64, other *call) bool {
+		next = other
+		return false
+	})
+	return next
+}
 
 // before returns the call with the next lower number, or nil.
 func (f *flow) before(c *call) (prev *call) {
@@ -86,21 +97,13 @@ func (f *flow) before(c *call) (prev *call) {
 	return prev
 }
 
-// insert adds a call, and returns the one with the next higher number, or nil.
-func (f *flow) insert(c *call) (next *call) {
+func (f *flow) insert(c *call) {
 	if f.highest == nil || c.number > f.highest.number {
-		if c, f.highest = f.highest, c; c != nil {
-			f.lower.Set(c.number, c)
-		}
-		return nil
+		c, f.highest = f.highest, c
 	}
-	next = f.highest
-	f.lower.Ascend(c.number, func(_ uint64, other *call) bool {
-		next = other
-		return false
-	})
-	f.lower.Set(c.number, c)
-	return next
+	if c != nil {
+		f.lower.Set(c.number, c)
+	}
 }
 
 // after returns the calls with higher numbers, in order. It is only for ending them.

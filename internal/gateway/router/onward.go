@@ -100,13 +100,13 @@ const maxRenumbered = 1
 // takeEarlyGap takes the gap of an attempt that was to avoid some groups, and so has not waited for the lower number.
 func (t *tracker) takeEarlyGap(c *call) {
 	switch {
+	case !c.behindHole && c.state == closing:
 	case !c.behindHole && c.claimant == nil && !t.claims.honours(c.session.Subject(), t.now):
-		t.gap(c, outcome.Gap)
+		t.parkEarly(c)
 	case !c.behindHole:
 		t.claim(c)
-		if c.avoidsNone = true; c.state != closing {
-			c.service.setState(c, held)
-		}
+		c.avoidsNone = true
+		c.service.setState(c, held)
 	case len(c.open) > 0: // that attempt may be lost, and its client can't wait to find out
 		t.finish(c, Outcome{Code: outcome.Timeout})
 	case c.flow.highest.number-c.number >= maxRenumbered && c.service.refusedByGroup.Body != nil:

@@ -13,7 +13,8 @@ import (
 // fast it will be served then is not known. A call that would only wait at some other service is refused too: see onward.go.
 
 // turnAway decides whether a new call is refused, and if so says how. Old says that it counts as old work: see claims.go.
-func (t *tracker) turnAway(id flowID, f *flow, in *Call, old bool) (o Outcome, refused bool) {
+// Awaited says that an accepted call waits for it.
+func (t *tracker) turnAway(id flowID, in *Call, old, awaited bool) (o Outcome, refused bool) {
 	s := id.service
 	onward := s.lead.expected(in.Method)
 	if !s.window.Limited() && t.holes.none() && onward == nil || in.Received == in.Number {
@@ -25,8 +26,8 @@ func (t *tracker) turnAway(id flowID, f *flow, in *Call, old bool) (o Outcome, r
 		hole = 0
 	}
 	excess, overloaded := t.overloaded(s, in, old)
-	if old && f.awaits(in.Number) {
-		return o, false // calls that have been accepted wait for this one
+	if awaited {
+		return o, false
 	}
 	behindHole := hole != 0 && in.Number > hole
 	switch {
@@ -54,7 +55,7 @@ func (t *tracker) overloaded(s *service, in *Call, old bool) (excess time.Durati
 		left = min(left, in.Deadline.Sub(now))
 	}
 	wait := t.expectedWait(s, s.backlog())
-	if t.admitter.noteDelay(s.groupQueue, s.kind, wait); !old && (s.groupQueue.overloaded() || s.shedding) {
+	if t.admitter.noteDelay(s.groupQueue, s.kind, wait); !old && s.overloaded() {
 		held := t.expectedWait(s, len(s.held))
 		unmeasured := s.shedding && len(s.held) > 0 && t.now-s.queue.Since < t.limits.DelayTarget.Get()
 		if s.shedding = unmeasured || t.limits.DelayTarget.Exceeded(held); s.shedding {

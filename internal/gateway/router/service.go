@@ -53,18 +53,26 @@ func (s *service) reachable() bool { return s.group != nil && s.group.usable() &
 
 // enqueue puts a new call in its service's queue, before another or, if that is nil, at the end.
 func (t *tracker) enqueue(s *service, c, next *call) {
+	if next != nil && next.state == parked { // it has no place to share
+		next = nil
+	}
+	s.place(c, next)
+	s.bytes += len(c.payload)
+	if !s.listed {
+		s.listed = true
+		t.active = append(t.active, s)
+	}
+}
+
+// place holds a call that is not in the list of calls.
+func (s *service) place(c, next *call) {
 	if next != nil {
 		c.place = next.place
 	} else if last := s.calls.last; last != nil {
 		c.place = last.place + 1
 	}
 	s.calls.insert(byArrival, c, next)
-	s.bytes += len(c.payload)
 	s.setState(c, held)
-	if !s.listed {
-		s.listed = true
-		t.active = append(t.active, s)
-	}
 }
 
 func (s *service) remove(c *call) {

@@ -28,6 +28,8 @@ func (s *service) noteSubject(subject uint32) {
 	s.subject, s.mixed = subject, s.calls.first != nil && (s.mixed || subject != s.subject)
 }
 
+func (s *service) overloaded() bool { return s.groupQueue.overloaded() || s.shedding }
+
 func (s *service) backlog() int { return len(s.held) + s.window.Out }
 
 func (t *tracker) shrink(s *service, least int) {
@@ -79,9 +81,11 @@ func (s *service) maySend() bool {
 	return len(s.held) > 0 && s.window.Open() && !s.paused && s.reachable()
 }
 
-// dispatch sends a held call, or ends it if it is too late for that.
+// dispatch sends a held call, unless it is too early or too late for that.
 func (t *tracker) dispatch(s *service, c *call) {
 	switch {
+	case t.tooEarly(c):
+		t.park(c)
 	case !s.window.Limited() || c.mayRun():
 		t.send(c)
 	case t.limits.LastChance.Undercut(c.timeLeft(t.now)):

@@ -42,6 +42,13 @@ func (c *Cap) Admits() bool {
 	return false
 }
 
+// Exceeded reports whether so many times its size are open. It is for a call that waits, and so is not kept out.
+func (c *Cap) Exceeded(times int) bool {
+	exceeded := c.Open >= times*c.size && c.trusted()
+	c.reached = c.reached || exceeded
+	return exceeded
+}
+
 func (c *Cap) trusted() bool { return c.hits >= max(leastHits, hitsPerMiss*c.misses) }
 
 // Excess returns how many calls it has lately kept out, for each that it has let in.

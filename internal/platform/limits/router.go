@@ -59,6 +59,10 @@ type Router struct {
 	FirstWindow Count `default:"16" draw:"1.."`
 	// LongestPause is the most time for which nothing is sent after such a refusal.
 	LongestPause Duration `default:"800ms" draw:"5ms.."`
+	// MaxOvertaken is how many missing numbers just below an accepted call are never refused at the gateway.
+	MaxOvertaken Count `default:"1024" draw:"1.."`
+	// OldWorkRoom is how many times the room of a new call those have in an overload. With the same room they would starve in a flood.
+	OldWorkRoom Count `default:"2" draw:"1.."`
 	// LastChance is the time before its timeout within which a held call is no longer sent.
 	LastChance Duration `default:"100ms" draw:"1ms.."`
 

@@ -1,0 +1,101 @@
+package router
+
+import (
+	"time"
+
+	"meridian/internal/protocol/outcome"
+)
+
+// No call is refused for coming out of order. Its client would resend it in any order again, and only the one next number of all
+// its resends could run. So a call that can neither join its service's queue nor wait in its group (claims.go) is parked.
+//
+// A parked call is no delay, and holds no place in a window or under a cap. It joins the end of the queue when the call before it has
+// left that, and there is room. Its group then judges it like a new call. So no order of numbers makes a queue long.
+// See journal/P642-sessions-crawl-after-an-outage.md.
+
+// hasRoomFor reports whether a call that is not in its service's queue may join that as old work.
+func (t *tracker) hasRoomFor(c *call) bool {
+	s, times := c.service, t.limits.OldWorkRoom.Use()
+	if q := c.expectedQueue(); q != nil && q.cap.Exceeded(times) {
+		return false
+	}
+	if !s.window.Limited() || !s.overloaded() || t.links.down(s.group) {
+		return true
+	}
+	return t.expectedWait(s, len(s.held)) <= time.Duration(times)*t.limits.DelayTarget.Get()
+}
+
+// blocker returns the call before this one, if that has yet to leave the service's queue.
+func (c *call) blocker() *call {
+	if before := c.flow.before(c); before != nil && before.state != taken && c.received < c.number-1 {
+		return before
+	}
+	return nil
+}
+
+// tooEarly reports whether a held call would only come back from its group for want of a lower number.
+func (t *tracker) tooEarly(c *call) bool {
+	if !c.hasParked || c.wasTaken {
+		return false
+	}
+	b := c.blocker()
+	return b != nil && (b.state != flying || b.avoided && b.number < c.number-1)
+}
+
+func (t *tracker) park(c *call) {
+	c.service.setState(c, parked)
+	c.ticket.capBy(nil)
+	if c.hasParked, c.inTurn = true, false; c.blocker() == nil {
+		// Only another attempt shows whether the missing number has come by another gateway.
+		c.polls++
+		t.pollIn(c, time.Duration(c.polls)*t.limits.TickEvery.Get()/2)
+	}
+}
+
+func (t *tracker) pollIn(c *call, d time.Duration) {
+	c.sentAt = t.now + d
+	t.reviewBy(c, c.sentAt)
+}
+
+// unparkNext is called when a call has left its service's queue. Passed says that the next number won't come back for want of it.
+func (t *tracker) unparkNext(c *call, passed bool) {
+	if !c.hasParked {
+		return
+	}
+	if next := c.flow.above(c.number); next != nil && next.state == parked {
+		next.inTurn = next.inTurn || passed && next.number == c.number+1
+		t.unpark(next)
+	}
+}
+
+// unpark queues a parked call, if it may. If its turn is known to have come, the numbers that follow it go too. Else it goes alone.
+func (t *tracker) unpark(c *call) {
+	if !c.inTurn && c.blocker() != nil {
+		return
+	}
+	for s := c.service; t.hasRoomFor(c); {
+		s.calls.remove(byArrival, c)
+		s.place(c, nil)
+		c.ticket.capBy(c.expectedQueue())
+		next := c.flow.call(c.number + 1)
+		if !c.inTurn || next == nil || next.state != parked {
+			return
+		}
+		c, next.inTurn = next, true
+	}
+	t.pollIn(c, t.limits.TickEvery.Get())
+}
+
+// parkEarly takes the gap of an attempt that has not waited in its group. The call waits here for as long as it would have there.
+func (t *tracker) parkEarly(c *call) {
+	overdue := func(c *call) bool { return t.now-c.arrived >= t.cfg.Limits.Client.MaxGapWait.Get() }
+	if c.refusal = outcome.Gap; c.blocker() != nil || !overdue(c) && !c.acksAll {
+		t.park(c)
+		return
+	}
+	t.refuse(c, outcome.Gap)
+	for next := c.flow.above(c.number); next != nil && next.state == parked && overdue(next) && next.blocker() == c; next = c.flow.above(c.number) {
+		next.refusal = outcome.Gap
+		t.giveUp(next)
+	}
+}

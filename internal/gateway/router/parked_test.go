@@ -1,0 +1,111 @@
+package router
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/protocol/grid"
+)
+
+// newOverdrawn has an overload in group 1, to which the calls to "a" may lead, and a subject with no claim left. It returns the next number.
+func newOverdrawn(t *testing.T) (*script, uint64) {
+	s := newScript(t)
+	s.limits.OverloadLinger.Set(time.Hour)
+	n := s.pileUp(time.Second, inGroupOne)
+	for number := uint64(2); number < n; number++ {
+		s.answerLatest(number, grid.Replied, grid.OnwardWait{})
+	}
+	s.outcomes, s.tracker.claims[0] = nil, &claimant{open: 1, overdrawnUntil: never}
+	return s, n
+}
+
+// bounce answers all that is sent for a while with a gap, and counts the attempts by number.
+func (s *script) bounce(d time.Duration) map[uint64]int {
+	attempts := map[uint64]int{}
+	for end := s.now + d; ; s.passLed(time.Millisecond) {
+		for frames := s.take(grid.FrameCalls); len(frames) > 0; frames = append(frames[1:], s.take(grid.FrameCalls)...) {
+			for _, c := range s.decode(frames[0].frame) {
+				if attempts[c.Number]++; c.Avoid == 0 {
+					s.Fatalf("call %d can't be refused", c.Number)
+				}
+				s.answerLatest(c.Number, grid.Gap, grid.OnwardWait{})
+			}
+		}
+		if s.now >= end {
+			return attempts
+		}
+	}
+}
+
+// P642.
+func TestEarlyCallsWaitAtTheGatewayAndFollowTheMissingOneTogether(t *testing.T) {
+	s, n := newOverdrawn(t)
+	s.call("a", n+2, n+3, n+1, n+5)
+	s.bounce(0)
+	if a := s.resolver.byAddress["a"]; a.backlog()+a.groupQueue.sample.Waiting > 0 {
+		t.Error("they count as a backlog")
+	}
+	s.call("a", n)
+	s.wantAttempts(fmt.Sprintf("0/0@1[%d]", n))
+	s.answerLatest(n, grid.Replied, grid.OnwardWait{})
+	s.wantAttempts(fmt.Sprintf("0/0@1[%d %d %d]", n+1, n+2, n+3))
+	s.wantOutcomes(fmt.Sprint(n, ":replied"))
+}
+
+func TestEarlyCallsNoticeThatTheMissingOneHasComeByAnotherGateway(t *testing.T) {
+	s, n := newOverdrawn(t)
+	s.call("a", n+1, n+2, n+3)
+	s.bounce(0)
+	s.passLed(defaults.Router.TickEvery.Get())
+	s.wantAttempts(fmt.Sprintf("0/0@1[%d]", n+1))
+	s.answerLatest(n+1, grid.Taken, grid.OnwardWait{})
+	s.wantAttempts(fmt.Sprintf("0/0@1[%d %d]", n+2, n+3))
+}
+
+func TestEarlyCallsWaitAtTheGatewayForAsLongAsInTheirGroup(t *testing.T) {
+	s, n := newOverdrawn(t)
+	s.call("a", n+1, n+2)
+	attempts := s.bounce(grid.MaxGapWait - 100*time.Millisecond)
+	if s.wantOutcomes(""); attempts[n+1] > 30 || attempts[n+2] != 1 {
+		t.Errorf("the attempts were %v", attempts)
+	}
+	s.bounce(time.Second)
+	s.wantOutcomes(fmt.Sprintf("%d:gap %d:gap", n+2, n+1))
+}
+
+func TestNoCallIsParkedForANumberThatItsClientHasAcknowledged(t *testing.T) {
+	s, n := newOverdrawn(t)
+	s.callWith(Call{Number: n + 1, Received: n})
+	s.bounce(0)
+	s.wantOutcomes(fmt.Sprint(n+1, ":gap"))
+}
+
+// The Go client can't reuse the number before that.
+func TestParkedCallsEndWithOneThatItsGroupRefuses(t *testing.T) {
+	s, n := newOverdrawn(t)
+	s.call("a", n+1, n+2)
+	s.bounce(0)
+	s.avoided("a", n)
+	s.answerLatest(n, grid.Overloaded, inGroupOne)
+	s.wantOutcomes(fmt.Sprintf("%d:overloaded %d:overloaded %d:overloaded", n+1, n+2, n))
+	s.wantAttempts("")
+}
+
+// H550.
+func TestAFloodJustBelowAHighNumberMakesNoQueueLong(t *testing.T) {
+	s := newBacklog(t)
+	s.callWith(Call{Number: 1000, Patience: time.Hour})
+	a, before := s.resolver.byAddress["a"], 0
+	for n := uint64(10); n < 1000; n++ {
+		if n%10 == 0 {
+			s.passLed(50 * time.Millisecond)
+		}
+		if s.callWith(Call{Number: n, Patience: time.Hour}); n == 400 {
+			before = a.backlog()
+		}
+	}
+	if s.wantOutcomes(""); a.backlog() > before {
+		t.Errorf("after two seconds the queue has grown from %d to %d", before, a.backlog())
+	}
+}
