@@ -17,6 +17,10 @@ type sortedKeys struct {
 	keys  *btree.BTreeG[[]byte]
 	seen  chain  // as it was when all of its changes had been added
 	older uint32 // if writes have since added their own keys, the latest change before those
+
+	// A handler scans once for each key, so all scans share an iterator, and each search begins where the last one ended.
+	iter btree.IterG[[]byte]
+	hint btree.PathHint
 }
 
 func (g *generation) sortedOf(sp SpaceID) *sortedKeys {
@@ -24,6 +28,7 @@ func (g *generation) sortedOf(sp SpaceID) *sortedKeys {
 	if sorted == nil {
 		less := func(a, b []byte) bool { return bytes.Compare(a, b) < 0 }
 		sorted = &sortedKeys{keys: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
+		sorted.iter.Init(sorted.keys, false)
 		if g.sorted == nil {
 			g.sorted = map[SpaceID]*sortedKeys{}
 		}
@@ -44,7 +49,7 @@ func (g *generation) sortAhead(sp SpaceID, changes chain, key []byte) {
 }
 
 // sortedKeys returns nil if the generation hasn't changed the space.
-func (c *cache) sortedKeys(g *generation, sp SpaceID) *btree.BTreeG[[]byte] {
+func (c *cache) sortedKeys(g *generation, sp SpaceID) *sortedKeys {
 	if g == nil || g.latest[sp].head == 0 {
 		return nil
 	}
@@ -55,19 +60,19 @@ func (c *cache) sortedKeys(g *generation, sp SpaceID) *btree.BTreeG[[]byte] {
 		}
 	}
 	sorted.seen, sorted.older = g.latest[sp], 0
-	return sorted.keys
+	return sorted
 }
 
 // A keyCursor walks a generation's changed keys.
 type keyCursor struct {
-	iter  btree.IterG[[]byte]
+	iter  *btree.IterG[[]byte]
 	valid bool
 }
 
-func (k *keyCursor) seek(keys *btree.BTreeG[[]byte], from []byte) {
-	if keys != nil {
-		k.iter = keys.Iter()
-		k.valid = k.iter.Seek(from)
+func (k *keyCursor) seek(sorted *sortedKeys, from []byte) {
+	if sorted != nil {
+		k.iter = &sorted.iter
+		k.valid = k.iter.SeekHint(from, &sorted.hint)
 	}
 }
 
