@@ -477,6 +477,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
 - [S270](S270-a-panic-that-a-request-swallowed.md): a panic of a gateway's router could leave it running, deaf and silent.
 - [S431](S431-a-hanging-gateway-stopped-exports.md): while the first gateway hung, `export`, `replace` and `add-group` always failed.
+- [S730](S730-first-runtimes-raced.md): a replica that opened its first modules at once raced in the engine.
 - [H14](H14-no-flag-for-a-rate.md): `token create` could not give a rate.
 - [H41](H41-a-word-left-out-of-the-audit-trail.md): `trust-disks` was left out of the audit trail while the registry was down.
 - [P7](P7-service-in-its-own-module.md): a service in its author's own Go module couldn't be built.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"github.com/tetratelabs/wazero"
@@ -188,7 +189,7 @@ func compile(code []byte, config wazero.RuntimeConfig) (_ *compiled, err error) 
 		}
 	}()
 	ctx := context.Background()
-	r := wazero.NewRuntimeWithConfig(ctx, config.WithDebugInfoEnabled(false))
+	r := newRuntime(ctx, config.WithDebugInfoEnabled(false))
 	if err := provideImports(ctx, r); err != nil {
 		return nil, err
 	}
@@ -197,6 +198,17 @@ func compile(code []byte, config wazero.RuntimeConfig) (_ *compiled, err error) 
 		return nil, blame(err)
 	}
 	return &compiled{runtime: r, module: module}, nil
+}
+
+var firstRuntime sync.Once
+
+// newRuntime makes a process's first runtime alone, because wazero then stores its version in a global that has no lock.
+func newRuntime(ctx context.Context, config wazero.RuntimeConfig) (r wazero.Runtime) {
+	create := func() { r = wazero.NewRuntimeWithConfig(ctx, config) }
+	if firstRuntime.Do(create); r == nil {
+		create()
+	}
+	return r
 }
 
 // blame calls the engine's error the module's fault, unless the system has refused something.
