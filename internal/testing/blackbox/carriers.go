@@ -11,11 +11,12 @@ import (
 )
 
 // carryingEdits make followers carry their leader's frames and pass its entries on under any load. A normal build does that
-// only in a large, busy grid on separate machines.
+// only in a large, busy grid on separate machines. The last makes a group run its services as it does among many modules.
 var carryingEdits = []struct{ file, pattern, replacement string }{
 	{"internal/platform/limits/replica.go", `(\tManyPeers +\w+ .)default:".*"`, `${1}default:"1" draw:"1..2"`},
 	{"internal/platform/limits/consensus.go", `(\tRelayBytes +\w+ .)default:".*"`, `${1}default:"1B" draw:"1B..2B"`},
 	{"internal/replica/carrying.go", `world\.SharesMachine\(`, `false && ${0}`},
+	{"internal/platform/limits/host.go", `(\tManyModules +\w+ .)default:".*"`, `${1}default:"1" draw:"1..2"`},
 }
 
 // carryingOverlay writes those edits to a folder, as an overlay for go build.

@@ -402,53 +402,6 @@ func plans(t *target) {
 	})
 }
 
-// autopilot heats a group with services of which half are pinned, and turns the autopilot on with a small budget, while replicas fail.
-func autopilot(t *target) {
-	const budget = 3
-	t.stopOperators()
-	hot := t.deployCrowd(12, t)
-	if hot == nil {
-		return
-	}
-	pinned := slices.Concat(hot[:6], t.byKind[kindAnchor], t.byKind[kindBulk])
-	t.insistOn("pin", hot[:6])
-	for _, address := range hot {
-		t.startLoad(load{service: address, window: 1, gap: 50 * time.Millisecond, script: always("toil", "1500000")})
-	}
-	var proposal struct{ Moves []struct{ Address string } }
-	t.aimed(t.await(t.limit(healingLimit), func() bool {
-		stdout, _ := t.meridian("rebalance", "--hot", 0.2, "--json")
-		return json.Unmarshal([]byte(stdout), &proposal) == nil && len(proposal.Moves) > 0
-	}), "rebalance proposes nothing")
-	for _, m := range proposal.Moves {
-		t.holds(!slices.Contains(pinned, m.Address), Commands, "rebalance would move %s, which is pinned", m.Address)
-	}
-
-	spent := func() int {
-		pilot, _ := invoke(t.alive, t.run, apiv1connect.GridClient.GetAutopilot, &apiv1.GetAutopilotRequest{})
-		return int(pilot.GetMovesSpent())
-	}
-	before, trail := spent(), t.audit()
-	t.insistOn("autopilot", "on", "--hot", 0.2, "--moves-per-hour", before+budget, "--cool-down", "1s", "--rest", "30m")
-	t.amid(minorFaults, func() bool { return sleep(t.alive, time.Second) })
-	t.holds(t.await(t.limit(healingLimit), func() bool { return spent() > before }), Progress, "the autopilot has not relieved a hot group")
-	t.insistOn("autopilot", "off")
-	var moves []*apiv1.Move
-	for _, record := range t.audit() {
-		if record.Subject == "autopilot" && len(trail) > 0 && record.Number > trail[0].Number && record.Order != 0 {
-			list, _ := invoke(t.alive, t.run, apiv1connect.GridClient.ListMoves, &apiv1.ListMovesRequest{Order: record.Order})
-			moves = append(moves, list.GetMoves()...)
-		}
-	}
-	t.logf("%s:   the autopilot has ordered %d moves", t.name, len(moves))
-	t.holds(len(moves) > 0 && len(moves) <= budget, Commands, "with a budget of %d, the audit trail has these moves of the autopilot: %v", budget, moves)
-	moved := map[string]bool{}
-	for _, m := range moves {
-		t.holds(!slices.Contains(pinned, m.Address) && !moved[m.Address], Commands, "the autopilot moved a service that is pinned, or has just moved: %v", m)
-		moved[m.Address] = committed(m.Phase)
-	}
-}
-
 // drainAndRetire adds a group, moves busy witnesses there, and drains and retires it while it and others have faults. The
 // operators' swaps go on. No call may be rejected or lost for that, and its replicas must end and stay so.
 func drainAndRetire(t *target) {

@@ -98,18 +98,26 @@ func (a *arrival) setPaused(paused bool) {
 }
 
 // verifyUnfrozen lets the destination fetch and verify the whole copy, and keeps the source from freezing until
-// allowFreeze is called. A source doesn't freeze while it can't reach the registry, which aborts no paused move.
+// allowFreeze is called. A source doesn't freeze while it can't reach the registry.
 func (a *arrival) verifyUnfrozen(verification time.Duration) (allowFreeze func()) {
 	a.copyUpTo(0)
 	a.cutFrom([]grid.GroupID{grid.Registry}, a.source.nodes()...)
 	heard := a.source.unheard()
 	a.copyUpTo(85)
 	sleep(a.alive, verification) // the source can't tell the registry when that has ended
+	return func() {
+		a.heal(a.source.nodes()...)
+		heard()
+	}
+}
+
+// verifyPaused is verifyUnfrozen for a scenario that takes long: the registry aborts no paused move.
+func (a *arrival) verifyPaused(verification time.Duration) (allowFreeze func()) {
+	heal := a.verifyUnfrozen(verification)
 	a.setPaused(true)
 	return func() {
 		a.setPaused(false)
-		a.heal(a.source.nodes()...)
-		heard()
+		heal()
 	}
 }
 
@@ -149,7 +157,7 @@ func (t *target) verifyOnBareMajority() (a *arrival, leader *node, laggards []*n
 	leader, followers := t.roles()
 	lacking, laggards := followers[:t.minority()], followers[t.minority():]
 	t.cutFrom([]grid.GroupID{a.source.id}, lacking...)
-	allowFreeze = a.verifyUnfrozen(lateVerification)
+	allowFreeze = a.verifyPaused(lateVerification)
 	t.awaitApplied(leader, lacking...)
 	return a, leader, laggards, allowFreeze
 }
@@ -258,7 +266,7 @@ func flipVerified(t *target) {
 	if a == nil {
 		return
 	}
-	allowFreeze := a.verifyUnfrozen(2 * spell)
+	allowFreeze := a.verifyPaused(2 * spell)
 	a.flipCopies(a.nodes())
 	sleep(t.alive, spell)
 	allowFreeze()
@@ -266,6 +274,7 @@ func flipVerified(t *target) {
 }
 
 // flipCommitted damages every replica's copy when the move has been committed, just before the group hears of that.
+// The move is not paused: a copy that was slow to end would stay so, since the group doesn't hear that it is resumed.
 func flipCommitted(t *target) {
 	a := t.prepareArrival()
 	if a == nil {

@@ -52,6 +52,7 @@ func Judge(r *Record) []Violation {
 			j.counter(address)
 		}
 	}
+	j.refusedProbes()
 	j.banks()
 	j.decisions()
 	j.owners(addresses)
@@ -102,6 +103,15 @@ func (j *judge) responses(c *Call) {
 		case a.Result.isOutcome() && a.Result != NoReply && (a.Group != first.Group || a.Epoch != first.Epoch):
 			j.broken(OneOwner, "said to have run in two places, %+v and %+v: %v", *first, a, c)
 		}
+	}
+}
+
+// refusedProbes reports the probes that the Go client has given up for overload. They ask for less than any service's share.
+// It is one finding, so that thousands of them hide no other.
+func (j *judge) refusedProbes() {
+	refused := slices.DeleteFunc(slices.Clone(j.Calls), func(c *Call) bool { return c.Client != GoProbe || !c.shed() })
+	if len(refused) > 0 {
+		j.broken(Progress, "%d calls of the Go probes were refused for overload, such as %v", len(refused), refused[0])
 	}
 }
 

@@ -85,6 +85,7 @@ func TestAQuotaAndAFloodExcuseNoMoreThanTheyMust(t *testing.T) {
 		{"a quota rejects a call", "", func(s *scenario) { reject(s); s.Quotas = []Period{{0, s.clock}} }},
 		{"one that was lifted does", NoReject, func(s *scenario) { s.Quotas = []Period{{0, s.clock}}; reject(s) }},
 		{"a flood's call is refused", "", func(s *scenario) { s.add("shed", "a", "note", "", refusal); s.named["shed"].Client = GoFlood }},
+		{"a probe's is", Progress, func(s *scenario) { s.add("shed", "a", "note", "", refusal); s.named["shed"].Client = GoProbe }},
 		{"one that ran is", HonestError, func(s *scenario) { *s.got("third"), s.named["third"].Client = refusal, GoFlood }},
 	})
 }

@@ -156,7 +156,7 @@ func (j *judge) outcome(caller string, callee *ledger, id, method string, result
 }
 
 func defers(method string) bool {
-	return method == "later" || method == "relay" || method == "hurry" || method == "bulk" || method == "never"
+	return method == "later" || method == "await" || method == "relay" || method == "hurry" || method == "bulk" || method == "never"
 }
 
 // A turn is the place of a client's call in its service's history.

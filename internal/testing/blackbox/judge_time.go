@@ -39,9 +39,9 @@ func (c *Call) refusedForGood() bool {
 	return c.Client == GoProbe && c.Attempts[0].Result == Refusal && c.Attempts[0].Code == "bad_stamp"
 }
 
-// shed reports whether the Go client has returned a flood's call as refused for overload. No outcome is owed for that either.
+// shed reports whether the Go client has returned a call as refused for overload. No outcome is owed for that either.
 func (c *Call) shed() bool {
-	return c.Client == GoFlood && c.Attempts[0].Result == Refusal && c.Attempts[0].Code == overloaded
+	return (c.Client == GoFlood || c.Client == GoProbe) && c.Attempts[0].Result == Refusal && c.Attempts[0].Code == overloaded
 }
 
 // awaited reports whether the call's client resends it until it ends, and its service means to answer it.

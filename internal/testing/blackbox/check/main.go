@@ -42,7 +42,7 @@ func main() {
 	// on for runs of a quarter of an hour or more. See journal/outside-check.md.
 	flag.BoolVar(&o.Steady, "steady", false, "keep the services' data level, and report sizes and times by thirds of the run")
 	// Gains a check of the paths that only a large grid takes; the gain was not measured. Off, since the program then differs from
-	// the real one in three lines. Turn it on in at least one run of a whole check. See journal/what-checks-each-promise.md.
+	// the real one in four lines. Turn it on in at least one run of a whole check. See journal/what-checks-each-promise.md.
 	flag.BoolVar(&o.Carriers, "carriers", false, "build the program so that followers carry their leader's frames under any load")
 	flag.StringVar(&o.Binary, "binary", "", "the meridian program to check (default: build it)")
 	flag.StringVar(&o.Successor, "successor", "", "the program that rollout ends on (default: build it, with the next format)")

@@ -7,6 +7,7 @@
 //	peek                                 changes nothing
 //	fail, trap                           write, call and set a timer, and then return an error, or panic
 //	later  MS                            replies from a timer
+//	await  MS                            replies when the time that it has given DeferUntil is up
 //	stumble ADDRESS MS                   sets a timer and makes a call, whose handlers write and then trap for so long
 //	spin                                 writes, and runs until its fuel ends
 //	never                                defers its reply, and gives none
@@ -19,6 +20,8 @@
 //	toil   STEPS                         enters the call, and computes for a while
 //	gorge, sink                          write, and take memory or stack until they are stopped
 //	pry                                  changes nothing, and replies with what it finds of the machine and of earlier calls
+//
+// Its migration "count" lengthens the value of the key "migrations" by a byte. "botch" does that too, and then fails.
 package testservice
 
 import (
@@ -36,11 +39,13 @@ var Service = sdk.Service{
 	Calls: sdk.Calls{
 		"note": note, "peek": peek, "fail": fail, "trap": trap, "later": later, "never": never, "relay": relay,
 		"hurry": hurry, "bulk": bulk, "carry": carry, "hoard": hoard, "stumble": stumble, "spin": spin, "shout": shout, "toil": toil,
-		"gorge": gorge, "sink": sink, "pry": pry,
+		"gorge": gorge, "sink": sink, "pry": pry, "await": await,
 		"fill": fill, "audit": audit, "read": read, "drop": drop, "pending": pending,
 	},
-	Outcomes: sdk.Outcomes{"outcome": outcome, "limp": limpOutcome},
-	Timers:   sdk.Timers{"fire": fire, "limp": limpTimer},
+	Outcomes:   sdk.Outcomes{"outcome": outcome, "limp": limpOutcome},
+	Timers:     sdk.Timers{"fire": fire, "limp": limpTimer},
+	Timeouts:   sdk.Timeouts{"due": due},
+	Migrations: sdk.Migrations{"count": count, "botch": botch},
 }
 
 // Excuse is in the reason of each reject that the witness itself asks for.
@@ -112,6 +117,30 @@ func fire(c *sdk.Context, body []byte) error {
 	answer(c, promise)
 	return nil
 }
+
+func await(c *sdk.Context, body []byte) ([]byte, error) {
+	_, receipt, more := begin(c, body)
+	ms, _ := strconv.ParseInt(more[0], 10, 64)
+	at := c.Now() + ms*1e6
+	c.DeferUntil(at, "due", []byte(strconv.FormatInt(at, 10)+" "+receipt))
+	return nil, nil
+}
+
+func due(c *sdk.Context, _ sdk.Ticket, body []byte) ([]byte, error) {
+	word, receipt, _ := strings.Cut(string(body), " ")
+	if at, _ := strconv.ParseInt(word, 10, 64); c.Now() < at {
+		receipt = "the timeout came early"
+	}
+	return []byte(receipt), nil
+}
+
+func count(c *sdk.Context) error {
+	marks, _ := c.Get("migrations")
+	c.Put("migrations", []byte(string(marks)+"|"))
+	return nil
+}
+
+func botch(c *sdk.Context) error { return errors.Join(count(c), errors.New(Excuse)) }
 
 func stumble(c *sdk.Context, body []byte) ([]byte, error) {
 	id, receipt, more := begin(c, body)
