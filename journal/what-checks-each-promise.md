@@ -11,13 +11,13 @@ the simulation held them, and tests on real processes that each try one case. A 
 | | the promise | checked by |
 |---|---|---|
 | B1 to B16, D1 to D80 | those of the requirements and the first release | record, as [its table](../docs/promises.md#the-check-of-each-promise) says for each. D50 (divergence) and unflushed writes: simulation. D55 and D59 (shares, memory): tests in `e2e/hostile` |
-| B1 to B5 | they hold while followers carry a leader's frames, as in a busy grid of over 24 groups | record: **`--carriers`**, a build in which three lines are changed |
+| B1 to B5 | they hold while followers carry a leader's frames, as in a busy grid of over 24 groups | record: **`--carriers`**, a build in which four lines are changed. The fourth makes groups gather turns and fetch footprints, as among many modules |
 | D7, D13, D58 | a call that is refused for overload never runs, also among resends of calls in doubt; the backlog drains | record: **`overload`** |
-| D20 | `DeferUntil` keeps a reply until its timeout's handler has run | test: `TestATimeoutGivesItsReplyAfterAMoveARestartAndAnUpgrade` |
+| D20 | `DeferUntil` keeps a reply until its timeout's handler has run | record: **`migrations`**; test: `TestATimeoutGivesItsReplyAfterAMoveARestartAndAnUpgrade` |
 | D25 | `CallerTenant` and `CallerSubject` are true | test: `TestThePagesCommandsWork` runs the example in tenants.md |
-| D26 | a migration changes code and data together or not at all | test: `TestCodeAndDataChangeTogetherOrNotAtAll` |
+| D26 | a migration changes code and data together or not at all, and runs once | record: **`migrations`**; test: `TestCodeAndDataChangeTogetherOrNotAtAll` |
 | D47 | a grid on three zones can lose one | record: `minority-stays-down`; test: `TestAnOperatorSeesWhichZonesTheGridCanLose`. A leaders' zone: simulation |
-| D65 | the autopilot keeps its budget, and stages copies | record: `autopilot`. Its staging: tests of `gateway/balance`, without processes |
+| D65 | the autopilot keeps its budget, and stages copies | record: `autopilot`, **`autopilot-stages`**. The ten minutes after which it drops a copy: nothing |
 | D81 | a staged service runs on its source until an order finishes the move | record: every run, and `staged` |
 | D82 | a staged copy is kept fresh through faults, and a wrong one is never called ready | record: `staged`. A wrong copy: simulation |
 | D83 | a staged copy gives way to a cancel, an order, an upgrade, a delete, a drain and a low disk | record: every run, and `staged`. A low disk, and the log: simulation |
