@@ -6,4 +6,7 @@
 
 **The fix.** A follower is paused too, and resumed after a second, like the faults of the other tests there. So the election lasts that long, and 500 ms must be charged to it where 100 were.
 
+**It failed again** on a loaded machine, and this time the explanation was wrong. The paused follower had lately handed over to the paused leader, whose timeline could not be read. So it still passed for the leader, and its pause was blamed.
+Timelines now say when a replica ceases to lead, and `TestExplain` has that case.
+
 **Found by** CI.

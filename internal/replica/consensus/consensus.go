@@ -392,6 +392,9 @@ func (n *Node) deliver(responses []*pb.Message) {
 
 func (n *Node) changeRole(state *raft.SoftState) {
 	began := state.RaftState == raft.StateLeader
+	if n.role == raft.StateLeader && !began {
+		n.Timeline.Add(timeline.Span{Kind: timeline.Deposed})
+	}
 	n.role, n.lead, n.ack.held = state.RaftState, state.Lead, nil
 	for _, p := range n.others {
 		p.held, p.toldCommit, p.keepsUp, p.paired = nil, 0, false, false

@@ -112,14 +112,19 @@ func newGroup(id grid.GroupID, timelines []Timeline) *group {
 }
 
 // addTerm takes what a replica recorded from its election until the next. A leader that was paused goes on
-// for a moment when it resumes, and that is left out.
+// for a moment when it resumes, and that is left out. So are its pauses as a follower, in case its successor's timeline is missing.
 func (g *group) addTerm(leader *node, from, until grid.Time) {
 	term := byKind{}
+	deposed, ended := leader.spans[timeline.Deposed].first(func(s span) bool { return s.End > from })
 	for kind, all := range leader.spans {
 		all = all.from(from)
 		within := make(spans, 0, len(all)-len(all.from(until)))
 		for _, s := range all {
-			if s.Start < until && (s.End <= until || kind == timeline.Stopped || kind == timeline.Starved) {
+			pause := kind == timeline.Stopped || kind == timeline.Starved
+			if pause && ended && s.Start >= deposed.End {
+				continue
+			}
+			if s.Start < until && (s.End <= until || pause) {
 				s.Start, s.End = max(s.Start, from), min(s.End, until)
 				within = append(within, s)
 			}

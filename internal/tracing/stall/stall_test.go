@@ -65,6 +65,8 @@ func TestExplain(t *testing.T) {
 			alone(logged(1, 100, 102, 104, 105), spans{during(timeline.Stopped, 120, 125), during(timeline.Stopped, 150, 155)}),
 			map[Stage]int{Queue: 2, Flush: 2, Apply: 1, Unexplained: 95},
 		},
+		"a long stop of the leader":      {alone(spans{during(timeline.Stopped, 100, 200), during(timeline.Deposed, 201, 201)}), map[Stage]int{NotRunning: 100}},
+		"a long stop of a former leader": {alone(spans{during(timeline.Deposed, 50, 50), during(timeline.Stopped, 100, 200)}), map[Stage]int{Unexplained: 100}},
 		"the call just missed the last quick entry": {
 			alone(logged(1, 98, 101, 102, 103), logged(2, 101, 104, 199, 200)), map[Stage]int{Unexplained: 1, Queue: 3, Flush: 95, Apply: 1},
 		},

@@ -104,6 +104,8 @@ const (
 
 	// Verified is the leader's learning that a majority has run an Entry to its trace, so that the results may leave.
 	Verified
+	// Deposed is a replica's ceasing to lead.
+	Deposed
 )
 
 // Each class of spans has its own ring, so that a flood of one doesn't erase the others.
@@ -131,7 +133,7 @@ func (k Kind) ring() int {
 		return slowCallRing
 	case Moved:
 		return moveRing
-	case Elected:
+	case Elected, Deposed:
 		return electionRing
 	case CallsSent, CallsReceived, AnswersSent, AnswersReceived:
 		return gatewayRing
