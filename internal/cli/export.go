@@ -18,6 +18,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/backup/archive"
+	"meridian/internal/identity/topology"
 	"meridian/internal/protocol/grid"
 )
 
@@ -118,12 +119,7 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := os.Rename(f.Name(), path); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return topology.SyncFolder(filepath.Dir(path))
 }
 
 func importCommand() *cobra.Command {

@@ -87,15 +87,7 @@ func cloneState(from, to string, share bool) error {
 			return errors.Join(err, os.RemoveAll(partial))
 		}
 	}
-	return errors.Join(syncFolder(partial), os.Rename(partial, to), syncFolder(filepath.Dir(to)))
-}
-
-func syncFolder(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(topology.SyncFolder(partial), os.Rename(partial, to), topology.SyncFolder(filepath.Dir(to)))
 }
 
 // format makes a founder's disk, on its restored state if its permit names one.

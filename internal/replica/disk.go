@@ -13,6 +13,7 @@ import (
 	"meridian/internal/replica/consensus"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/durable"
 	"meridian/internal/storage/store"
 	"meridian/internal/storage/wal"
 )
@@ -175,15 +176,7 @@ func (r *Replica) removeDamageMark() error {
 			return err
 		}
 	}
-	return r.cfg.syncDir(r.cfg.Dir)
-}
-
-func (c *Config) syncDir(path string) error {
-	dir, err := c.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDir(r.cfg.FS, r.cfg.Dir)
 }
 
 // setStateAside keeps a state that was set aside before, since the present one is then only the start of its replacement.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian/internal/storage/durable"
 	"meridian/internal/storage/wal"
 )
 
@@ -85,13 +86,13 @@ func (c *Config) setLogAside() error {
 	if c.hasLogAside() {
 		to += ".later"
 	}
-	if err := errors.Join(c.FS.MkdirAll(c.path(unreadableDir), 0o700), c.syncDir(c.Dir), c.FS.RemoveAll(to)); err != nil {
+	if err := errors.Join(c.FS.MkdirAll(c.path(unreadableDir), 0o700), durable.SyncDir(c.FS, c.Dir), c.FS.RemoveAll(to)); err != nil {
 		return err
 	}
 	if err := c.FS.Rename(c.path(logDir), to); err != nil {
 		return err
 	}
-	return errors.Join(c.syncDir(c.path(unreadableDir)), c.syncDir(c.Dir))
+	return errors.Join(durable.SyncDir(c.FS, c.path(unreadableDir)), durable.SyncDir(c.FS, c.Dir))
 }
 
 // moveUnreadable takes all such files out of a folder. Those of a state that was set aside before are kept apart from
@@ -103,7 +104,7 @@ func (r *Replica) moveUnreadable(dir string) error {
 		to += ".later"
 	}
 	names, err := c.FS.List(c.path(dir))
-	if err = errors.Join(err, c.FS.MkdirAll(to, 0o700), c.syncDir(c.path(unreadableDir)), c.syncDir(c.Dir)); err != nil {
+	if err = errors.Join(err, c.FS.MkdirAll(to, 0o700), durable.SyncDir(c.FS, c.path(unreadableDir)), durable.SyncDir(c.FS, c.Dir)); err != nil {
 		return err
 	}
 	for _, name := range names {
@@ -117,7 +118,7 @@ func (r *Replica) moveUnreadable(dir string) error {
 			}
 		}
 	}
-	return errors.Join(c.syncDir(to), c.syncDir(c.path(dir)))
+	return errors.Join(durable.SyncDir(c.FS, to), durable.SyncDir(c.FS, c.path(dir)))
 }
 
 func (c *Config) hasLogAside() bool {

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+
+	"meridian/internal/identity/topology"
 )
 
 // A folder is a Place that only its owner can read. It is made by the first Put.
@@ -49,7 +51,7 @@ func (f *folder) Put(ctx context.Context, name string, data []byte) error {
 		f.unsynced.Store(dir, nil)
 		return nil
 	}
-	return syncDir(dir)
+	return topology.SyncFolder(dir)
 }
 
 func nested(name string) bool { return strings.Count(name, "/") > 1 }
@@ -57,7 +59,7 @@ func nested(name string) bool { return strings.Count(name, "/") > 1 }
 func (f *folder) syncSubfolders() error {
 	for dir := range f.unsynced.Range {
 		f.unsynced.Delete(dir)
-		if err := syncDir(dir.(string)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := topology.SyncFolder(dir.(string)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -75,15 +77,7 @@ func makeDir(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDir(filepath.Dir(dir))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return topology.SyncFolder(filepath.Dir(dir))
 }
 
 func (f *folder) Get(ctx context.Context, name string) ([]byte, error) {
@@ -121,5 +115,5 @@ func (f *folder) Delete(_ context.Context, name string) error {
 		_ = os.Remove(dir)
 		return nil
 	}
-	return syncDir(dir) // or a crash could bring back a manifest whose data has gone since
+	return topology.SyncFolder(dir) // or a crash could bring back a manifest whose data has gone since
 }

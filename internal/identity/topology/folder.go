@@ -185,7 +185,7 @@ func WriteFile(path string, data []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(temp.Name()))
 	}
-	return syncDir(filepath.Dir(path))
+	return SyncFolder(filepath.Dir(path))
 }
 
 // RemoveFile removes a file so that no power cut brings it back.
@@ -193,7 +193,7 @@ func RemoveFile(path string) error {
 	if err := os.Remove(path); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return SyncFolder(filepath.Dir(path))
 }
 
 // Rename renames a file within its folder, so that no power cut undoes it.
@@ -201,7 +201,7 @@ func Rename(from, to string) error {
 	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(to))
+	return SyncFolder(filepath.Dir(to))
 }
 
 // MakeFolder makes a folder in one that exists, unless it is there, so that no power cut takes it away.
@@ -211,10 +211,11 @@ func MakeFolder(path string) error {
 	} else if err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return SyncFolder(filepath.Dir(path))
 }
 
-func syncDir(path string) error {
+// SyncFolder makes the names in a folder outlast a power cut.
+func SyncFolder(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err

@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/storage/durable"
 )
 
 const copyName = "%x.copy"
@@ -89,7 +91,7 @@ func (s *Store) listCopies(category vfs.DiskWriteCategory, spaces ...SpaceID) (e
 		added = true
 	}
 	if added {
-		return cmp.Or(syncDir(s.fs, s.dir), err)
+		return cmp.Or(durable.SyncDir(s.fs, s.dir), err)
 	}
 	return err
 }
@@ -106,7 +108,7 @@ func (s *Store) unlistCopies(spaces []SpaceID) error {
 		}
 		s.copies.set(sp, false)
 	}
-	return s.fail(syncDir(s.fs, s.dir))
+	return s.fail(durable.SyncDir(s.fs, s.dir))
 }
 
 func (s *Store) onlyCopies(spaces []SpaceID) []SpaceID {

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/storage/durable"
 )
 
 // A fuse is the file system as Pebble sees it. Once the store has failed, it refuses every change,
@@ -75,7 +77,7 @@ func (f fuse) create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 
 // syncDir leaves any failure in the fuse.
 func (f fuse) syncDir() {
-	_ = f.change(func() error { return syncDir(f.FS, f.store.dir) })
+	_ = f.change(func() error { return durable.SyncDir(f.FS, f.store.dir) })
 }
 
 func (f fuse) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {

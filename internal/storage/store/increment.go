@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"meridian/internal/storage/durable"
 )
 
 // ErrForgotten reports that the store no longer has, or never had, the changes that were asked for.
@@ -175,7 +177,7 @@ func (s *Store) keepIncrements(tracked []Tracked, added []increment) (err error)
 	slices.Reverse(kept)
 	if s.increments.list = kept; len(kept) < len(all) {
 		// Otherwise it would depend on Pebble's timing whether a crash brings them back, and a seed would not replay.
-		err = errors.Join(err, syncDir(s.fs, s.dir))
+		err = errors.Join(err, durable.SyncDir(s.fs, s.dir))
 	}
 	return err
 }

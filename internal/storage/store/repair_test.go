@@ -14,6 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian/internal/storage/durable"
 )
 
 // In these tests spaces 1 and 5 are owned, 3 is the copy that is damaged, and 4 is another copy.
@@ -111,7 +113,7 @@ func writeFile(t *testing.T, fs vfs.FS, path string, data []byte) {
 	f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	must(t, err)
 	_, err = f.Write(slices.Clone(data))
-	must(t, errors.Join(err, f.Sync(), f.Close(), syncDir(fs, "store")))
+	must(t, errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(fs, "store")))
 }
 
 // tablesOf closes a store, and returns its tables' files: those with a value or the record of the arriving copy, and the rest.

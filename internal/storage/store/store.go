@@ -34,6 +34,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/durable"
 )
 
 var (
@@ -260,7 +261,7 @@ func createEmpty(fsys vfs.FS, path string, category vfs.DiskWriteCategory) error
 // syncUpward syncs a directory and its ancestors, up to one that this process can't have changed.
 func syncUpward(fsys vfs.FS, dir string) error {
 	for child := ""; dir != child; child, dir = dir, fsys.PathDir(dir) {
-		err := syncDir(fsys, dir)
+		err := durable.SyncDir(fsys, dir)
 		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
 			return nil
 		} else if err != nil {
@@ -268,14 +269,6 @@ func syncUpward(fsys vfs.FS, dir string) error {
 		}
 	}
 	return nil
-}
-
-func syncDir(fsys vfs.FS, dir string) error {
-	f, err := fsys.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }
 
 // Err returns the store's first failure. After one, the machine lane's answers mean nothing,

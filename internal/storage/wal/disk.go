@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/durable"
 )
 
 const (
@@ -156,7 +157,7 @@ func (d *disk) create(size int64) (name string, err error) {
 			return "", errors.Join(err, d.fs.Remove(d.path(name)))
 		}
 	}
-	return name, syncDir(d.fs, d.dir)
+	return name, durable.SyncDir(d.fs, d.dir)
 }
 
 func (d *disk) zeroFill(name string, size int64) error {

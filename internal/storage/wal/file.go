@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/storage/durable"
 )
 
 // A file is an open segment. If the disk is direct, buffers and offsets must be aligned to blocks.
@@ -116,19 +118,11 @@ func (d *disk) syncFile(name string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-func syncDir(fsys vfs.FS, dir string) error {
-	f, err := fsys.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
 // syncPath makes a directory's name durable, and its ancestors' names too. It stops at an ancestor
 // that can't be synced for lack of rights, since this process can't have changed that one.
 func syncPath(fsys vfs.FS, dir string) error {
 	for parent := fsys.PathDir(dir); parent != dir; dir, parent = parent, fsys.PathDir(parent) {
-		if err := syncDir(fsys, parent); errors.Is(err, fs.ErrPermission) || unsupported(err) {
+		if err := durable.SyncDir(fsys, parent); errors.Is(err, fs.ErrPermission) || unsupported(err) {
 			return nil
 		} else if err != nil {
 			return err

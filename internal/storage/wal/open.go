@@ -15,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/durable"
 )
 
 // The label is a file of one block that is written once: checksum:8 version:8 secret:8, then zeros.
@@ -86,7 +87,7 @@ func (l *Log) load(o Options) error {
 	if err := l.releaseUnused(names); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(d.fs, d.dir), syncPath(d.fs, d.dir))
+	return errors.Join(durable.SyncDir(d.fs, d.dir), syncPath(d.fs, d.dir))
 }
 
 // unsupported reports whether the file system refused a kind of operation, as opposed to failing at it.

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/storage/durable"
 )
 
 // L243: a log is rolled back and goes on, and then a backup of the branch that it has left is unpacked over it.
@@ -54,7 +56,7 @@ func unpack(t *testing.T, backup, fs vfs.FS) {
 		must(t, err)
 		must(t, (&disk{fs: fs, dir: testDir}).writeFile(name, contents))
 	}
-	must(t, syncDir(fs, testDir))
+	must(t, durable.SyncDir(fs, testDir))
 }
 
 // L280: a segment of the branch that was left begins below the chain, and ends above it.
@@ -85,7 +87,7 @@ func TestASegmentOfAnotherBranchLeavesNoTrap(t *testing.T) {
 	contents, err := left.disk.readFile(left.tail.name)
 	must(t, err)
 	must(t, l.disk.writeFile("00000099.segment", contents)) // under a name that the chain doesn't use
-	must(t, syncDir(fs, testDir))
+	must(t, durable.SyncDir(fs, testDir))
 
 	for restart := range 8 {
 		fs = crash(fs)
