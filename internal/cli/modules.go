@@ -18,7 +18,7 @@ func modulesCommand() *cobra.Command {
 		Use:   "modules",
 		Short: "Show or set the memory that groups have for their services' code",
 		Long: `Each replica of a group keeps the group's modules in memory, within a budget. A module counts
-once, however many services have it: for 2 MiB and 3.5 times its size, or about 10 MiB if
+once, however many services have it: for 2 MiB plus 3.5 times its size, or about 10 MiB if
 it is written in Go. The default of 8 GiB suits machines of 16 GiB.
 
 A deploy, an upgrade or a move that would go beyond a group's budget is refused. If the

@@ -24,7 +24,7 @@ func rebalanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rebalance",
 		Short: "Propose the cheapest moves that cool the hot groups",
-		Long: `Rebalance looks for the services that shed the most load for the fewest bytes, and for
+		Long: `Rebalance looks for the services that have the most load for the fewest bytes, and for
 groups with room for them. It leaves pinned services alone. Without --apply it moves nothing.`,
 		Example: `  meridian rebalance
   meridian rebalance --hot 0.5 --max-bytes 1GiB --apply`,
@@ -144,11 +144,12 @@ which is in the grid's folder: see --dir.
 
 A group that is down can't be drained. If it owns no service and won't come back, --dead
 retires it anyway. It may still have held calls between services that had moved off it.
-Each of those is then rejected if it has not run, and otherwise ends with the status
-"lost". None runs twice. It returns when no group or gateway would take the group's answers,
-which takes about 16 s. If the group can be brought back, do that instead.
+Each of those is then rejected if it has not run, and otherwise gets its outcome from the
+callee. It ends as "lost" only if the callee was destroyed too. None runs twice.
+The command returns after about 16 s, when no group or gateway would take the dead group's
+answers. If the group can be brought back, do that instead.
 
-It is refused if too few groups are left to warn every gateway off the dead one. Then erase
+It is refused if too few groups are left to tell every gateway of the retirement. Then erase
 the machines of all groups that are gone and of all replaced gateways, and add --erased.
 If one of them does run again, calls can be answered from stale copies.`,
 		Example: `  meridian drain 2 && meridian retire 2

@@ -33,7 +33,7 @@ func rolloutCommand() *cobra.Command {
 		Short: "Put a grid on this build, while it serves",
 		Long: `Rollout puts the grid on the build that runs this command, across formats if need be, and
 returns when it is ready. Each node first tries the new program on a copy of its data. Then
-all switch together: calls wait for a moment, and none fails. Moves get 20 s to finish, and
+all switch together: calls wait for a moment, and none fails. Moves get 20 s to finish, or
 else start afresh. Data is not converted back. An interrupted rollout can be run again.
 
 On a local grid it brings each node the program, and starts those that are stopped. On other

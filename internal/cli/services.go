@@ -141,7 +141,7 @@ Every address is tried, even if some fail. A service whose group doesn't answer 
 may take calls until that group hears of it. So the command then fails, unless --dead says that the
 group is gone for good.
 
-To keep an export, stop the service's callers first: it lacks what is confirmed after it has begun.`,
+To keep its data, stop its callers and then export it: an export lacks the calls that come after it has begun.`,
 		Example:           "  meridian export visits visits.export && meridian delete visits",
 		ValidArgsFunction: completeAddresses,
 		PreRunE: func(cmd *cobra.Command, args []string) error {

@@ -19,8 +19,8 @@ whole group restarts, it waits for all of its replicas, unless --old-disks allow
 
 If the missing machines are not coming back, and you know that no running replica's disk
 was restored, rolled back or replaced, this lets a plain majority go on. If you are
-wrong, calls that were confirmed as saved can be lost. The word is for the replicas that
-are running now, and not for one that starts, or starts again, later. GROUP may be "registry".
+wrong, calls that were confirmed as saved can be lost. The command covers the replicas that
+are running now, and not one that starts, or starts again, later. GROUP may be "registry".
 --all stands for every group that is down.`,
 		Example:           "  meridian status 2\n  meridian trust-disks 2 --yes\n  meridian trust-disks --all --yes",
 		ValidArgsFunction: completeFirst(completeGroups),
