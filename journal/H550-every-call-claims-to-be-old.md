@@ -21,6 +21,6 @@ Those that aren't compete with new calls, so the Go client now tries them every 
 | | before | after |
 |---|---|---|
 | a marked flood at one service, in the router's test: the longest wait after the second second | 20 s, and growing | under 0.5 s |
-| one that leads to another group, in the simulation: another subject's wait | 1.8 s after 2 s of it | 0.55 s, as beside a flood with no marks ([P640](P640-the-warm-up-lets-a-flood-in.md)) |
+| one that leads to another group, in the simulation: another subject's wait | 1.8 s after 2 s of it | 0.55 s, as beside a flood with no marks; 0.16 s since the fix of [P640](P640-the-warm-up-lets-a-flood-in.md) |
 
 A third of the seeds' surges are now marked.

@@ -29,8 +29,11 @@ func (l *lead) expected(method []byte) *groupQueue {
 	return nil
 }
 
-// noteOnward takes what a group has said of a call whose handler it has just run.
+// noteOnward takes where a call has led. A resend leads nowhere, but says nothing of its method.
 func (t *tracker) noteOnward(c *call, a *grid.Answer) {
+	if !a.ShowsLead() {
+		return
+	}
 	s, method := c.service, c.payload[:c.methodLen]
 	if q := c.ticket.capped; q != nil {
 		q.cap.Judge(a.Onward.Crowded.Has(q.group), a.Status == grid.Overloaded)

@@ -36,7 +36,7 @@ func (s GroupSet) Has(g GroupID) bool { return s&(1<<(g%64)) != 0 }
 type OnwardWait struct {
 	Wait  time.Duration // to the microsecond, or 0
 	Group GroupID
-	// Crowded has the groups in which they go to a service that has had a backlog in the last seconds.
+	// Crowded has the groups in which they go to a service that has had a backlog in the last seconds. It is AllGroups if no handler has run.
 	Crowded GroupSet
 }
 
@@ -203,7 +203,7 @@ type Answer struct {
 	Session SessionID
 	Number  uint64
 	Status  Status
-	Attempt AttemptID // the one that is turned away; 0 in an outcome, which speaks for all
+	Attempt AttemptID // the one that is taken or turned away. An outcome speaks for all: see ShowsLead
 	Route   Route     // where the call ran, or for Moved where to go
 	// Wait is about how long a further call from a client would wait for the service, to the millisecond.
 	Wait time.Duration
@@ -212,6 +212,12 @@ type Answer struct {
 	// Era is the service's. It comes with an outcome, and with Expired or BadStamp if the call's own era is the reason for those.
 	Era  Era
 	Body []byte
+}
+
+// ShowsLead reports whether the handler has just run, for an attempt that had groups to avoid. Only then does an answer say where the
+// call leads, and only then does an outcome name its attempt.
+func (a *Answer) ShowsLead() bool {
+	return a.Status == Overloaded || a.Attempt != 0 && a.Onward.Crowded != AllGroups
 }
 
 // Append encodes a.

@@ -78,9 +78,11 @@ func (w *shard) runClientCall(s *service, c *grid.ClientCall) int64 {
 	}
 	t := w.prepare(s, fromClients, sandbox.KindCall, c.Method, c.Body)
 	t.message.Identity, t.asker = c.Caller.Identity(), tickets.Asker{Gateway: c.Gateway, Session: id, Number: c.Number, Stamp: c.FirstSent}
-	t.avoid = c.Avoid
+	if c.Avoid != 0 {
+		t.avoid, t.attempt = c.Avoid, c.Attempt
+	}
 	used := w.runCall(t, c.Deadline)
-	if w.verdict.Undone() {
+	if t.attempt = 0; w.verdict.Undone() {
 		s.sessions.UndoBegin(id, before)
 	} else if s.lastTicket > lastTicket && s.tickets.Find(tickets.ID(s.lastTicket)) != nil {
 		w.deferred(s, c)
@@ -101,6 +103,9 @@ func (w *shard) refuseForEra(s *service, c *grid.ClientCall, status grid.Status)
 // taken tells a gateway that a call has left the mailbox, though it has no *sessions.Outcome yet.
 func (w *shard) taken(s *service, c *grid.ClientCall) {
 	a := w.answerToAttempt(s, c, grid.Taken)
+	if c.Avoid != 0 {
+		a.Onward.Crowded = grid.AllGroups
+	}
 	w.tell(c.Gateway, &a)
 }
 
@@ -138,9 +143,13 @@ func (w *shard) awaitReply(s *service, key tickets.ID, c *grid.ClientCall) {
 }
 
 func (w *shard) answer(s *service, gateway uint16, id sessions.CallID, o *sessions.Outcome) {
-	w.tell(gateway, &grid.Answer{
+	a := grid.Answer{
 		Service: s.id, Session: grid.SessionID(id.Session), Number: id.Number, Status: o.Status, Route: o.Route, Wait: s.clientsWait(), Era: s.sessions.Era(), Body: o.Body,
-	})
+	}
+	if t := &w.handler; t.attempt != 0 && t.asker.Call() == id {
+		a.Attempt = t.attempt
+	}
+	w.tell(gateway, &a)
 }
 
 // concludeClient saves a call's outcome and answers it, or saves that it is deferred.

@@ -23,12 +23,13 @@ import (
 type handler struct {
 	service *service
 	message sandbox.Message
-	source  int           // see trials.go
-	asker   tickets.Asker // of a call
-	avoid   grid.GroupSet // of a client's call: see admit.go
-	heard   *row          // the service whose outcome it takes
-	serves  tickets.ID    // the deferred reply that waits for this timer or outcome, or 0
-	freed   int           // this timer's charge: the handler may always set timers of that size
+	source  int            // see trials.go
+	asker   tickets.Asker  // of a call
+	avoid   grid.GroupSet  // of a client's call: see admit.go
+	attempt grid.AttemptID // of that call, if it avoids any: see grid.Answer.ShowsLead
+	heard   *row           // the service whose outcome it takes
+	serves  tickets.ID     // the deferred reply that waits for this timer or outcome, or 0
+	freed   int            // this timer's charge: the handler may always set timers of that size
 
 	timerBytes int              // that its timers add to the service's records
 	needs      mailbox.Capacity // for the reply at which it was stopped
@@ -57,6 +58,7 @@ func (w *shard) runCall(t *handler, deadline grid.Time) int64 {
 		w.env.Note("past its deadline")
 		w.countRefusal(t.service.id, control.Refused_DEADLINE)
 		w.rejects++
+		t.attempt = 0
 		w.conclude(t.service, &t.asker, grid.Rejected, []byte(grid.ReasonDeadline))
 		return 0
 	}

@@ -10,7 +10,6 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	code "meridian/internal/protocol/outcome"
-	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -119,16 +118,11 @@ func TestACallInDoubtIsNotRefusedInAFlood(t *testing.T) {
 
 // H550.
 func TestAFloodThatIsMarkedAsInDoubtMakesNobodyWaitLong(t *testing.T) {
-	shape := fewEntries(2)
-	few := shape.limits
-	shape.limits = func(l *limits.Set) { few(l); l.Router.WarmUp.Set(time.Millisecond) } // until P640 is mended
-	scenario(t, shape, func(s *simulation) { s.expectShortWaitsInAFlood(s.newLiarsSession) })
+	scenario(t, fewEntries(2), func(s *simulation) { s.expectShortWaitsInAFlood(s.newLiarsSession) })
 }
 
+// P640.
 func TestAFloodAtAnIdleGroupMakesNobodyWaitLongAfterTwoSeconds(t *testing.T) {
-	if knownbug.Open(t, "P640", `another subject's call waited for`) {
-		return
-	}
 	scenario(t, fewEntries(2), func(s *simulation) { s.expectShortWaitsInAFlood(s.newSession) })
 }
 
