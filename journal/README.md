@@ -289,6 +289,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S630](S630-a-hand-over-swamped-its-leader.md): a leader that was handing over fell 70 s behind its frames.
 - [S740](S740-held-slices-were-sent-over-and-over.md): what many groups had held for one was sent to it over and over.
 - [S741](S741-a-backlog-in-streams-was-not-seen.md): admission didn't see a backlog that lay in streams.
+- [S742](S742-returning-followers-took-their-leaders-machine.md): followers that came back took their leader's whole machine.
 - [S601](S601-a-move-waited-for-a-chaser-without-space.md): a move stayed committed for three minutes, for a replica that had no space for a state.
 - [S602](S602-a-leader-that-could-not-copy-stayed.md): a leader that could not fetch a copy, and heard too few that could, let the move be aborted.
 - [S603](S603-a-diverged-leaders-seal.md): a leader that diverged at a freeze had a sound move aborted.

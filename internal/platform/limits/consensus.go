@@ -45,6 +45,8 @@ type Consensus struct {
 	// CaughtUpEntries is how far a replica's state may trail its log for it to count as caught up. A follower of a
 	// busy group always trails by a few.
 	CaughtUpEntries Entries `default:"256" draw:"4.."`
+	// BackfillRate is how many bytes a second a busy leader's lagging followers are sent together, beyond what follows from its log's growth.
+	BackfillRate Bytes `default:"16MiB" draw:"64KiB.."`
 
 	// Batched appends.
 
@@ -59,8 +61,8 @@ type Consensus struct {
 	HedgeEntries Entries `default:"4" draw:"1..16"`
 	// FarBy is by how much a follower's round trip must exceed twice a majority's, for it to be the first to get batches.
 	FarBy Duration `default:"1ms" draw:"1us.."`
-	// RelayBytes is how much the log must grow in a tick for followers to pass entries on.
-	RelayBytes DiskBytes `default:"64KiB" draw:"1B.."`
+	// BusyBytes is how much the log must grow in a tick for followers to pass entries on, and for old entries to be rationed.
+	BusyBytes DiskBytes `default:"64KiB" draw:"1B.."`
 	// HashWait is how long a follower's acknowledgement may be expected to wait for the hash that would share its packet.
 	HashWait Duration `default:"6ms" draw:"1us..20ms"`
 	// BusyEntries is the number of entries in one tick from which a leader batches.

@@ -22,14 +22,14 @@ var fixed = map[string]string{
 	"a name, a version or part of a format": `consensus.learnerIDs sessions.Deferred host.lookupSpace host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		sessions.eraLength sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
 		host.shed host.spilledCall host.spilledOutcome host.spillSpace replica.firstSteadyTime`,
-	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds moves.View replica.link replica.onLost replica.due replica.gatherObservations
+	"a unit, or a stand-in for never": `consensus.dealRations host.maxFactor host.recordKinds moves.View replica.link replica.onLost replica.due replica.gatherObservations
 		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
 	"the size of a buffer":               `host.gatheredTurns host.keptBufferBytes host.messageStart machine.foreseenMessages host.keptHitches mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
 	"it shapes only what is reported": `transfer.accountIntervals host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.send
 		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
-	"a weight in a formula, with no code behind it": `consensus.spareFollowers replica.budgetMemory replica.turnsPerRest replica.shortStep host.recordsPerMicrosecond sessions.deferredRecordBytes host.calendarSlack host.longestRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.scanWeight budgets.StepWork host.calleeWork
+	"a weight in a formula, with no code behind it": `consensus.spareFollowers consensus.growthTicks replica.budgetMemory replica.turnsPerRest replica.shortStep host.recordsPerMicrosecond sessions.deferredRecordBytes host.calendarSlack host.longestRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.scanWeight budgets.StepWork host.calleeWork
 		budgets.OutcomeWork budgets.RecordWork budgets.ReviewWork budgets.ReadByteWork budgets.UndoByteWork budgets.WriteByteWork host.tolerance
 		host.gapsBefore host.gapsAfter host.maxTrials host.maxHops host.hopsPerGap calls.LeastToAsk host.momentsPerGap sessions.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders router.maxRenumbered
 		schedule.hotLoad schedule.muchBetter moves.nearlyCopied registry.addressShare registry.migrationShare registry.moduleShare placement.BudgetShare transfer.caching replica.entryOverheadBytes replica.ackDelay replica.replaySteps replica.gainPart replica.slowdownStep replica.slowdownMemory replica.overloadedIntervals

@@ -64,7 +64,7 @@ func (n *Node) chooseBatched() {
 func (n *Node) hold(to int, m *pb.Message) bool {
 	p := &n.peers[to]
 	if held := p.held; len(held.GetEntries()) > 0 {
-		if m.GetTerm() != held.GetTerm() || m.GetIndex() != held.GetIndex()+uint64(len(held.Entries)) {
+		if m.GetTerm() != held.GetTerm() || m.GetIndex() != endOf(held) {
 			n.release(to)
 		} else {
 			held.Entries, held.Commit = append(held.Entries, m.Entries...), m.Commit
@@ -92,7 +92,7 @@ func (n *Node) hold(to int, m *pb.Message) bool {
 // nothing more until it has answered.
 func (n *Node) mayBatch(to int, m *pb.Message) bool {
 	p := &n.peers[to]
-	behind := m.GetIndex()+uint64(len(m.Entries)) <= n.commit
+	behind := endOf(m) <= n.commit
 	return p.batched && p.flowing && !behind && !n.eager && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
 		!n.Limits.BatchEntries.Reached(len(p.held.GetEntries())) && !n.answersLag()
 }

@@ -65,6 +65,7 @@ type Node struct {
 	vote     election
 	batching batching
 	relays   relays
+	growth   growth
 
 	role     raft.StateType
 	term     uint64
@@ -113,6 +114,7 @@ type peer struct {
 	awaited    uint64 // see AwaitCommit
 	toldCommit uint64
 	hashed     uint64 // the last entry of which it has sent a hash
+	backfill
 }
 
 // Raft's ids are indices plus one. A leader tracks a replica that doesn't count yet as a learner.
@@ -231,6 +233,7 @@ func (n *Node) Propose(data []byte) bool { return n.raft.Propose(data) == nil }
 func (n *Node) Tick() {
 	n.refused = false
 	n.measureDistance()
+	n.dealRations()
 	if n.Leading() {
 		n.learnCommit(n.knownCommit())
 		spared := slices.ContainsFunc(n.peers, func(p peer) bool { return p.keepsUp })
@@ -397,7 +400,7 @@ func (n *Node) changeRole(state *raft.SoftState) {
 	}
 	n.role, n.lead, n.ack.held = state.RaftState, state.Lead, nil
 	for _, p := range n.others {
-		p.held, p.toldCommit, p.keepsUp, p.paired = nil, 0, false, false
+		p.held, p.toldCommit, p.keepsUp, p.paired, p.backfill = nil, 0, false, false, backfill{}
 	}
 	if began {
 		n.Event("elected")

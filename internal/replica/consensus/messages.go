@@ -18,7 +18,7 @@ func (n *Node) send(m *pb.Message) {
 		if !n.Leading() || m.GetTo() != p.id {
 			return
 		}
-		if m.GetType() == pb.MsgApp && n.hold(to, m) || m.GetType() == pb.MsgHeartbeat && p.keepsUp {
+		if m.GetType() == pb.MsgApp && (n.ration(to, m) || n.hold(to, m)) || m.GetType() == pb.MsgHeartbeat && p.keepsUp {
 			return
 		}
 	}

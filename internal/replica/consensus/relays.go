@@ -37,7 +37,7 @@ func (n *Node) chooseRelays(before uint64) {
 	for i, p := range n.others {
 		p.via, p.paired = i, false
 	}
-	if !n.relays.wanted || !n.Limits.RelayBytes.Reached(n.Log.Bytes(before)) {
+	if !n.relays.wanted || !n.Limits.BusyBytes.Reached(n.Log.Bytes(before)) {
 		return
 	}
 	match := n.matches()

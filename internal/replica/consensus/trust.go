@@ -275,7 +275,7 @@ func (t *trust) commitsWith(s lifeStatus) bool { return !s.recovering && t.prove
 // leader's own and not in the log: the voters stay the same, so no quorum changes.
 func (n *Node) track(index int) {
 	p := &n.peers[index]
-	p.id, p.flowing, p.held = n.idFor(index), false, nil
+	p.id, p.flowing, p.held, p.backfill = n.idFor(index), false, nil, backfill{}
 	// Raft takes one change at a time, and may commit after each. A stand-in that never answers holds the
 	// voter's place meanwhile, so that the quorum is never smaller.
 	change := func(kind pb.ConfChangeType, id uint64) {

@@ -22,7 +22,7 @@ func withCarriers(t *testing.T, plot func(g *carriedGrid)) {
 	shape.limits = func(l *limits.Set) {
 		l.Replica.ManyPeers.Set(1)
 		l.Replica.Carriers.Set(2)
-		l.Consensus.RelayBytes.Set(1)
+		l.Consensus.BusyBytes.Set(1)
 	}
 	scenario(t, shape, func(s *simulation) {
 		g := &carriedGrid{simulation: s, services: s.deployOn(0, 1, 2, 3)}
