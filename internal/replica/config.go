@@ -35,8 +35,9 @@ type Config struct {
 	Dir string
 	// Ballast, if set, holds the disk's reserve against other programs.
 	Ballast diskspace.Ballast
-	// UnrankedCompactions is for a simulation: see store.Options.
+	// UnrankedCompactions and Lockstep are for a simulation: see store.Options.
 	UnrankedCompactions bool
+	Lockstep            func(n uint64) uint64
 	// Load compiles a module. It is called from more than one lane.
 	Load func(code []byte) (sandbox.Program, error)
 	// Cached, if set, returns a module that this machine has compiled before, or else nil. It too is called from any lane.

@@ -117,7 +117,7 @@ func (r *Replica) storeOptions() store.Options {
 	return store.Options{
 		CacheBytes: r.cfg.CacheBytes, BlockCacheBytes: r.cfg.BlockCacheBytes, MaxPile: r.cfg.MaxPile, Log: r.cfg.Log, OnDamage: r.fail,
 		IngestBytes: min(128*r.cfg.PageBytes, maxIngestBytes), Space: r.space, UnrankedCompactions: r.cfg.UnrankedCompactions,
-		Beside: func(a, b func()) { world.Beside(r.world, a, b) },
+		Lockstep: r.cfg.Lockstep, Beside: func(a, b func()) { world.Beside(r.world, a, b) },
 	}
 }
 

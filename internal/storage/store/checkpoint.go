@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -274,7 +273,7 @@ func (s *Store) reclaim(dropped []pebble.KeyRange) error {
 	for _, r := range dropped {
 		size, err := s.db.EstimateDiskUsage(r.Start, r.End)
 		if err == nil && size >= exciseBytes {
-			err = s.db.Excise(context.Background(), r)
+			err = s.excise(r)
 		}
 		if err != nil {
 			return err

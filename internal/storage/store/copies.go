@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -127,7 +126,7 @@ func (s *Store) eraseCopies(spaces []SpaceID) error {
 
 // erase removes a space's pairs and its record, in one durable step that writes no table.
 func (s *Store) erase(sp SpaceID) error {
-	if s.fail(s.db.Excise(context.Background(), spaceRange(sp))); s.Err() != nil {
+	if s.fail(s.excise(spaceRange(sp))); s.Err() != nil {
 		return s.Err()
 	}
 	return s.unlistCopies([]SpaceID{sp})

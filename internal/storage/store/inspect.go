@@ -42,15 +42,9 @@ func (s *Store) LiveBytes() (bytes int64, err error) {
 	return bytes, it.Close()
 }
 
-// WithoutCompactions calls f once the compactions that may run have ended, and starts none until it returns. So the tables
-// that f finds on the disk include those that the store goes on with. No lane may run meanwhile.
-func (s *Store) WithoutCompactions(f func()) {
-	for s.Err() == nil && !s.compactions.keepsSlot() {
-		if s.scheduler.takeIfFree() {
-			defer s.scheduler.Done()
-			break
-		}
+// keepLockstep waits until the compactions that may run have ended: see Options.Lockstep.
+func (s *Store) keepLockstep() {
+	for s.lockstep && s.Err() == nil && !s.compactions.keepsSlot() && !s.scheduler.isFree() {
 		runtime.Gosched()
 	}
-	f()
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 	"strings"
 
@@ -14,8 +13,8 @@ import (
 // one of the same size passes every checksum, and the store is a mixture of two states.
 //
 // So each opening skips a random span of numbers. A name then stands for the same table, or the same manifest, in every backup,
-// and whichever manifest wins describes one state that the replica has had. The numbers change nothing that a caller can
-// see, so simulations still replay.
+// and whichever manifest wins describes one state that the replica has had. The numbers change nothing else that a
+// caller can see, so seeds still replay.
 const maxSkippedNumbers = 1 << 32
 
 // skipNumbers leaves an empty file with the next number, which Pebble takes for an unfinished one of its own.
@@ -28,6 +27,6 @@ func (s *Store) skipNumbers(names []string) (path string, err error) {
 			highest = max(highest, number)
 		}
 	}
-	path = s.fs.PathJoin(s.dir, fmt.Sprintf("temporary.%d.dbtmp", highest+rand.Uint64N(maxSkippedNumbers)))
+	path = s.fs.PathJoin(s.dir, fmt.Sprintf("temporary.%d.dbtmp", highest+s.random(maxSkippedNumbers)))
 	return path, createEmpty(s.fs, path, vfs.WriteCategoryUnspecified)
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -55,7 +54,7 @@ func (s *Store) reclaimPieces(piles []Pile) error {
 	for _, p := range piles {
 		if p.Changes[0].ID < p.Lowest {
 			gone := pebble.KeyRange{Start: arrivalKey(pileSpace(p.Number)), End: pieceKey(p.Number, p.Lowest, 0)}
-			if err := s.db.Excise(context.Background(), gone); err != nil {
+			if err := s.excise(gone); err != nil {
 				return err
 			}
 		}

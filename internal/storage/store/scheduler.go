@@ -41,12 +41,10 @@ func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	return granted, s
 }
 
-// takeIfFree takes the slot for something other than a compaction.
-func (s *scheduler) takeIfFree() (taken bool) {
+func (s *scheduler) isFree() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	taken, s.free = s.free, false
-	return taken
+	return s.free
 }
 
 // Done gives up the slot: after each compaction, and once when the store has opened.

@@ -28,6 +28,14 @@ func (fs stallingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return fs.FS.Create(name, category)
 }
 
+// takeIfFree takes the slot for something other than a compaction.
+func (s *scheduler) takeIfFree() (taken bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken, s.free = s.free, false
+	return taken
+}
+
 func TestOpenDoesNotWaitForACompactionThatIsDue(t *testing.T) {
 	mem := vfs.NewCrashableMem()
 	before := stallingFS{mem, make(chan struct{}, 1), make(chan struct{})}

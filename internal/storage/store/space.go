@@ -66,7 +66,10 @@ func (s *Store) ReleaseTables() {
 
 // RetryCompactions lets a compaction that is waiting for disk space go on, if there is enough by now.
 // Any lane may call it.
-func (s *Store) RetryCompactions() { s.compactions.retry(false) }
+func (s *Store) RetryCompactions() {
+	s.compactions.retry(false)
+	s.keepLockstep()
+}
 
 // tableBytes returns the size of the tables that compactions write. The sizes of all levels follow from it.
 func (s *Store) tableBytes() int64 {

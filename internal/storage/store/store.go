@@ -23,6 +23,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -83,7 +84,11 @@ type Options struct {
 	// That gain was not measured. It is off because a compaction could then take the space that a full disk keeps for its log.
 	// Turn it on only in a simulation. See journal/full-disks.md and journal/simulation.md.
 	UnrankedCompactions bool
-	Log                 *slog.Logger
+	// Lockstep, if set, makes the tables the same in every replay of a simulation, which can then damage them. Each change waits for the
+	// compactions that it calls for, Pebble reads no statistics in the background, and the numbers of files are drawn from this.
+	// It is off because checkpoints would wait for compactions. Turn it on only in a simulation. See journal/replays.md.
+	Lockstep func(n uint64) uint64
+	Log      *slog.Logger
 	// OnDamage is called once, on any goroutine, if the store fails after it has opened.
 	// It must not call the store.
 	OnDamage func(error)
@@ -107,7 +112,9 @@ type Store struct {
 	readOptions  sstable.ReaderOptions
 	knownDamaged string // see Options.DamagedTable
 	ingestBytes  int
-	sideBySide   func(a, b func()) // or nil
+	sideBySide   func(a, b func())     // or nil
+	lockstep     bool                  // see Options.Lockstep; false until compactions may run
+	random       func(n uint64) uint64 // for skipNumbers
 
 	failure  atomic.Pointer[error]
 	onDamage atomic.Pointer[func(error)]
@@ -161,6 +168,9 @@ func newStore(fsys vfs.FS, dir string, o *Options) *Store {
 	}
 	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))
 	s.useSpace(*o)
+	if s.random = rand.Uint64N; o.Lockstep != nil {
+		s.random = o.Lockstep
+	}
 	return s
 }
 
@@ -208,6 +218,8 @@ func (s *Store) open(o Options) error {
 		return err
 	}
 	s.scheduler.Done()
+	s.lockstep = o.Lockstep != nil
+	s.keepLockstep()
 	if err := s.loadIncrements(); err != nil {
 		return err
 	}

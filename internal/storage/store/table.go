@@ -113,6 +113,7 @@ func (s *Store) ingest(erase pebble.KeyRange, prepare func() error, tables ...*t
 	} else {
 		s.fail(s.db.Ingest(context.Background(), paths))
 	}
+	s.keepLockstep()
 	s.ingests.Add(1)
 	if err := s.Err(); err != nil {
 		return err
@@ -121,6 +122,12 @@ func (s *Store) ingest(erase pebble.KeyRange, prepare func() error, tables ...*t
 		*t = *s.newTable(t.category)
 	}
 	return nil
+}
+
+// excise erases a range in one durable step that writes no table.
+func (s *Store) excise(r pebble.KeyRange) error {
+	defer s.keepLockstep()
+	return s.db.Excise(context.Background(), r)
 }
 
 // view returns an iterator over the disk as it is between two ingests.

@@ -35,6 +35,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 		BytesPerSync:       bytesPerSync,
 		MaxOpenFiles:       maxOpenTables,
 
+		DisableTableStats:   o.Lockstep != nil,
 		DisableWAL:          true,
 		MemTableSize:        4 << 10, // never written
 		MaxManifestFileSize: 4 << 20, // it is replayed at each start

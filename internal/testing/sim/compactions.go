@@ -10,6 +10,15 @@ import (
 // instead. It does so as late as it can, so that the ranks above a compaction's are refused first. A scenario's disks free nothing,
 // which lets it use up a reserve with a few calls.
 
+// lockstep is for store.Options. A seed spoils all of a store's tables alike, and lets Pebble run beside it, so that a crash may fall in a
+// compaction. A scenario whose course depends on which tables there are asks for this instead.
+func (s *simulation) lockstep() func(uint64) uint64 {
+	if !s.setup.lockstep {
+		return nil
+	}
+	return s.Rand.Uint64N
+}
+
 // compactLate keeps compacting the disks that need it, for the rest of the run.
 func (s *simulation) compactLate() {
 	if s.diskShort {

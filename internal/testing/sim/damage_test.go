@@ -83,10 +83,10 @@ func (s *simulation) pauseOnceChecked(mover *service) (id uint64) {
 	return id
 }
 
-// damageLiveCopy waits for Pebble, whose compactions run in real time. One that has read its tables already would
-// replace the damaged ones with sound ones.
+// damageLiveCopy needs a store that isn't compacting. One that has read its tables already would replace the damaged ones with sound ones.
 func (m *member) damageLiveCopy(id uint64) {
-	m.replica.Holdings().Store.WithoutCompactions(func() { m.disk.DamageCopy(id, simdisk.Middle) })
+	m.s.expect(m.s.setup.lockstep, "the scenario must run in lockstep")
+	m.disk.DamageCopy(id, simdisk.Middle)
 }
 
 // harms each damage a replica's copy where it isn't found at once.
@@ -119,7 +119,7 @@ func TestACopyThatIsDamagedOnAllReplicasCostsNothingElse(t *testing.T) {
 					return t
 				}
 				t.Run(phase+", "+when+", "+how, func(t *testing.T) {
-					scenario(t, shape, func(s *simulation) { s.outliveDamagedCopies(bytes, hold, harm, strings.HasPrefix(phase, "checked")) })
+					scenario(t, shape.inLockstep(), func(s *simulation) { s.outliveDamagedCopies(bytes, hold, harm, strings.HasPrefix(phase, "checked")) })
 				})
 			}
 		}
@@ -175,7 +175,7 @@ func TestADamagedCopyBesideADeadMinorityCostsOnlyThatCopy(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ replicas, dead, damaged int }{{7, 0, 3}, {7, 2, 1}, {7, 1, 6}, {3, 1, 1}, {7, 3, 1}, {7, 3, 4}, {7, 2, 2}, {7, 1, 3}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			scenario(t, calm(2, c.replicas), func(s *simulation) {
+			scenario(t, calm(2, c.replicas).inLockstep(), func(s *simulation) {
 				services, g := s.deployOn(0, 1), s.groups[1]
 				s.fill(services[0], 300<<10)
 				s.awaitCalls()

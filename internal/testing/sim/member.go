@@ -93,7 +93,7 @@ func (m *member) config() replica.Config {
 	return replica.Config{
 		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: m.group.oldDisks,
 		Zone: m.s.setup.zoneOf(m.id), Preferred: m.s.setup.preferred(m.id),
-		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.compile, Cached: m.cached, Log: m.logger(),
+		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Lockstep: m.s.lockstep(), Dir: simdisk.Dir, Load: m.compile, Cached: m.cached, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,
 		Upgrade: m.agent, Formats: m.installed.build.set(), Convert: m.convert,
 		Observer:     m,

@@ -28,7 +28,7 @@ func (s *simulation) awaitCheckpoint(m *member, busy *service) {
 
 // L240: the backup has the name of a copy, which is a service of the group's own by now.
 func TestABackupThatIsUnpackedOverAReplicaCostsNoService(t *testing.T) {
-	scenario(t, catchUpShape(2, 3, 1<<20), func(s *simulation) {
+	scenario(t, catchUpShape(2, 3, 1<<20).inLockstep(), func(s *simulation) {
 		services, g := s.deployOn(1, 0), s.groups[0]
 		nomad, neighbour := services[0], services[1]
 		s.fill(nomad, 200<<10)
@@ -60,7 +60,7 @@ func TestBackupsOfAnyAgeMayBeUnpackedOverAReplica(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			scenarioWithSeed(t, 25300000+seed, catchUpShape(2, 3, 1<<20), func(s *simulation) {
+			scenarioWithSeed(t, 25300000+seed, catchUpShape(2, 3, 1<<20).inLockstep(), func(s *simulation) {
 				services, m := s.deployOn(1, 0), s.groups[0].members[0]
 				s.fill(services[0], 100<<10)
 				defer s.keepCalling(services[0], 100*time.Millisecond, relay(services[1], 1))()

@@ -170,7 +170,7 @@ func TestADivergedReplicaIsRebuiltAndSaysSo(t *testing.T) {
 }
 
 func TestARottenBlockStopsAReplicaWhichThenHeals(t *testing.T) {
-	scenario(t, calm(1, 3), func(s *simulation) {
+	scenario(t, calm(1, 3).inLockstep(), func(s *simulation) {
 		keeper := s.deployOn(0)[0]
 		s.fill(keeper, 1<<20)
 		s.pass(30 * time.Second) // until it is all in a checkpoint

@@ -484,7 +484,7 @@ func TestTwoStatesOneEntryApartCanVouchForEachOther(t *testing.T) {
 		t.SegmentBytes, t.KeepLogBytes = 8<<10, 1<<10
 		return t
 	}
-	scenario(t, shape, func(s *simulation) {
+	scenario(t, shape.inLockstep(), func(s *simulation) {
 		keeper, g := s.deployOn(0)[0], s.groups[0]
 		for range 100 { // so that the log is cut, and a lost state has to be fetched
 			s.outcomeOf(s.ask(keeper, testservice.Task{Writes: 1}))

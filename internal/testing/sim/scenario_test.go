@@ -25,6 +25,9 @@ func calm(groups, replicas int) setup {
 // withOneOldDisk is for a scenario about a group that goes on after a power cut without all of its replicas, or might.
 func (s setup) withOneOldDisk() setup { s.oneOldDisk = true; return s }
 
+// inLockstep is for a scenario that damages part of a table, or mixes the files of two disks. It would not replay otherwise.
+func (s setup) inLockstep() setup { s.lockstep = true; return s }
+
 // scenario boots a grid and runs the plot. Then it concludes as a seed does, so every promise is checked.
 func scenario(t *testing.T, shape setup, plot func(s *simulation)) {
 	t.Helper()

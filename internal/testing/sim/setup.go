@@ -19,6 +19,7 @@ type setup struct {
 	stubborn bool                  // a replica that diverges does so again each time that it runs the same entry
 	swayed   bool                  // and it then gives other replies, and makes other calls
 	noClaims bool                  // no ballast grows beyond its reserve, as if each disk had filled just too soon for that
+	lockstep bool                  // see simulation.lockstep
 	limits   func(*limits.Set)     // a scenario's changes to the defaults, on every node
 	drawn    draw                  // a seed's
 	tuning   func() replica.Tuning // each replica has its own

@@ -153,7 +153,7 @@ func TestAStagedCopyIsTheFirstThingThatAFullDiskGivesUp(t *testing.T) {
 }
 
 func TestAStagedCopyThatIsLostOrDamagedIsFetchedAgainBeforeTheOrder(t *testing.T) {
-	scenario(t, scaledDown(2, 3), func(s *simulation) {
+	scenario(t, scaledDown(2, 3).inLockstep(), func(s *simulation) {
 		mover := s.deployOn(0)[0]
 		s.fill(mover, 1<<20)
 		s.awaitCalls()

@@ -18,7 +18,7 @@ func TestDamageJustBeforeTheTakeoverCostsOnlyThatCopy(t *testing.T) {
 		// The first checkpoint after the takeover makes the copy's tables a part of the replica's own state.
 		for when, firstRead := range map[string]time.Duration{"read before the next checkpoint": 0, "read after it": 30 * time.Second} {
 			t.Run(fmt.Sprintf("%d of %d, %s", c.damaged, c.replicas, when), func(t *testing.T) {
-				scenario(t, calm(2, c.replicas), func(s *simulation) {
+				scenario(t, calm(2, c.replicas).inLockstep(), func(s *simulation) {
 					services, g := s.deployOn(0, 1), s.groups[1]
 					mover, resident := services[0], services[1]
 					s.fill(mover, 300<<10)
