@@ -102,7 +102,9 @@ func (f *observations) readClocks() {
 
 // median returns the earlier of two middle values, which does less harm.
 func median(values []time.Duration) time.Duration {
-	return slices.Sorted(slices.Values(values))[(len(values)-1)/2]
+	sorted := append(make([]time.Duration, 0, grid.MaxReplicas), values...)
+	slices.Sort(sorted)
+	return sorted[(len(values)-1)/2]
 }
 
 // wallOffset returns the wall time less steady time.

@@ -74,9 +74,11 @@ func (m *Meter) Add(d Delay, interval, window time.Duration) {
 func (m *Meter) Mean(window time.Duration) (mean Delay) {
 	for c := range causes {
 		var worst time.Duration
-		for _, s := range m.samples {
-			share := time.Duration(float64(s.delay[c]) * float64(s.weight) / float64(window))
-			mean[c], worst = mean[c]+share, max(worst, share)
+		for i := range m.samples {
+			if s := &m.samples[i]; s.delay[c] != 0 {
+				share := time.Duration(float64(s.delay[c]) * float64(s.weight) / float64(window))
+				mean[c], worst = mean[c]+share, max(worst, share)
+			}
 		}
 		mean[c] -= worst
 	}

@@ -7,24 +7,27 @@ import (
 
 // These say who holds the copy of a moving service. The simulation judges a group by them.
 
-// VerifiedCopies yields the moves whose copies this replica has verified, until they are settled, with their spaces.
-func (h *Host) VerifiedCopies(yield func(grid.MoveID, store.SpaceID) bool) {
+// AddVerifiedCopies adds to a map the moves whose copies this replica has verified, until they are settled, with their spaces.
+// It reports whether any was new.
+func (h *Host) AddVerifiedCopies(known map[grid.MoveID]store.SpaceID) (added bool) {
+	before := len(known)
 	for move, a := range h.arrivals {
-		if a.copy.state == copyVerified && !yield(move, a.service.space) {
-			return
+		if a.copy.state == copyVerified && known[move] == 0 {
+			known[move] = a.service.space
 		}
 	}
 	for move := range h.settling {
-		space := arrivedSpace(move)
+		if known[move] != 0 {
+			continue
+		}
+		known[move] = arrivedSpace(move)
 		for _, sp := range h.IdenticalSpaces() {
 			if arrivedBy(sp, move) {
-				space = sp
+				known[move] = sp
 			}
 		}
-		if !yield(move, space) {
-			return
-		}
 	}
+	return len(known) > before
 }
 
 // ExpectsCopies reports whether the group still keeps a record of some move's held messages.

@@ -89,21 +89,16 @@ func (m *member) observe() {
 // noteCopies records the copies that the replica has verified. They count for as long as its disk has them.
 func (m *member) noteCopies() {
 	host, h := m.replica.Holdings().Host, &m.held
-	if host == nil {
-		return
+	if h.copies == nil {
+		h.copies = map[grid.MoveID]store.SpaceID{}
 	}
-	for move, space := range host.VerifiedCopies {
-		if _, known := h.copies[move]; !known {
-			if h.copies == nil {
-				h.copies = map[grid.MoveID]store.SpaceID{}
-			}
-			h.copies[move], h.diskRead = space, false
-		}
+	if host != nil && host.AddVerifiedCopies(h.copies) {
+		h.diskRead = false
 	}
 }
 
 func (h *held) readDisk(disk *store.Store) {
-	moves := slices.Collect(maps.Keys(h.copies))
+	moves := slices.Sorted(maps.Keys(h.copies))
 	spaces := make([]store.SpaceID, len(moves))
 	for i, move := range moves {
 		spaces[i] = h.copies[move]

@@ -17,6 +17,9 @@ func TestMain(m *testing.M) {
 	flag.Parse()
 	debug.SetGCPercent(400) // as in meridian sim: a grid is small, and makes much garbage
 	debug.SetMemoryLimit(int64(4+runtime.GOMAXPROCS(0)/2) << 30)
+	if flag.Lookup("test.memprofile").Value.String() == "" {
+		runtime.MemProfileRate = 0
+	}
 	// On a large machine, go test runs this package beside all those that judge time, and it could use every core for a minute.
 	// On a small one it has few neighbours, and needs its share to end within go test's ten minutes.
 	if whole := flag.Lookup("test.run").Value.String() == ""; whole && runtime.GOMAXPROCS(0) >= 8 {

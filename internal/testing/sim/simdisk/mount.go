@@ -28,7 +28,11 @@ func (m mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func (m mount) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return m.watch(name)(m.FS.Create(name, category))
+	file, err := m.FS.Create(name, category)
+	if err == nil && (isTable(name) || strings.HasSuffix(name, ".staged")) {
+		file = newTableFile(file)
+	}
+	return m.watch(name)(file, err)
 }
 
 func (m mount) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -48,10 +52,10 @@ func (m mount) watch(name string) func(vfs.File, error) (vfs.File, error) {
 			return file, err
 		}
 		if err == nil && strings.HasPrefix(name, logDir) {
-			file = logFile{file, m}
+			file = &logFile{File: file, mount: m}
 		}
 		if err == nil && m.charges(name) {
-			file = chargedFile{file, m, name}
+			file = &chargedFile{File: file, mount: m, name: name}
 		}
 		return file, err
 	}
@@ -60,11 +64,21 @@ func (m mount) watch(name string) func(vfs.File, error) (vfs.File, error) {
 type logFile struct {
 	vfs.File
 	mount mount
+	next  int64 // where a Write would go
 }
 
-func (f logFile) SyncData() error { return f.Sync() }
+// WriteAt prefers Write, since Pebble's WriteAt lengthens a file one byte at a time. The log itself uses neither Read nor Write.
+func (f *logFile) WriteAt(p []byte, offset int64) (int, error) {
+	if offset != f.next {
+		return f.File.WriteAt(p, offset)
+	}
+	f.next += int64(len(p))
+	return f.File.Write(p)
+}
 
-func (f logFile) Sync() error {
+func (f *logFile) SyncData() error { return f.Sync() }
+
+func (f *logFile) Sync() error {
 	if d := f.mount.disk; d.BeforeSync != nil && f.mount.FS == vfs.FS(d.files) {
 		if err := d.BeforeSync(); err != nil {
 			return err

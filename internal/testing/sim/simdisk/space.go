@@ -142,29 +142,28 @@ type chargedFile struct {
 	vfs.File
 	mount mount
 	name  string
+
+	written int64 // by Write, which only a new file gets
 }
 
-func (f chargedFile) Preallocate(offset, length int64) error {
+func (f *chargedFile) Preallocate(offset, length int64) error {
 	if !f.mount.charges(f.name) {
 		return nil
 	}
 	return f.mount.disk.space.extend(f.name, offset+length)
 }
 
-func (f chargedFile) WriteAt(p []byte, offset int64) (int, error) {
+func (f *chargedFile) WriteAt(p []byte, offset int64) (int, error) {
 	if err := f.Preallocate(offset, int64(len(p))); err != nil {
 		return 0, err
 	}
 	return f.File.WriteAt(p, offset)
 }
 
-func (f chargedFile) Write(p []byte) (int, error) {
-	info, err := f.Stat()
-	if err == nil {
-		err = f.Preallocate(info.Size(), int64(len(p)))
-	}
-	if err != nil {
+func (f *chargedFile) Write(p []byte) (int, error) {
+	if err := f.Preallocate(f.written, int64(len(p))); err != nil {
 		return 0, err
 	}
+	f.written += int64(len(p))
 	return f.File.Write(p)
 }
