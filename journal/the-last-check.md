@@ -21,3 +21,8 @@ The first guess was that a resting service kept the group logging. That was a bu
 Drawing no step under 512 KiB only hid that. See [replays](replays.md).
 
 **`TestACrowdOfLongHandlersDoesNotHoldUpANeighbour` failed once** in a whole run of the tests, beside the soak and the check from outside: a wait of 10.3 s, against 10.1. That was [S681](S681-a-crowd-outlasted-its-groups-wariness.md).
+
+**Two searches that found nothing.**
+
+- *Does an idle group stop logging?* 173 seeds from 9000000 were run on after their end. 171 fell silent within 130 s. In two, a service looked at its sessions or its history once in each `OutcomeTTL`, as it is meant to, and that was drawn at 4 s.
+- *Does the allowance for rests (`noteRest`) hide anything?* It applies to wide seeds that have long handlers and a lowered `HoldUp`: 129 of 8,000 from 9100000. All passed, and no wait was seen to need it. It stays, since two rests of 40 s are rightly longer than a wait.
