@@ -17,6 +17,7 @@ type budget struct {
 	last    laneTimes
 	recent  laneTimes // sums that fade with each entry
 	entries float64   // in those
+	steps   float64
 
 	lookedAt time.Duration
 	looked   laneTimes
@@ -43,9 +44,15 @@ func (b *budget) observe(now laneTimes) {
 		add(&b.recent.busy, now.busy, b.last.busy)
 		add(&b.recent.turns.Took, now.turns.Took, b.last.turns.Took)
 		add(&b.recent.turns.Work, now.turns.Work, b.last.turns.Work)
+		b.steps += float64(max(now.turns.Steps-b.last.turns.Steps, 0)) - b.steps/budgetMemory
 		b.entries += 1 - b.entries/budgetMemory
 	}
 	b.last = now
+}
+
+// meanStep returns the fuel of a recent step.
+func (b *budget) meanStep() time.Duration {
+	return time.Duration(float64(b.recent.turns.Work) / max(b.steps, 1))
 }
 
 // work returns the budget of an entry, if entries can't follow each other sooner than this.

@@ -65,7 +65,7 @@ func (p *proposer) propose() bool {
 	if r.node.HandingOver() { // every frame that comes would otherwise cost a whole entry, made only to be dropped
 		return false
 	}
-	span := p.pacer.Span(now, gap)
+	span := p.pacer.Span(now, gap, p.budget.meanStep())
 	if p.heldByCommit && p.backlogged { // commits have been slower than usual, and the handlers have that time to make up
 		span = max(span, now-p.pacer.ProposedAt())
 	}

@@ -56,6 +56,8 @@ const (
 	medianSteps = 16
 	// earliest is the part of a gap or a pause, one in this many, that is left of it after the latest entry or round.
 	earliest = 4
+	// cheapStep is the fuel of a step whose cost depends much on how many share its entry.
+	cheapStep = 12 * time.Microsecond
 	// leastStep lets the cost grow from zero.
 	leastStep = 20 * time.Microsecond
 )
@@ -88,9 +90,10 @@ func (p *Pacer) Committed(now time.Duration, index uint64) {
 }
 
 // Span returns how long the handlers of an entry with this gap may take. What they leave is a backlog, whose entries get no gap, and
-// so cost more just when CPU time is short. So they also have twice the gap of an entry that isn't hurried.
-func (p *Pacer) Span(now, gap time.Duration) time.Duration {
-	return max(p.cost, gap+2*p.Gap(now, false, true))
+// so cost more just when CPU time is short. So they also have twice the gap of an entry that isn't hurried, or less of that
+// the longer their mean step is. Long steps gain little from long entries, and each step of a move that would relieve them waits for several.
+func (p *Pacer) Span(now, gap, step time.Duration) time.Duration {
+	return max(p.cost, gap+2*p.Gap(now, false, true)*cheapStep/max(step, cheapStep))
 }
 
 // Waited returns for how long some entry has been waiting for its commit, or 0.

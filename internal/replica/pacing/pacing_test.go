@@ -73,3 +73,10 @@ func TestALateEntryLetsTheNextBeEarlyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABacklogOfShortStepsGetsLongEntries(t *testing.T) {
+	p, now := after(0, 1, ms)
+	if short, long := p.Span(now, 0, 7*time.Microsecond), p.Span(now, 0, 80*time.Microsecond); short < 35*ms || long > 8*ms {
+		t.Errorf("short steps may take %v of an entry, and long ones %v", short, long)
+	}
+}

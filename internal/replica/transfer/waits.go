@@ -89,7 +89,7 @@ func (w *Waits) judge(mean time.Duration, copying bool) {
 	switch {
 	case w.quick >= quickIntervals:
 		w.usual, w.quick = append(slices.Delete(w.usual, 0, (len(w.usual)+1)/2), mean), 0
-	case !copying:
+	case !copying || len(w.usual) < staleIntervals: // a new leader has nothing else to go by
 		w.learn(mean)
 	case w.delayed == staleIntervals && w.strain == control.Strain_DELAYED:
 		for i := range w.usual {
