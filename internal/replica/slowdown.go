@@ -16,6 +16,7 @@ import (
 // A slowdown belongs to a leader.
 type slowdown struct {
 	percent    uint32 // of the time that moves would take at full speed, beyond that
+	beganAt    time.Duration
 	steppedAt  time.Duration
 	movingAt   time.Duration
 	keptUpAt   time.Duration // when it was last not overloaded, before the moves began
@@ -30,6 +31,8 @@ const (
 	slowdownStep = 4
 	// slowdownMemory is after how many intervals without a move the next starts afresh.
 	slowdownMemory = 10
+	// easingIntervals is after how many the greatest slowdown falls by one.
+	easingIntervals = 7
 	// overloadedIntervals is after how many an overload is more than a hiccup.
 	overloadedIntervals = 3
 )
@@ -50,9 +53,16 @@ func (s *slowdown) verdict(strain control.Strain) control.Strain {
 	return strain
 }
 
+// slowest returns the most that moves are slowed, in percent of their time at full speed. It falls as they go on, so that an order of
+// hundreds ends in seconds. The first are the busiest services, whose mirrors cost most.
+func (s *slowdown) slowest(l *limits.Set, now time.Duration) int {
+	first, eased := l.Registry.MaxSlowdown.Get(), int((now-s.beganAt)/l.Transfer.RateInterval.Get()/easingIntervals)
+	return 100 * max(first-eased, l.Transfer.SlowestMoves.Clamp(first))
+}
+
 // step is called at each tick.
 func (s *slowdown) step(l *limits.Set, now time.Duration, strain control.Strain, moving bool) {
-	interval, slowest := &l.Transfer.RateInterval, 100*min(l.Transfer.SlowestMoves.Use(), l.Registry.MaxSlowdown.Get())
+	interval := &l.Transfer.RateInterval
 	if moving {
 		s.movingAt = now
 	}
@@ -64,7 +74,8 @@ func (s *slowdown) step(l *limits.Set, now time.Duration, strain control.Strain,
 		return
 	}
 	if !s.running {
-		s.running, s.percent, s.steppedAt, s.due = true, uint32(slowest-100), now, true
+		s.running, s.beganAt, s.steppedAt, s.due = true, now, now, true
+		s.percent = uint32(s.slowest(l, now) - 100)
 	}
 	if !moving || !interval.Reached(now-s.steppedAt) {
 		return
@@ -80,6 +91,6 @@ func (s *slowdown) step(l *limits.Set, now time.Duration, strain control.Strain,
 	default:
 		whole = whole * slowdownStep / (slowdownStep + 1)
 	}
-	percent := uint32(min(max(whole, 100), slowest) - 100)
+	percent := uint32(min(max(whole, 100), s.slowest(l, now)) - 100)
 	s.percent, s.steppedAt, s.due = percent, now, s.due || percent != s.percent
 }

@@ -47,7 +47,7 @@ func TestMovesStartSlowlyAndAPauseBetweenTwoChangesNothing(t *testing.T) {
 		return s.percent
 	}
 	first, second := step(control.Strain_CALM, true), step(control.Strain_CALM, true)
-	if paused := step(control.Strain_OVERLOADED, false); first != 400 || second >= first || paused != second || step(control.Strain_OVERLOADED, true) <= second {
+	if paused := step(control.Strain_OVERLOADED, false); first != 700 || second >= first || paused != second || step(control.Strain_OVERLOADED, true) <= second {
 		t.Errorf("the slowdown went from %d to %d, %d and %d", first, second, paused, s.percent)
 	}
 }

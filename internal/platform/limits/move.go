@@ -64,8 +64,8 @@ type Transfer struct {
 	UnnoticedWait Duration `default:"4ms" draw:"1us.."`
 	// MinBytesPerSecond is the rate below which a replica's copies are never slowed for the sake of calls.
 	MinBytesPerSecond DiskBytes `default:"32MiB" draw:"256KiB.."`
-	// SlowestMoves is by how much a leader has its group's small moves slowed at most, so that an order of hundreds ends in seconds.
-	SlowestMoves Count `default:"5" draw:"1..64"`
+	// SlowestMoves is by how much a group's small moves are slowed at most, once they have gone on for some seconds.
+	SlowestMoves Count `default:"4" draw:"1..64"`
 	// MirrorLead is how long the rest of a copy may be expected to take when its mirror starts.
 	MirrorLead Duration `default:"100ms" draw:"1ms.."`
 	// UnwrittenBytes is how much of a moving service a replica may have unwritten, before a round makes it write a checkpoint.
