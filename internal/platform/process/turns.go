@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // Go has no priorities: it lets a goroutine keep its processor for 10 ms, and takes those that are ready in turn. On one or two
@@ -34,8 +36,9 @@ const (
 // turns shares a few cores between entries and background work.
 type turns struct {
 	born        time.Time
-	few, two    bool         // cores
-	stintEndsAt atomic.Int64 // since born
+	few, two    bool                // cores
+	helpers     *semaphore.Weighted // of Beside, which get a quarter of the cores
+	stintEndsAt atomic.Int64        // since born
 	hurriedTo   atomic.Int64
 
 	mu        sync.Mutex
@@ -45,7 +48,7 @@ type turns struct {
 
 var theTurns = sync.OnceValue(func() *turns {
 	cores := runtime.GOMAXPROCS(0)
-	return &turns{born: time.Now(), few: cores <= fewCores, two: cores == 2}
+	return &turns{born: time.Now(), few: cores <= fewCores, two: cores == 2, helpers: semaphore.NewWeighted(int64(cores+1) / 4)}
 })
 
 // GiveTurn lets calls go first. Background work calls it every 100 µs or so, and must hold no lock that they need.
@@ -131,11 +134,13 @@ func (t *turns) compute(lanes int) {
 
 // Beside serves world.Beside.
 func (*World) Beside(a, b func()) {
-	if theTurns().few {
+	t := theTurns()
+	if !t.helpers.TryAcquire(1) {
 		a()
 		b()
 		return
 	}
+	defer t.helpers.Release(1)
 	var other sync.WaitGroup
 	other.Go(b)
 	a()

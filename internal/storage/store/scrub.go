@@ -46,7 +46,7 @@ func (c *Scrub) Step(maxBytes int64) (more bool, err error) {
 	c.stepped += min(maxBytes, c.Bytes-c.stepped)
 	err = c.snapshot.read(func(*pebble.Iterator) {
 		for len(c.left) > 0 && c.behind() && s.Err() == nil {
-			c.readPair()
+			c.readNext()
 		}
 	})
 	if more = err == nil && c.stepped < c.Bytes; !more {
@@ -60,15 +60,27 @@ func (c *Scrub) behind() bool {
 	return c.stepped == c.Bytes || float64(c.readBytes) < float64(c.tableBytes)*float64(c.stepped)/float64(c.Bytes)
 }
 
-// readPair reads the next two tables side by side. Its failure is the store's.
-func (c *Scrub) readPair() {
-	s, keys := c.Store, spaceRange(c.Space)
-	pair := c.left[:min(2, len(c.left))]
-	check := func(runs []run) func() {
-		return func() { _ = s.failAsDamaged(s.checkTables(fuse{s.pebbleFS, s}, runs, keys, keys)) }
+// manyTables is how many must be left for four to be read at once. A large move isn't done until they all are.
+const manyTables = 16
+
+// readNext reads the next two or four tables.
+func (c *Scrub) readNext() {
+	next := c.left[:min(2, len(c.left))]
+	if len(c.left) >= manyTables {
+		next = c.left[:4]
 	}
-	s.beside(check(pair[:1]), check(pair[1:]))
-	c.left, c.readBytes = c.left[len(pair):], c.readBytes+s.fileBytes(pair)
+	c.readSideBySide(next)
+	c.left, c.readBytes = c.left[len(next):], c.readBytes+c.Store.fileBytes(next)
+}
+
+// readSideBySide leaves its failure with the store.
+func (c *Scrub) readSideBySide(runs []run) {
+	s, keys := c.Store, spaceRange(c.Space)
+	if half := len(runs) / 2; half > 0 {
+		s.beside(func() { c.readSideBySide(runs[:half]) }, func() { c.readSideBySide(runs[half:]) })
+	} else {
+		_ = s.failAsDamaged(s.checkTables(fuse{s.pebbleFS, s}, runs, keys, keys))
+	}
 }
 
 // fileBytes counts a table that can't be found as empty. Reading it meets the error again.
