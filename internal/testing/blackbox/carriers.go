@@ -14,7 +14,7 @@ import (
 // only in a large, busy grid on separate machines. The last makes a group run its services as it does among many modules.
 var carryingEdits = []struct{ file, pattern, replacement string }{
 	{"internal/platform/limits/replica.go", `(\tManyPeers +\w+ .)default:".*"`, `${1}default:"1" draw:"1..2"`},
-	{"internal/platform/limits/consensus.go", `(\tRelayBytes +\w+ .)default:".*"`, `${1}default:"1B" draw:"1B..2B"`},
+	{"internal/platform/limits/consensus.go", `(\tBusyBytes +\w+ .)default:".*"`, `${1}default:"1B" draw:"1B..2B"`},
 	{"internal/replica/carrying.go", `world\.SharesMachine\(`, `false && ${0}`},
 	{"internal/platform/limits/host.go", `(\tManyModules +\w+ .)default:".*"`, `${1}default:"1" draw:"1..2"`},
 }
