@@ -11,9 +11,9 @@ import (
 	"meridian/internal/protocol/wire"
 )
 
-func (t *tracker) takeAnswers(from *group, content []byte) {
+func (t *tracker) takeAnswers(from *group, content []byte) (answers int) {
 	var answer grid.Answer
-	for reader := wire.Read(content); reader.More(); {
+	for reader := wire.Read(content); reader.More(); answers++ {
 		if answer.Read(&reader); reader.Err() == nil {
 			// A body that is too large for callers to copy must not pin a frame that is much larger yet.
 			if size := len(answer.Body); size > t.cfg.Limits.Replica.SmallCallBytes.Get() && size < len(content)/2 {
@@ -23,6 +23,7 @@ func (t *tracker) takeAnswers(from *group, content []byte) {
 		}
 	}
 	t.takeTurns(from)
+	return answers
 }
 
 // takeAnswer believes a route only from the service's owner, and an answer only from a group to which the call was sent.

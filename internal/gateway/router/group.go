@@ -54,6 +54,7 @@ type group struct {
 	filled      bool   // listed in tracker.filled, or paused
 	paused      bool   // see frames.go
 	pausedUntil time.Duration
+	briskUntil  time.Duration
 	frames      timeline.CallFrames
 }
 

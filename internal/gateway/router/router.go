@@ -148,8 +148,7 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 		case grid.FrameAnswers:
 			g.answerFrames[from.Index]++
 			r.cfg.Timeline.Answers(timeline.Span{Kind: timeline.AnswersReceived, Peer: g.id}, content)
-			r.tracker.takeAnswers(g, content)
-			r.tracker.endPause(g)
+			r.tracker.paceBy(g, r.tracker.takeAnswers(g, content))
 		case grid.FrameResponse:
 			r.asker.takeResponse(from.Group, content)
 		}

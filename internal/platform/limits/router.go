@@ -34,6 +34,10 @@ type Router struct {
 	FramePause Duration `default:"2ms" draw:"1us.."`
 	// MaxFramePause is the most that this comes to.
 	MaxFramePause Duration `default:"20ms" draw:"1us.."`
+	// BriskAnswers is the most answers, for all gateways, of an entry that counts as small. Frames don't pause while those are frequent.
+	BriskAnswers Count `default:"8" draw:"1..64"`
+	// BriskMemory is for about how long such entries, or their absence, are remembered.
+	BriskMemory Duration `default:"16ms" draw:"1us..1s"`
 	// FrameBytes is the size at which a frame of calls is closed.
 	FrameBytes Bytes `default:"256KiB" draw:"1B.."`
 	// LargeCallsBytes is how many bytes of calls above Replica.SmallCallBytes may be on their way to one group.
