@@ -72,15 +72,12 @@ func (w *World) Spread(n int, job func(i int)) {
 	}
 	began := w.Elapsed()
 	defer func() { w.crowd.worked += w.Elapsed() - began }()
-	parallelism := min(n, w.parallelism)
 	w.crowd.look(began, readCPUTimes)
-	helpers, alone := w.spreads, w.crowd.alone
+	helpers, forgone := w.spreads, w.crowd.forgone
 	if w.sparing {
-		helpers, alone = w.spareSpreads, w.crowd.full
+		helpers, forgone = w.spareSpreads, w.crowd.forgoneInSpareTime
 	}
-	if alone {
-		parallelism = 1
-	}
+	parallelism := min(n, w.parallelism, maxParallelism-forgone)
 	s := &spread{job: job, n: int32(n)}
 	s.left.Add(n)
 	for range parallelism - 1 {
