@@ -61,7 +61,7 @@ type Transfer struct {
 	// RateInterval is the time over which a leader takes the mean of its entries' waits, and between two changes of the copies' rate.
 	RateInterval Duration `default:"100ms" draw:"1ms.."`
 	// UnnoticedWait is how much longer than usual that mean may be before copies slow down, if that is more than half the usual.
-	UnnoticedWait Duration `default:"4ms" draw:"1us.."`
+	UnnoticedWait Duration `default:"2ms" draw:"1us.."`
 	// MinBytesPerSecond is the rate below which a replica's copies are never slowed for the sake of calls.
 	MinBytesPerSecond DiskBytes `default:"32MiB" draw:"256KiB.."`
 	// SlowestMoves is by how much a group's small moves are slowed at most, once they have gone on for some seconds.

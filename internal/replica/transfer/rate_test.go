@@ -52,7 +52,7 @@ func TestTheRateSettlesWhereCallsBeginToWait(t *testing.T) {
 
 func TestALongCopyDoesNotGetUsedToItsOwnDelays(t *testing.T) {
 	got := runCopyFor(time.Minute, func(mibPerSecond int64) time.Duration {
-		return time.Millisecond + time.Duration(mibPerSecond)*40*time.Microsecond
+		return time.Millisecond + time.Duration(mibPerSecond)*20*time.Microsecond
 	})
 	if got < 70 || got > 110 {
 		t.Errorf("calls notice the copy above 100 MiB/s, and it went at %d", got)
