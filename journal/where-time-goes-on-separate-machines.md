@@ -59,3 +59,8 @@ so one pair can't resolve 15 or 25 ms. In `four-groups` the median wait rose fro
 The first seed that was drawn for `crowd`, 53102, has five groups and did not fit the machines.
 
 The three series took 59 core-hours together.
+
+## The fourth question
+
+Three targets are set for separate machines and have never been measured there: `light` with two replicas of seven 80 ms away, and six seeds each of `draw haul` and `draw crowd`. One machine has no round trips, and there a copy takes its bystanders' CPUs.
+Does the present build meet them? And does it still carry `four-groups` and 120,000 calls/s a group, now that followers carry frames? Four groups are the fewest that those workloads have, and `haul` needs three.
