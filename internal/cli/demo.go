@@ -29,9 +29,6 @@ const (
 	demoEnd   = 26
 )
 
-// demoRelief is how many times shorter than their peak the waits must end, to count as having fallen.
-const demoRelief = 10
-
 // demoWorkload offers group 0 a little more than it can do on the one core that a replica has. The work is calibrated to the machine.
 // The handlers are short, since on one core each step of a commit waits for one. See journal/the-demo-on-two-cores.md.
 const demoWorkload = `
@@ -45,27 +42,28 @@ services = [
 traffic = [
 	{from = "shop", to = "shop", rate = 400, skew = 0.5, payload = "32B..256B", writes = 1},
 	{from = "shop", to = "tickets", rate = %[7]d, payload = "64B", writes = 1, work = "300us", at = "%[3]ds"},
-	{from = "client", to = "tickets", rate = %[7]d, payload = "64B", writes = 1, work = "300us", at = "%[3]ds"},
+	{from = "client", to = "tickets", rate = %[8]d, payload = "64B", writes = 1, work = "300us", at = "%[3]ds"},
 ]
 moves = [{at = "%[4]ds", class = "tickets", count = %[6]d, from = 0, to = "spread"}]
 `
 
 // plan has the surge begin in a given second.
 func (d *demo) plan(hot int) (*workload.Plan, error) {
-	w, err := workload.Parse(fmt.Appendf(nil, demoWorkload, demoEnd, d.replicas, hot, demoOrder, d.groups, d.moves(), d.surge()/2))
+	fromShops, fromClients := d.surge()
+	w, err := workload.Parse(fmt.Appendf(nil, demoWorkload, demoEnd, d.replicas, hot, demoOrder, d.groups, d.moves(), fromShops, fromClients))
 	if err != nil {
 		return nil, err
 	}
 	return workload.NewPlan(w), nil
 }
 
-// surge is the busy services' calls a second. Their handlers need 1.08 cores. Two cores must also carry the gateway and
-// the callers, and there 0.9 is already too much for one group.
-func (d *demo) surge() int {
+// surge returns the busy services' calls a second. Their handlers need about a core. Two cores must also carry the gateway and
+// the callers, so there most calls come from shops, whose bursts cost those far less than clients' single calls.
+func (d *demo) surge() (fromShops, fromClients int) {
 	if d.groups == 2 {
-		return 3000
+		return 3000, 100
 	}
-	return 3600
+	return 1800, 1800
 }
 
 // moves is how many of the eight busy services leave the groups about equally busy.
@@ -193,17 +191,21 @@ func (d *demo) bars(ctx context.Context, g *localgrid.Grid) string {
 }
 
 func (d *demo) conclude(r *bench.Report) {
-	p99, last := r.Series.P99, 3
+	p99, last := r.Series.P99, bench.CoolSeconds
 	calm, hot, end := slices.Max(p99[:demoHot]).D(), slices.Max(p99[demoHot:]).D(), slices.Max(p99[demoEnd-last:]).D()
 	d.say("\nWaits, at p99:  %s when calm, %s when overloaded, %s in the last %d s", durationText(calm), durationText(hot), durationText(end), last)
 	d.say("Moves:          %d of %d done in %s, with %s of state", r.Moves.Done, r.Moves.Ordered, durationText(r.Moves.SlowestOrder.D()), sizeText(r.Moves.Bytes))
 	if r.Cooled != nil {
-		d.say("Cooled:         %s after the order: no call refused, and a p99 under 100ms", durationText(r.Cooled.D()))
+		d.say("Cooled:         %s after the order: no call refused, and a p99 under %s", durationText(r.Cooled.D()), durationText(bench.CoolP99))
 	}
 	d.say("Calls:          %s answered of %s, and %s rejected", countText(float64(r.Calls.Answered)), countText(float64(r.Calls.Offered)), countText(float64(r.Calls.Rejected)))
 	var misses []string
-	if end > hot/demoRelief {
-		misses = append(misses, "The waits did not fall to a tenth of their peak. The groups share this machine's cores, and moves add none.")
+	// The peak is no yardstick for the end, since the gateway refuses calls to keep it low. See journal/the-demo-on-two-cores.md.
+	if hot < 2*bench.CoolP99 {
+		misses = append(misses, "The waits hardly rose, so there was little to relieve.")
+	}
+	if end >= bench.CoolP99 {
+		misses = append(misses, fmt.Sprintf("The waits did not fall to under %s. The groups share this machine's cores, and moves add none.", durationText(bench.CoolP99)))
 	}
 	if r.Moves.Done < r.Moves.Ordered {
 		misses = append(misses, "Some moves were not done.")

@@ -13,6 +13,8 @@ func TestTheDemoPassesOnlyIfItShowedWhatItSetOutTo(t *testing.T) {
 	for want, change := range map[string]func(r *bench.Report){
 		"PASS":                   func(*bench.Report) {},
 		"The waits did not fall": func(r *bench.Report) { r.Series.P99[demoEnd-2] = bench.Millis(4700 * time.Millisecond) },
+		"fall to under 100ms":    func(r *bench.Report) { r.Series.P99[demoEnd-5] = bench.Millis(100 * time.Millisecond) },
+		"The waits hardly rose":  func(r *bench.Report) { r.Series.P99[demoOrder] = bench.Millis(150 * time.Millisecond) },
 		"calls were rejected":    func(r *bench.Report) { r.Calls.Rejected = 1 },
 		"moves were not done":    func(r *bench.Report) { r.Moves.Done-- },
 		"FAIL":                   func(r *bench.Report) { r.Violations = []string{"a call was lost"} },

@@ -6,10 +6,10 @@ import (
 	"meridian/internal/testing/workload"
 )
 
-// A grid has cooled at the first of coolSeconds running in which every call that fell due was answered, at a p99 under coolP99.
+// A grid has cooled at the first of CoolSeconds running in which every call that fell due was answered, at a p99 under CoolP99.
 const (
-	coolSeconds = 5
-	coolP99     = 100 * time.Millisecond
+	CoolSeconds = 5
+	CoolP99     = 100 * time.Millisecond
 )
 
 // coolingStart returns when the grid was first asked to cool, if it ever was.
@@ -28,10 +28,10 @@ func cooled(due []Second, from time.Duration) *Seconds {
 	running := 0
 	for i := int((from + time.Second - 1) / time.Second); i < len(due); i++ {
 		s := &due[i]
-		if running++; s.Rejected > 0 || s.Unknown > 0 || s.Waits.count() == 0 || s.Waits.p99() >= coolP99 {
+		if running++; s.Rejected > 0 || s.Unknown > 0 || s.Waits.count() == 0 || s.Waits.p99() >= CoolP99 {
 			running = 0
 		}
-		if running == coolSeconds {
+		if running == CoolSeconds {
 			return new(Seconds(time.Duration(i+1-running)*time.Second - from))
 		}
 	}
