@@ -159,7 +159,11 @@ func ReadJSON(path string, v any) error {
 func decode(data []byte, v any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
-	return decoder.Decode(v)
+	err := decoder.Decode(v)
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: %w", 1+bytes.Count(data[:min(syntax.Offset, int64(len(data)))], []byte("\n")), err)
+	}
+	return err
 }
 
 // WriteJSON is WriteFile of v's encoding.
