@@ -27,6 +27,7 @@ import (
 
 // Each service has one caller, so its nth call has run once and in order exactly if the reply is n.
 func TestCallsRunOnceAndInOrderThroughLossMovesAndDyingGateways(t *testing.T) {
+	t.Parallel()
 	const services, rounds, burst = 20, 40, 25
 	g := newTestGrid(t)
 	g.loss = 0.05

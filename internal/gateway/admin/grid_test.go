@@ -74,6 +74,7 @@ func signed(t *testing.T, g *localgrid.Grid, q *apiv1.RetireGroupRequest) *apiv1
 }
 
 func TestAnOperatorsDay(t *testing.T) {
+	t.Parallel()
 	g := gridtest.StartWarm(t, localgrid.Options{Groups: 3, Replicas: 3})
 	d := day{apiv1connect.NewGridClient(&http.Client{Transport: bearer(g.Token())}, g.Gateways()[0]), g}
 	_ = t.Run("deploy", d.deploy) && t.Run("move", d.move) && t.Run("export", d.export) &&
@@ -237,6 +238,7 @@ func (d day) loseRegistry(t *testing.T) {
 
 // A check that is cut short has found nothing, and a refusal would be the answer to every resend.
 func TestACheckThatIsCutShortRefusesNothing(t *testing.T) {
+	t.Parallel()
 	g := gridtest.StartWarm(t, localgrid.Options{Groups: 2, Replicas: 1})
 	d := day{apiv1connect.NewGridClient(&http.Client{Transport: bearer(g.Token())}, g.Gateways()[0]), g}
 	eventually(t, "the registry lists the groups", func() bool { return len(ask(t, d.Directory, new(apiv1.DirectoryRequest)).Groups) == 2 })
