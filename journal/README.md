@@ -164,7 +164,7 @@ Older pages use [older words](#older-words).
 - [checking-progress](checking-progress.md): holding a real grid to time limits from outside, and what it took to make it stick.
 - [checking-in-bounded-memory](checking-in-bounded-memory.md): checking 300 million calls in a few MiB.
 - [limits-of-the-guarantees](limits-of-the-guarantees.md): whether a failed minority can reach each limit, and why those that stay can't be avoided.
-- [the-demo-on-two-cores](the-demo-on-two-cores.md): why the moves brought no relief there.
+- [the-demo-on-two-cores](the-demo-on-two-cores.md): why the moves brought no relief there, and what the demo counts as relief.
 - [faster-ci](faster-ci.md): where the tests' time went, and running them side by side without starving those that judge time.
 
 ### Measuring
