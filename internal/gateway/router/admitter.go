@@ -192,8 +192,10 @@ func (a *admitter) sample(now time.Duration) (began []string) {
 			q.cap.Adjust(part)
 			if q.tenant.avoid.Add(q.group); !was {
 				q.overloads++
-				q.cap.Begin(s.Waiting)
-				began = append(began, q.tenant.name)
+				q.cap.Begin(min(s.Waiting, s.EndsIn(a.limits.DelayTolerance.Get()/2)))
+				if !slices.Contains(began, q.tenant.name) {
+					began = append(began, q.tenant.name)
+				}
 				a.warn(now, q.tenant.name)
 			}
 		}

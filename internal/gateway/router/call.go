@@ -219,9 +219,6 @@ func (t *tracker) send(c *call) {
 		g.large.count(c)
 	}
 
-	if len(g.frame) == 0 {
-		g.frame = append(g.frame, byte(grid.FrameCalls))
-	}
 	refusable := !c.mayRun() && !c.avoidsNone && !c.wasTaken // a refusal says nothing while another attempt may run
 	attempt := grid.ClientCall{
 		To: s.id, Epoch: s.route.Epoch, Gateway: t.cfg.Gateway, Attempt: t.openAttempt(c), Caller: c.caller,
@@ -241,7 +238,14 @@ func (t *tracker) send(c *call) {
 	}
 	// The body ends the encoding, so only the head has to be encoded aside to learn the length.
 	var buffer [128 + grid.MaxMethodBytes + grid.MaxCallerBytes]byte
-	head := attempt.Append(buffer[:0])
+	t.post(g, attempt.Append(buffer[:0]), body)
+}
+
+// post adds a message, which is in two parts, to a group's frame.
+func (t *tracker) post(g *group, head, body []byte) {
+	if len(g.frame) == 0 {
+		g.frame = append(g.frame, byte(grid.FrameCalls))
+	}
 	g.frame = append(append(binary.AppendUvarint(g.frame, uint64(len(head)+len(body))), head...), body...)
 	if t.limits.FrameBytes.Reached(len(g.frame)) {
 		t.links.sendFrame(g)

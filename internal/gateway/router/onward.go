@@ -63,6 +63,16 @@ func (t *tracker) noteOnward(c *call, a *grid.Answer) {
 	}
 }
 
+// askBack follows the start of a tenant's overload. Most of a flood is by then in mailboxes, as attempts that don't avoid the group, and
+// would take seconds to run. So they are asked back, and are then judged like new calls.
+func (t *tracker) askBack(tenant string) {
+	for _, s := range t.active {
+		if c := s.flying.first; c != nil && t.now-c.opened > t.limits.DelayTarget.Get() && s.reachable() && s.groupQueue.tenant.name == tenant {
+			t.post(s.group, grid.AppendTurnBack(nil, s.id, s.route.Epoch), nil)
+		}
+	}
+}
+
 // refusalFor counts and describes a refusal for the backlog to which a call leads.
 func (t *tracker) refusalFor(q *groupQueue) Outcome {
 	if t.admitter.noteRefusal(q); q.refusal.Body == nil {

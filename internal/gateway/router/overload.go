@@ -74,13 +74,18 @@ func (t *tracker) expectedWait(s *service, calls int) time.Duration {
 	return s.queue.Wait(t.now, calls)
 }
 
-// trim refuses the newest of a service's held calls, if they were let in before its rate was known and have no chance.
+// trim refuses the newest of a service's held calls, if they were let in before its rate was known and have no chance, or before
+// an overload was known and would wait long.
 func (t *tracker) trim(s *service) {
 	if !s.window.Limited() || t.now-s.answeredAt > t.limits.QueueTarget.Get() {
 		return
 	}
 	for c := s.calls.last; c != nil && c.state == held && !c.mayRun() && !c.ack && c == c.flow.highest; c = s.calls.last {
-		excess := t.expectedWait(s, s.backlog()) - c.timeLeft(t.now)
+		most := c.timeLeft(t.now)
+		if s.groupQueue.overloaded() && c.claimant == nil && !c.hasParked {
+			most = min(most, t.limits.DelayTolerance.Get())
+		}
+		excess := t.expectedWait(s, s.backlog()) - most
 		if excess <= 0 {
 			return
 		}

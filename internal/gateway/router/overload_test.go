@@ -9,7 +9,6 @@ import (
 	"meridian/internal/platform/admission"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
-	"meridian/internal/testing/knownbug"
 )
 
 const (
@@ -318,10 +317,8 @@ func TestTheFirstMomentsOfAGreatFloodAreRefusedToo(t *testing.T) {
 	}
 }
 
+// P550.
 func TestTheFirstCallsOfAGreatFloodDoNotWaitForSeconds(t *testing.T) {
-	if knownbug.Open(t, "P550", `calls waited for`) {
-		return
-	}
 	f := flood{capacity: 500, rate: 2500, roundTrip: 5 * time.Millisecond, waitLimit: time.Minute, calm: defaults.Router.StandingWait.Get(), seconds: 5}
 	for _, got := range f.run(t) {
 		if got.longestWait > time.Second {

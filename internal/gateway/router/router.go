@@ -237,6 +237,7 @@ func (r *Router) survey() {
 // sampleQueues has the admitter judge the groups, and warns the other gateways of each overload that it finds.
 func (r *Router) sampleQueues() {
 	for _, tenant := range r.admitter.sample(r.now) {
+		r.tracker.askBack(tenant)
 		for i := range uint16(r.cfg.Gateways) {
 			if i != r.cfg.Gateway {
 				r.world.Send(grid.NodeID{Group: grid.Gateways, Index: i}, grid.Urgent, append([]byte{byte(grid.FrameOverload)}, tenant...))

@@ -71,7 +71,9 @@ func (s *script) Send(to grid.NodeID, _ grid.Channel, frame []byte) {
 func (s *script) decode(frame []byte) (calls []grid.ClientCall) {
 	for r := wire.Read(frame[1:]); r.More(); {
 		var c grid.ClientCall
-		if err := c.Decode(r.Bytes()); err != nil {
+		if message := r.Bytes(); grid.Kind(message[0]) == grid.KindTurnBack {
+			continue
+		} else if err := c.Decode(message); err != nil {
 			s.Fatal(err)
 		}
 		calls = append(calls, c)

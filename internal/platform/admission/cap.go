@@ -30,8 +30,8 @@ const (
 	shrinkPart, growPart, quickGrowPart, fewRefused = 4, 32, 16, 32
 )
 
-// Begin starts a cap for an overload in which so many calls wait.
-func (c *Cap) Begin(waiting int) { *c = Cap{Open: c.Open, size: max(waiting, leastCap)} }
+// Begin starts a cap for a new overload.
+func (c *Cap) Begin(size int) { *c = Cap{Open: c.Open, size: max(size, leastCap)} }
 
 // Admits reports whether another call may be opened.
 func (c *Cap) Admits() bool {

@@ -59,6 +59,15 @@ type Load struct {
 	Of   [Kinds]Flow
 }
 
+// EndsIn returns how many items end in some time, at the latest rate.
+func (l *Load) EndsIn(d time.Duration) int {
+	var rate float64
+	for _, f := range l.Of {
+		rate += f.Lately
+	}
+	return int(rate * d.Seconds())
+}
+
 // A Flow describes the traffic of one kind.
 type Flow struct {
 	Offered, Ended int     // since the beginning. Refused items are offered, and never end

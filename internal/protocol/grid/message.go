@@ -28,7 +28,16 @@ const (
 	KindWhichLack         // callee to caller: I have many copies of outcomes for you, up to the place Number
 	KindLacks             // the answer, with that Number: Body is the number of my latest call to anyone, and those whose outcomes you still owe me. After is how far its receiver has come with it
 	KindMigrate           // a group to its own service: Body is a module's hash and a handler's name. It never travels
+	KindTurnBack          // a gateway to a service's group: turn back the clients' calls that wait long for it. It is only a header
 )
+
+// FromGateway reports whether messages of this kind come from a gateway, and never by a stream.
+func (k Kind) FromGateway() bool { return k == KindClientCall || k == KindTurnBack }
+
+// AppendTurnBack encodes a message of KindTurnBack.
+func AppendTurnBack(b []byte, to ServiceID, epoch Epoch) []byte {
+	return appendHeader(b, KindTurnBack, to, epoch)
+}
 
 // HasBacklog reports whether messages of this kind carry their sender's Backlog.
 func (k Kind) HasBacklog() bool { return k == KindOutcome || k == KindBacklog }

@@ -26,6 +26,9 @@ func (h *Host) Deliver(message []byte) {
 	switch kind {
 	case grid.KindMigrate: // only the registry may order one
 		return
+	case grid.KindTurnBack:
+		h.turnBack(to)
+		return
 	case grid.KindAskAfter:
 		h.onAskAfter(message)
 		return

@@ -350,7 +350,7 @@ func (m *Machine) input(in input) {
 		m.env.Streams.Ack(in.from, in.number)
 	case inputCalls:
 		for call := range m.messages(in.data) {
-			if grid.Kind(call[0]) == grid.KindClientCall {
+			if grid.Kind(call[0]).FromGateway() {
 				m.logic.Deliver(call)
 			}
 		}
@@ -362,7 +362,7 @@ func (m *Machine) input(in input) {
 func (m *Machine) slice(from grid.GroupID, data []byte) {
 	for message := range m.messages(data) {
 		switch {
-		case grid.Kind(message[0]) == grid.KindClientCall: // only a gateway speaks for a client, and no group passes its calls on
+		case grid.Kind(message[0]).FromGateway(): // only a gateway speaks for a client, and no group passes its calls on
 		case grid.Kind(message[0]) != grid.KindControl:
 			m.logic.Deliver(message)
 		default:

@@ -347,6 +347,11 @@ var wideMutants = []mutant{
 		"h.desk().refuse(s.mail.TakeLast(&s.mail.Clients), grid.Busy)",
 		"h.desk().refuse(s.mail.Clients.At(0), grid.NoRoomToReply)\nbreak",
 	}}},
+	{"keep-a-call-that-is-asked-back", []edit{{
+		"internal/statemachine/host/turnback.go",
+		"h.desk().refuse(s.mail.TakeLast(&s.mail.Clients), grid.Busy)",
+		"h.desk().refuse(s.mail.Clients.At(0), grid.NoRoomToReply)\nbreak",
+	}}},
 	{"keep-a-run-that-is-refused", []edit{{
 		"internal/statemachine/host/admit.go",
 		"\treturn budgets.ErrNoRoomToReply\n",
