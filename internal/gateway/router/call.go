@@ -84,6 +84,7 @@ type call struct {
 	behindHole bool   // its group has refused a lower number while it was on its way
 	avoidsNone bool   // it is in doubt, or has come before a lower number and is to wait for that in its group
 	acksAll    bool   // its latest attempt acknowledged all lower numbers, so its client will send none of them
+	awaited    bool   // a higher number had been accepted when it came
 	inTurn     bool   // it is parked, and the number before it has run or is about to
 	polls      uint16 // how often it has been parked with no call to wait for
 
@@ -139,6 +140,7 @@ func (t *tracker) accept(in *Call, done func(Outcome)) {
 			f = s.flows.add(id)
 		}
 		c = t.newCall(f, in)
+		c.awaited = awaited
 		noRoom := awaited && !old && !c.ack && !t.hasRoomFor(c)
 		if !c.ack {
 			c.ticket.capBy(c.expectedQueue())

@@ -17,6 +17,7 @@ type flow struct {
 	lower     btree.Map[uint64, *call] // most flows never have any
 	received  uint64                   // the highest that any of them has brought: a call that has been held passes on the latest
 	hasParked bool                     // some call of it has been parked, so their places in the queue may be out of order
+	stride    int                      // how many parked calls may follow one toward an overloaded group. It doubles until one is turned away
 }
 
 type flowID struct {
@@ -47,7 +48,7 @@ func (fs *flows) add(id flowID) *flow {
 		}
 		fs.others[id.session] = f
 	}
-	f.flowID, f.received, f.hasParked = id, 0, false
+	f.flowID, f.received, f.hasParked, f.stride = id, 0, false, 0
 	return f
 }
 

@@ -92,6 +92,11 @@ func (t *tracker) refuseOnward(c *call, a *grid.Answer) {
 	}
 	t.noteOnward(c, a)
 	s.refusedByGroup, s.overQuota = t.refusalFor(s.groupQueue.tenant.queue(a.Onward.Group)), false
+	if c.awaited && c.state == flying && !t.waitedOut(c) {
+		c.refusal, c.stride = outcome.Overloaded, 0
+		t.park(c)
+		return
+	}
 	t.holes.leave(c.flowID, c.number)
 	t.refuse(c, outcome.Overloaded)
 	for _, later := range c.flow.after(c) {

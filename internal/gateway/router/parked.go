@@ -73,7 +73,7 @@ func (t *tracker) unpark(c *call) {
 	if !c.inTurn && c.blocker() != nil {
 		return
 	}
-	for s := c.service; t.hasRoomFor(c); {
+	for s, n := c.service, 1; t.hasRoomFor(c); n++ {
 		s.calls.remove(byArrival, c)
 		s.place(c, nil)
 		c.ticket.capBy(c.expectedQueue())
@@ -81,20 +81,28 @@ func (t *tracker) unpark(c *call) {
 		if !c.inTurn || next == nil || next.state != parked {
 			return
 		}
+		if s.lead.current() && n > c.stride { // their group would judge all by the same old news
+			c.stride = 2 * n
+			return
+		}
 		c, next.inTurn = next, true
 	}
 	t.pollIn(c, t.limits.TickEvery.Get())
 }
 
+// waitedOut reports whether a call that its group turns away is too old to be parked.
+func (t *tracker) waitedOut(c *call) bool {
+	return t.now-c.arrived >= t.cfg.Limits.Client.MaxGapWait.Get()
+}
+
 // parkEarly takes the gap of an attempt that has not waited in its group. The call waits here for as long as it would have there.
 func (t *tracker) parkEarly(c *call) {
-	overdue := func(c *call) bool { return t.now-c.arrived >= t.cfg.Limits.Client.MaxGapWait.Get() }
-	if c.refusal = outcome.Gap; c.blocker() != nil || !overdue(c) && !c.acksAll {
+	if c.refusal = outcome.Gap; c.blocker() != nil || !t.waitedOut(c) && !c.acksAll {
 		t.park(c)
 		return
 	}
 	t.refuse(c, outcome.Gap)
-	for next := c.flow.above(c.number); next != nil && next.state == parked && overdue(next) && next.blocker() == c; next = c.flow.above(c.number) {
+	for next := c.flow.above(c.number); next != nil && next.state == parked && t.waitedOut(next) && next.blocker() == c; next = c.flow.above(c.number) {
 		next.refusal = outcome.Gap
 		t.giveUp(next)
 	}

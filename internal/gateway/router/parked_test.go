@@ -84,9 +84,9 @@ func TestNoCallIsParkedForANumberThatItsClientHasAcknowledged(t *testing.T) {
 // The Go client can't reuse the number before that.
 func TestParkedCallsEndWithOneThatItsGroupRefuses(t *testing.T) {
 	s, n := newOverdrawn(t)
+	s.avoided("a", n)
 	s.call("a", n+1, n+2)
 	s.bounce(0)
-	s.avoided("a", n)
 	s.answerLatest(n, grid.Overloaded, inGroupOne)
 	s.wantOutcomes(fmt.Sprintf("%d:overloaded %d:overloaded %d:overloaded", n+1, n+2, n))
 	s.wantAttempts("")
@@ -107,5 +107,28 @@ func TestAFloodJustBelowAHighNumberMakesNoQueueLong(t *testing.T) {
 	}
 	if s.wantOutcomes(""); a.backlog() > before {
 		t.Errorf("after two seconds the queue has grown from %d to %d", before, a.backlog())
+	}
+}
+
+func TestAwaitedCallsOutlastTheirGroupsRefusalAndThenGoInGrowingStrides(t *testing.T) {
+	s, n := newOverdrawn(t)
+	for number := n + 20; number > n; number-- {
+		s.call("a", number)
+	}
+	s.bounce(0)
+	s.avoided("a", n)
+	crowded := grid.OnwardWait{Group: 1, Crowded: 1 << 1}
+	s.answerLatest(n, grid.Overloaded, crowded)
+	s.passLed(defaults.Router.TickEvery.Get())
+	var strides []int
+	for sent := s.take(grid.FrameCalls); len(sent) > 0; sent = s.take(grid.FrameCalls) {
+		calls := s.decode(sent[0].frame)
+		for _, c := range calls {
+			s.answerLatest(c.Number, grid.Taken, crowded)
+		}
+		strides = append(strides, len(calls))
+	}
+	if s.wantOutcomes(""); fmt.Sprint(strides) != "[1 1 3 7 9]" {
+		t.Errorf("the strides were %v", strides)
 	}
 }
