@@ -423,7 +423,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [H61](H61-a-tokens-pings.md): a token's pings had no bound.
 - [H81](H81-a-key-grew-other-nodes-directories.md): any replica's key grew the memory and disks of other groups' nodes.
 - [P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md): on few cores, an outage's backlog outlasts the 10 s.
-- [P550](P550-a-floods-first-calls-wait.md): the first calls of a flood wait for seconds.
+- [P550](P550-a-floods-first-calls-wait.md): the first calls of a flood waited for seconds.
 - [P640](P640-the-warm-up-lets-a-flood-in.md): one resend lifted the cap on a flood.
 - [P165](P165-a-great-flood-is-admitted-at-first.md): the first moments of a great flood are admitted, and time out.
 

@@ -8,7 +8,7 @@ import (
 // Old work is not refused to shorten a queue, since its session would stand still. That is a resend in doubt, or a call that comes out
 // of order. But only its client says so, and a hostile one can say it of every call. So such a claim buys no more than any new flood
 // gets: it may lengthen a queue to DelayTolerance. If a claimed call would wait longer in an overload, its subject has overdrawn.
-// Until OverloadMemory after that wait, it has only one claim at a time, and its other calls are judged as new ones.
+// Until OverloadMemory after that wait, it has only one claim at a time, and its other calls are judged as new ones, or wait (parked.go).
 //
 // Their refusal is as true as any: it speaks of one attempt, and leaves a call in doubt. See journal/H550-every-call-claims-to-be-old.md.
 

@@ -17,6 +17,7 @@ type flow struct {
 	lower     btree.Map[uint64, *call] // most flows never have any
 	received  uint64                   // the highest that any of them has brought: a call that has been held passes on the latest
 	hasParked bool                     // some call of it has been parked, so their places in the queue may be out of order
+	unsent    btree.Map[uint64, *call] // those that have since been held or parked, and still are
 	stride    int                      // how many parked calls may follow one toward an overloaded group. It doubles until one is turned away
 }
 

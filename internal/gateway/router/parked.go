@@ -10,7 +10,7 @@ import (
 // its resends could run. So a call that can neither join its service's queue nor wait in its group (claims.go) is parked.
 //
 // A parked call is no delay, and holds no place in a window or under a cap. It joins the end of the queue when the call before it has
-// left that, and there is room. Its group then judges it like a new call. So no order of numbers makes a queue long.
+// left that, and there is room. Its group then judges it like a new call, so no order of numbers gets it past a backlog.
 // See journal/P642-sessions-crawl-after-an-outage.md.
 
 // hasRoomFor reports whether a call that is not in its service's queue may join that as old work.
@@ -25,9 +25,24 @@ func (t *tracker) hasRoomFor(c *call) bool {
 	return t.expectedWait(s, len(s.held)) <= time.Duration(times)*t.limits.DelayTarget.Get()
 }
 
-// blocker returns the call before this one, if that has yet to leave the service's queue.
+func (c *call) noteUnsent() {
+	if c.state == held || c.state == parked {
+		c.unsent.Set(c.number, c)
+	} else {
+		c.unsent.Delete(c.number)
+	}
+}
+
+// blocker returns a call with a lower number that has yet to leave the service's queue, or nil. Those in between may have been taken,
+// only to wait for it in the group.
 func (c *call) blocker() *call {
-	if before := c.flow.before(c); before != nil && before.state != taken && c.received < c.number-1 {
+	if c.received >= c.number-1 {
+		return nil
+	}
+	if number, lowest, ok := c.unsent.Min(); ok && number < c.number {
+		return lowest
+	}
+	if before := c.flow.before(c); before != nil && before.state != taken {
 		return before
 	}
 	return nil
@@ -43,9 +58,10 @@ func (t *tracker) tooEarly(c *call) bool {
 }
 
 func (t *tracker) park(c *call) {
+	c.hasParked, c.inTurn = true, false
 	c.service.setState(c, parked)
 	c.ticket.capBy(nil)
-	if c.hasParked, c.inTurn = true, false; c.blocker() == nil {
+	if c.blocker() == nil {
 		// Only another attempt shows whether the missing number has come by another gateway.
 		c.polls++
 		t.pollIn(c, time.Duration(c.polls)*t.limits.TickEvery.Get()/2)
@@ -62,7 +78,12 @@ func (t *tracker) unparkNext(c *call, passed bool) {
 	if !c.hasParked {
 		return
 	}
-	if next := c.flow.above(c.number); next != nil && next.state == parked {
+	var next *call
+	c.unsent.Ascend(c.number, func(_ uint64, other *call) bool {
+		next = other
+		return false
+	})
+	if next != nil && next.state == parked {
 		next.inTurn = next.inTurn || passed && next.number == c.number+1
 		t.unpark(next)
 	}

@@ -132,3 +132,17 @@ func TestAwaitedCallsOutlastTheirGroupsRefusalAndThenGoInGrowingStrides(t *testi
 		t.Errorf("the strides were %v", strides)
 	}
 }
+
+// They would fill the queue in which that one needs room, and then only wait for it in their group.
+func TestNoCallIsSentAheadOfAParkedOneThoughThoseBetweenHaveBeenTaken(t *testing.T) {
+	s, n := newOverdrawn(t)
+	s.avoided("a", n+2)
+	s.answerLatest(n+2, grid.Taken, grid.OnwardWait{})
+	s.call("a", n+1)
+	s.bounce(0)
+	s.call("a", n+3)
+	s.passLed(defaults.Router.TickEvery.Get())
+	s.wantAttempts(fmt.Sprintf("0/0@1[%d]", n+1))
+	s.answerLatest(n+1, grid.Replied, grid.OnwardWait{})
+	s.wantAttempts(fmt.Sprintf("0/0@1[%d]", n+3))
+}

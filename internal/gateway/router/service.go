@@ -109,6 +109,9 @@ func (s *service) setState(c *call, state callState) {
 		s.sent++
 		c.wasTaken = true
 	}
+	if c.hasParked {
+		c.noteUnsent()
+	}
 	if (state == held || state == flying) && !c.wasTaken {
 		c.ticket.waitIn(s.groupQueue)
 	} else {
