@@ -441,3 +441,20 @@ With 200 ms added to every flush it failed twice in two runs.
 
 Now the pause is counted from when the destination has answered a call, and is doubled until the move's receipt shows that it was over half of the freeze. The explanation is asked for only then,
 and only once, and must charge half of the pause as before. With the same 200 ms it passed twice, at a pause of 4 s, of which 3.9 were charged.
+
+## The changes before the release
+
+Someone who wrote none of these read them, from `fb27ab3b` on.
+
+| change | as strict? | now |
+|---|---|---|
+| The test above | Yes. It asks once, for the same share, and only the receipt and the call's wait make it try again. But a pause of 4 s can abort the move, and it then failed by chance | It begins again after an abort |
+| The test of stored grids cancels a move that the rollout has ordered again | **No.** One that hung would have passed. And it failed by chance if that move had ended already | That move must exist, and end. Stricter than at first |
+| Seeds draw no scrub step under 512 KiB | **No.** It hid why a seed didn't replay | The cause is mended, and they draw from 4 KiB |
+| The test of eras waits until five minutes of stamps are forgotten | Stricter. A fresh call must be told `expired` at the first try | |
+| A restored grid with a forgotten reply and a lowered `ReplyTick` has longer to come to rest | Yes. Its followers must keep within 250 ms in the old time, and the exact check follows | |
+| A marked flood is tested with the default warm-up | Stricter. The bound is the same | |
+| Scenarios that damage tables run in lockstep with Pebble | Their demands are the same. They no longer meet a compaction under way. Seeds and the check from outside still do | |
+| The simulated disk passes a table on when it is closed | Nearly. A crash now leaves an open table empty, and never half written. Nothing reads such a file | |
+| The tests of the copies' rate, the slowdown and the spreading of work expect other figures | Yes. They follow new limits, and are as narrow | |
+| The demo's verdict, and its workload on 2 cores | **No,** as [its page](the-demo-on-two-cores.md#why-it-still-failed-and-the-new-verdict) says. Both were changed after it had failed. Waits must now fall from 200 ms to under 100, and no longer to a tenth. 3 of 10 runs pass the old verdict | It promises nothing, and no test runs it. Its passing is no sign of a better product |

@@ -2,6 +2,32 @@
 
 All runs of [the check from outside](../docs/promises.md) that were recorded, newest first. "This page" below means that description, of which this record was a part.
 
+## Between `a6524238` and the release
+
+These had a tmpfs, 4 cores that were always full, 100 calls a second and `--slack 3`. Two often shared those cores. *Carrying* is the build of `--carriers`. **None is the whole check. No answer was wrong in any.**
+
+| commit | seed | groups | what | result |
+|---|---|---|---|---|
+| a6524238 | 8101 | 2 of 3 | carrying: `autopilot-stages`, `migrations`, `flip-last` | **Failed,** by the check's mistake: it didn't know that the new method defers its reply, which a later owner may then give |
+| a6524238 | 8102 | 2 of 3 | carrying, with the race detector, and pages' memory cleared when it is given back; slack 10 | It found [S730](S730-first-runtimes-raced.md), and no other race. **Failed:** no backup of that slow build ended between the drill's faults |
+| 08ff911f | 8103 | 3 of 7 | carrying: the two new drills, loaded restarts, and 150 s of faults with the autopilot | The drills held. **Failed:** calls ended up to 173 s after the restarts. That was P642, before its fix |
+| 08ff911f | 8104 | 2 of 3 | a build in which each flush of a table takes 0.4 s | **Failed,** as it was meant to: see below |
+| 448a3488 | 8106 | 3 of 7 | `bystanders`, `restore`, `minority-stays-down`, `holders-wiped`, `flip-minority-down` | **Failed:** a replica that had been down for 33 s was not ready 3 minutes later. It fetched a state twice, and then stayed 1,000 entries behind while moves kept arriving, as in [S641](S641-moves-outpace-a-slow-follower.md) |
+| 13856d27 | 8108 | 3 of 7 | `edges`, `overload`, `tenants`, `move-written`, `restart-loaded`, `flip-minority-down`, `revive`, `rollout` | Those held, `restart-loaded` with 24 s of its 30. **Failed:** a call ended 45 s after two loaded restarts at once |
+
+### Whose fault the findings of `fb27ab3b` were
+
+Seed 8104 had the small caches of an even seed, logs that flush at once, and only its tables slow. That was enough to bring back the symptoms: writing 64 MiB took 11 minutes, a leader gave way for applying entries slowly,
+a probe took 4.3 s in `pause-leader`, and 313 of 749 moves were aborted while frozen. With a cache of 1 MiB, a replica applies nothing while its checkpoint waits for the disk.
+
+| finding | at fault |
+|---|---|
+| `restart-two`, `restart-loaded` | The product: P642 |
+| `pause-leader`, `move-written`, the refused probes | The way the check was run: seed 7302's small caches on an overloaded disk. The product did as D29 and D58 say. In 8104 `move-written` itself held, and no probe was refused |
+| the later deadlines of that run, and `one-outcome` | The check. It took a refused probe for a call that never ended. Refused probes are now one finding, which still fails the run |
+| `flip-last` | The check. It paused the move, cut the destination off, and only then resumed it, so a copy that was not yet complete stayed paused. It no longer pauses, and held in 8104 |
+| `flip-early` | Probably that disk too. Its seed was odd, so 8104 doesn't show it |
+
 ## The runs of `fb27ab3b`
 
 Someone who had written none of the code ran the whole check in three parts, and two further runs. Each had 4 cores, 100 calls a second and `--slack 3`. They shared their disk with a run of CI, and at times their cores with builds and tests.
