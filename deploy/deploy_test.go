@@ -209,3 +209,14 @@ func TestTheDashboardsQueriesAndTheRulesParse(t *testing.T) {
 		t.Errorf("%v\n%s", err, output)
 	}
 }
+
+// One gateway has yet to hear that the backup is overdue.
+func TestAnOverdueBackupRaisesATicketUntilTheNextIsTaken(t *testing.T) {
+	promtool, err := exec.LookPath("promtool")
+	if err != nil {
+		t.Skip("Prometheus's promtool is not on PATH")
+	}
+	if output, err := exec.Command(promtool, "test", "rules", "testdata/overdue-backup.yml").CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}

@@ -23,9 +23,9 @@ import (
 // A fakeGrid is a registry alone, with these pairs. The simulation has real ones.
 type fakeGrid map[string]string
 
-// edition returns a grid that shares half of its pairs with every other edition.
+// edition returns a grid that shares half of its pairs with every other edition. Its first chunk differs by a patch.
 func edition(n int) fakeGrid {
-	g := fakeGrid{}
+	g := fakeGrid{"edition": fmt.Sprint(n)}
 	for i := range 24 {
 		g[fmt.Sprintf("key %02d", i)] = strings.Repeat(fmt.Sprint(i/12*n), 30)
 	}

@@ -116,17 +116,6 @@ type serviceSpace struct {
 	Space   store.SpaceID `json:"space,omitempty"`
 }
 
-// A chunk is a page of a restore: all pairs from a key up to the next chunk's.
-type chunk struct {
-	From    []byte `json:"from"`
-	Object  object `json:"object"`
-	Bytes   int    `json:"bytes"`
-	Version []byte `json:"version"` // see store.Snapshot.Version
-	// See store.SumPage.
-	Sums   []total `json:"sums,omitempty"`
-	Claims []total `json:"claims,omitempty"`
-}
-
 // A total is a store.Total.
 type total struct {
 	Space  store.SpaceID `json:"space"`
@@ -178,8 +167,10 @@ func eachObject(ctx context.Context, p place.Place, m *Manifest, visit func(obje
 			return err
 		}
 		for _, c := range x.Chunks {
-			if err := visit(c.Object); err != nil {
-				return err
+			for _, o := range c.objects() {
+				if err := visit(o); err != nil {
+					return err
+				}
 			}
 		}
 	}

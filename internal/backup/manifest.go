@@ -5,10 +5,10 @@
 //
 //	backups/ID.json        a Manifest. It is written last, so a backup that has one was finished
 //	running/ID.json        the mark of a backup that is being taken: see prune.go
-//	data/ID/HASH           an object that this backup has written: a chunk of a group's pairs, or the index of those
+//	data/ID/HASH           an object that this backup has written: a chunk of a group's pairs, a patch to one, or the index of those
 //	data/ID/HASH.damaged   says that Verify has found the object damaged, so that no later backup builds on it
 //
-// Every manifest names all that its backup needs. It shares the chunks that have not changed with the backup before it.
+// Every manifest names all that its backup needs. It shares what has not changed with the backup before it.
 package backup
 
 import (
@@ -31,8 +31,8 @@ import (
 	"meridian/internal/protocol/grid"
 )
 
-// format is the version of all that this package writes. Every later build must read it.
-const format = 1
+// format is the version of all that this package writes. Every later build must read it. Format 1 had no patches.
+const format = 2
 
 const (
 	manifestFolder = "backups"

@@ -39,7 +39,7 @@ func readChunks(ctx context.Context, p place.Place, chunks []chunk, visit func(i
 	for batch := range slices.Chunk(chunks, 4*defaultWorkers) {
 		pages := make([][]byte, len(batch))
 		if err := each(ctx, len(batch), len(batch), func(ctx context.Context, i int) (err error) {
-			pages[i], err = batch[i].Object.read(ctx, p)
+			pages[i], err = batch[i].read(ctx, p)
 			return err
 		}); err != nil {
 			return err

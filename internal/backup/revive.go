@@ -161,12 +161,12 @@ func (r *codeReader) find(ctx context.Context, hash []byte) ([]byte, error) {
 type chunkReader struct {
 	place  place.Place
 	mu     sync.Mutex
-	recent map[object]func() ([]byte, error)
+	recent map[string]func() ([]byte, error) // by their hashes
 }
 
 func (r *chunkReader) eachPair(ctx context.Context, chunks []chunk, space store.SpaceID, visit func(key, value []byte) error) error {
 	for _, c := range chunks {
-		pairs, err := r.read(ctx, c.Object)
+		pairs, err := r.read(ctx, c)
 		if err == nil {
 			err = store.EachOfSpace(pairs, space, visit)
 		}
@@ -177,16 +177,17 @@ func (r *chunkReader) eachPair(ctx context.Context, chunks []chunk, space store.
 	return nil
 }
 
-func (r *chunkReader) read(ctx context.Context, o object) ([]byte, error) {
+func (r *chunkReader) read(ctx context.Context, c chunk) ([]byte, error) {
 	const most = 32
+	hash := c.hash()
 	r.mu.Lock()
 	if r.recent == nil || len(r.recent) > most {
-		r.recent = map[object]func() ([]byte, error){}
+		r.recent = map[string]func() ([]byte, error){}
 	}
-	if r.recent[o] == nil {
-		r.recent[o] = sync.OnceValues(func() ([]byte, error) { return o.read(ctx, r.place) })
+	if r.recent[hash] == nil {
+		r.recent[hash] = sync.OnceValues(func() ([]byte, error) { return c.read(ctx, r.place) })
 	}
-	read := r.recent[o]
+	read := r.recent[hash]
 	r.mu.Unlock()
 	return read()
 }

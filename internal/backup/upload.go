@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"sync"
 
@@ -42,8 +41,8 @@ type upload struct {
 // A span is the keys from one up to another, or for nil to the end.
 type span struct{ from, end []byte }
 
-// A pageWriter has a page stored, and may return before it is.
-type pageWriter func(from []byte, page *apiv1.SnapshotResponse) error
+// A pageWriter has a page stored in the place of a chunk, and may return before it is.
+type pageWriter func(known chunk, page *apiv1.SnapshotResponse) error
 
 // buildOn takes the chunks of an earlier backup that are still sound. Small neighbors are joined, or they would pile up.
 func (u *upload) buildOn(ctx context.Context, parent *Manifest, stored stock) error {
@@ -60,7 +59,7 @@ func (u *upload) buildOn(ctx context.Context, parent *Manifest, stored stock) er
 	for _, c := range x.Chunks {
 		if n := len(u.known); n > 0 && u.known[n-1].Bytes+c.Bytes < u.options.ChunkBytes/2 {
 			u.known[n-1] = chunk{From: u.known[n-1].From, Bytes: u.known[n-1].Bytes + c.Bytes}
-		} else if stored.check(c.Object) != nil {
+		} else if slices.ContainsFunc(c.objects(), func(o object) bool { return stored.check(o) != nil }) {
 			u.known = append(u.known, chunk{From: c.From, Bytes: c.Bytes})
 		} else {
 			u.known = append(u.known, c)
@@ -103,11 +102,11 @@ func (u *upload) readAll(ctx context.Context) (*index, error) {
 	}
 	writers, writing := errgroup.WithContext(ctx)
 	writers.SetLimit(u.place.Writers())
-	err := u.readSpans(writing, func(from []byte, page *apiv1.SnapshotResponse) error {
+	err := u.readSpans(writing, func(known chunk, page *apiv1.SnapshotResponse) error {
 		if u.options.Workers == 1 {
-			return u.store(writing, from, page)
+			return u.store(writing, known, page)
 		}
-		writers.Go(func() error { return u.store(writing, from, page) })
+		writers.Go(func() error { return u.store(writing, known, page) })
 		return nil
 	})
 	if err := cmp.Or(writers.Wait(), err); err != nil { // a writer that fails also ends the reading
@@ -138,7 +137,7 @@ func (u *upload) readSpans(ctx context.Context, write pageWriter) error {
 	spans := slices.Concat(rests...)
 	return each(ctx, u.options.Workers, len(spans), func(ctx context.Context, i int) (err error) {
 		for s := spans[i]; len(s.from) > 0; {
-			s.from, err = u.read(ctx, s, chunk{}, u.options.ChunkBytes, write)
+			s.from, err = u.read(ctx, s, chunk{From: s.from}, u.options.ChunkBytes, write)
 		}
 		return err
 	})
@@ -155,7 +154,7 @@ func (s span) split(keys [][]byte) (parts []span) {
 
 // read adds the first chunk of a span. It returns where the rest begins, or nil if there is none or it has failed.
 func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int, write pageWriter) (next []byte, err error) {
-	hash, _ := hex.DecodeString(path.Base(known.Object.Name))
+	hash, _ := hex.DecodeString(known.hash())
 	page, err := u.cut.grid.Snapshot(ctx, &apiv1.SnapshotRequest{
 		Group: uint32(u.group.id), Replica: u.group.holding()[0], Cut: u.cut.number, Step: apiv1.SnapshotRequest_STEP_READ,
 		From: s.from, End: s.end, MaxBytes: uint32(maxBytes), KnownHash: hash, KnownVersion: known.Version,
@@ -170,7 +169,7 @@ func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int, wr
 		}
 		u.add(known, 0)
 	} else {
-		err = write(s.from, page)
+		err = write(known, page)
 	}
 	if err == nil && u.pace != nil {
 		err = u.pace.WaitN(ctx, min(readBytes, u.pace.Burst()))
@@ -181,14 +180,15 @@ func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int, wr
 	return page.Next, nil
 }
 
-func (u *upload) store(ctx context.Context, from []byte, page *apiv1.SnapshotResponse) error {
+func (u *upload) store(ctx context.Context, known chunk, page *apiv1.SnapshotResponse) error {
 	sums, claims, err := store.SumPage(page.Pairs)
 	if err != nil || len(page.Pairs) == 0 {
 		return err
 	}
-	o, err := writeObject(ctx, u.place, u.id, page.Pairs)
+	c, addedBytes, err := known.update(ctx, u.place, u.id, page.Pairs)
 	if err == nil {
-		u.add(chunk{From: from, Object: o, Bytes: len(page.Pairs), Version: page.Version, Sums: totalsOf(sums), Claims: totalsOf(claims)}, o.Bytes)
+		c.From, c.Bytes, c.Version, c.Sums, c.Claims = known.From, len(page.Pairs), page.Version, totalsOf(sums), totalsOf(claims)
+		u.add(c, addedBytes)
 	}
 	return err
 }
