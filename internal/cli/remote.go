@@ -128,7 +128,9 @@ func (r *remote) usePass(endpoints string) (string, error) {
 
 func (r *remote) findLocal(dir string) error {
 	manifest, err := localgrid.ReadManifest(dir)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) && provision.Exists(dir) {
+		return advise(fmt.Errorf("the grid in %s is not one that \"meridian up\" has started", dir), "Add --endpoint, since --dir overrides MERIDIAN_ENDPOINT. Or add --pass, which uses the gateways and the key in that folder.")
+	} else if err != nil {
 		return err
 	}
 	r.dir, r.config.Gateways = dir, manifest.Gateways
