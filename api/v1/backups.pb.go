@@ -31,18 +31,20 @@ const (
 	SnapshotRequest_STEP_CUT         SnapshotRequest_Step = 2 // the group's leader, whichever replica that is, is to log the cut
 	SnapshotRequest_STEP_DESCRIBE    SnapshotRequest_Step = 3
 	SnapshotRequest_STEP_READ        SnapshotRequest_Step = 4
-	SnapshotRequest_STEP_RELEASE     SnapshotRequest_Step = 5 // a replica also does this when it has not been asked for a minute
+	SnapshotRequest_STEP_RELEASE     SnapshotRequest_Step = 5   // a replica also does this when it has not been asked for a minute
+	SnapshotRequest_STEP_WAITS       SnapshotRequest_Step = 700 // the group's leader is to say whether its callers have been delayed since it was last asked
 )
 
 // Enum value maps for SnapshotRequest_Step.
 var (
 	SnapshotRequest_Step_name = map[int32]string{
-		0: "STEP_UNSPECIFIED",
-		1: "STEP_PREPARE",
-		2: "STEP_CUT",
-		3: "STEP_DESCRIBE",
-		4: "STEP_READ",
-		5: "STEP_RELEASE",
+		0:   "STEP_UNSPECIFIED",
+		1:   "STEP_PREPARE",
+		2:   "STEP_CUT",
+		3:   "STEP_DESCRIBE",
+		4:   "STEP_READ",
+		5:   "STEP_RELEASE",
+		700: "STEP_WAITS",
 	}
 	SnapshotRequest_Step_value = map[string]int32{
 		"STEP_UNSPECIFIED": 0,
@@ -51,6 +53,7 @@ var (
 		"STEP_DESCRIBE":    3,
 		"STEP_READ":        4,
 		"STEP_RELEASE":     5,
+		"STEP_WAITS":       700,
 	}
 )
 
@@ -399,6 +402,7 @@ type SnapshotRequest struct {
 	Replica uint32                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	Cut     uint64                 `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
 	Step    SnapshotRequest_Step   `protobuf:"varint,4,opt,name=step,proto3,enum=meridian.v1.SnapshotRequest_Step" json:"step,omitempty"`
+	Slowest bool                   `protobuf:"varint,700,opt,name=slowest,proto3" json:"slowest,omitempty"` // for STEP_WAITS: the backup can't slow down any more
 	// For STEP_READ:
 	From     []byte `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	End      []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"` // empty for none
@@ -468,6 +472,13 @@ func (x *SnapshotRequest) GetStep() SnapshotRequest_Step {
 	return SnapshotRequest_STEP_UNSPECIFIED
 }
 
+func (x *SnapshotRequest) GetSlowest() bool {
+	if x != nil {
+		return x.Slowest
+	}
+	return false
+}
+
 func (x *SnapshotRequest) GetFrom() []byte {
 	if x != nil {
 		return x.From
@@ -506,8 +517,9 @@ func (x *SnapshotRequest) GetKnownVersion() []byte {
 type SnapshotResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Leads    bool                   `protobuf:"varint,1,opt,name=leads,proto3" json:"leads,omitempty"`
-	Busy     bool                   `protobuf:"varint,7,opt,name=busy,proto3" json:"busy,omitempty"`        // for STEP_PREPARE: a cut would now have to wait for a checkpoint
-	Snapshot *GroupSnapshot         `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // for STEP_DESCRIBE; unset while the replica is on its way to the cut
+	Busy     bool                   `protobuf:"varint,7,opt,name=busy,proto3" json:"busy,omitempty"`         // for STEP_PREPARE: a cut would now have to wait for a checkpoint
+	Snapshot *GroupSnapshot         `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`  // for STEP_DESCRIBE; unset while the replica is on its way to the cut
+	Delayed  bool                   `protobuf:"varint,700,opt,name=delayed,proto3" json:"delayed,omitempty"` // for STEP_WAITS
 	// For STEP_READ:
 	Unchanged     bool   `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	Pairs         []byte `protobuf:"bytes,4,opt,name=pairs,proto3" json:"pairs,omitempty"`
@@ -566,6 +578,13 @@ func (x *SnapshotResponse) GetSnapshot() *GroupSnapshot {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *SnapshotResponse) GetDelayed() bool {
+	if x != nil {
+		return x.Delayed
+	}
+	return false
 }
 
 func (x *SnapshotResponse) GetUnchanged() bool {
@@ -861,29 +880,33 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\x04last\x18\x03 \x01(\v2\x1b.meridian.v1.FinishedBackupR\x04last\x122\n" +
 	"\amax_age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12?\n" +
 	"\rwatched_since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\fwatchedSince\x12\x18\n" +
-	"\aoverdue\x18\x06 \x01(\bR\aoverdue\"\x83\x03\n" +
+	"\aoverdue\x18\x06 \x01(\bR\aoverdue\"\xb0\x03\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x10\n" +
 	"\x03cut\x18\x03 \x01(\x04R\x03cut\x125\n" +
-	"\x04step\x18\x04 \x01(\x0e2!.meridian.v1.SnapshotRequest.StepR\x04step\x12\x12\n" +
+	"\x04step\x18\x04 \x01(\x0e2!.meridian.v1.SnapshotRequest.StepR\x04step\x12\x19\n" +
+	"\aslowest\x18\xbc\x05 \x01(\bR\aslowest\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\fR\x03end\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18\b \x01(\fR\tknownHash\x12#\n" +
-	"\rknown_version\x18\t \x01(\fR\fknownVersion\"p\n" +
+	"\rknown_version\x18\t \x01(\fR\fknownVersion\"\x81\x01\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTEP_PREPARE\x10\x01\x12\f\n" +
 	"\bSTEP_CUT\x10\x02\x12\x11\n" +
 	"\rSTEP_DESCRIBE\x10\x03\x12\r\n" +
 	"\tSTEP_READ\x10\x04\x12\x10\n" +
-	"\fSTEP_RELEASE\x10\x05\"\xd6\x01\n" +
+	"\fSTEP_RELEASE\x10\x05\x12\x0f\n" +
+	"\n" +
+	"STEP_WAITS\x10\xbc\x05\"\xf1\x01\n" +
 	"\x10SnapshotResponse\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x12\n" +
 	"\x04busy\x18\a \x01(\bR\x04busy\x126\n" +
-	"\bsnapshot\x18\x02 \x01(\v2\x1a.meridian.v1.GroupSnapshotR\bsnapshot\x12\x1c\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x1a.meridian.v1.GroupSnapshotR\bsnapshot\x12\x19\n" +
+	"\adelayed\x18\xbc\x05 \x01(\bR\adelayed\x12\x1c\n" +
 	"\tunchanged\x18\x03 \x01(\bR\tunchanged\x12\x14\n" +
 	"\x05pairs\x18\x04 \x01(\fR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x18\n" +

@@ -31,6 +31,7 @@ type cut struct {
 	number   uint64
 	replicas int
 	workers  int
+	paced    bool
 	groups   []*cutGroup // the registry last
 }
 
@@ -43,7 +44,7 @@ type cutGroup struct {
 }
 
 func newCut(g Grid, begun *apiv1.BackupResponse, o Options) *cut {
-	c := &cut{grid: g, number: begun.Status.LastCut, replicas: int(begun.Replicas), workers: groupsAtOnce}
+	c := &cut{grid: g, number: begun.Status.LastCut, replicas: int(begun.Replicas), workers: groupsAtOnce, paced: o.BytesPerSecond > 0}
 	if o.Workers == 1 {
 		c.workers = 1
 	}
@@ -82,6 +83,9 @@ func (c *cut) make(ctx context.Context) error {
 // prepare names two followers, but no more than the group can do without. They are the same each time if possible, since
 // only a replica that has been read before can tell what is unchanged without reading it.
 func (c *cut) prepare(ctx context.Context, g *cutGroup) (err error) {
+	if c.paced {
+		c.delays(ctx, g, false) // so that its leader doesn't take the waits during the cut for the usual
+	}
 	wanted := min(2, max(1, grid.Minority(c.replicas)))
 	for turn := 0; turn < 2*c.replicas && len(g.holding()) < wanted; turn++ {
 		replica, lastResort := uint32((int(g.id)+2*c.replicas-1-turn)%c.replicas), turn >= c.replicas

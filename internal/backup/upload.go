@@ -12,7 +12,6 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/backup/place"
@@ -29,7 +28,7 @@ type upload struct {
 	place   place.Place
 	id      string // of the backup
 	options Options
-	pace    *rate.Limiter // or nil
+	pace    *pace
 
 	known []chunk // in order. One without an object only marks where a range begins
 
@@ -71,9 +70,9 @@ func (u *upload) buildOn(ctx context.Context, parent *Manifest, stored stock) er
 // run reads all from one replica, since part of a state is each replica's own. If that one fails, what it has sent spares the next most of the work.
 func (u *upload) run(ctx context.Context) (Group, error) {
 	defer u.cut.release(ctx, u.group)
-	if limit := u.options.BytesPerSecond; limit > 0 {
-		u.pace = rate.NewLimiter(rate.Limit(limit), 2*u.options.ChunkBytes)
-	}
+	var stopPace func()
+	u.pace, stopPace = u.startPace(ctx)
+	defer stopPace()
 	for {
 		x, err := u.readAll(ctx)
 		if err == nil {
@@ -171,8 +170,8 @@ func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int, wr
 	} else {
 		err = write(known, page)
 	}
-	if err == nil && u.pace != nil {
-		err = u.pace.WaitN(ctx, min(readBytes, u.pace.Burst()))
+	if err == nil {
+		err = u.pace.wait(ctx, readBytes)
 	}
 	if err != nil {
 		return nil, err

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -14,6 +16,7 @@ import (
 	"meridian/internal/backup"
 	"meridian/internal/backup/place"
 	"meridian/internal/platform/process"
+	"meridian/internal/protocol/grid"
 )
 
 const (
@@ -66,7 +69,7 @@ not encrypted. docs/backups.md has the rest.`,
 	// Gains a backup that no damage to earlier ones can reach. Off, since it stores everything again. Turn it on now and then if the
 	// place is never verified. See journal/backups.md.
 	f.BoolVar(&job.Full, "full", false, "share nothing with earlier backups")
-	f.Var((*sizeFlag)(&job.BytesPerSecond), "rate", "bytes a second to read from each group; 0 for no limit")
+	f.Var((*sizeFlag)(&job.BytesPerSecond), "rate", "the most bytes a second to read from each group; 0 for no limit, even while calls are delayed")
 	cmd.AddCommand(backupListCommand(), backupVerifyCommand(), backupPruneCommand())
 	return cmd
 }
@@ -80,7 +83,10 @@ func (j backupJob) run(ctx context.Context, r *remote, to place.Place) error {
 	} else if j.every > 0 {
 		g.maxAge = durationpb.New(2*j.every + backupGrace)
 	}
-	j.Note = func(err error) { r.note("Trying again: %v", err) }
+	j.Note = func(err error) {
+		cause, _, _ := strings.Cut(err.Error(), "\n") // without its advice
+		r.note("Trying again: %s", cause)
+	}
 	for {
 		began, wait := time.Now(), j.every
 		if err := j.once(ctx, g, to); j.every == 0 {
@@ -130,7 +136,11 @@ func (g backedUp) Backup(ctx context.Context, q *apiv1.BackupRequest) (*apiv1.Ba
 
 // Snapshot rides out the loss of a gateway, but not that of a replica: the backup has another.
 func (g backedUp) Snapshot(ctx context.Context, q *apiv1.SnapshotRequest) (*apiv1.SnapshotResponse, error) {
-	return ask(ctx, g.remote, g.api.Snapshot, q)
+	response, err := ask(ctx, g.remote, g.api.Snapshot, q)
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition { // the replica's trouble, with which the command's help is of no use
+		err = advise(errors.Unwrap(err), `"meridian status %v" shows that group's replicas.`, grid.GroupID(q.Group))
+	}
+	return response, err
 }
 
 func (backedUp) Sleep(ctx context.Context, d time.Duration) error { return pause(ctx, d) }

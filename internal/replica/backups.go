@@ -36,14 +36,20 @@ type cutSnapshot struct {
 	pinned      *store.Snapshot      // nil until its checkpoint is on disk
 }
 
+func isLeadersStep(q *apiv1.SnapshotRequest) bool {
+	return q.GetStep() == apiv1.SnapshotRequest_STEP_CUT || q.GetStep() == apiv1.SnapshotRequest_STEP_WAITS
+}
+
 // onSnapshotRequest is called on the control lane.
 func (r *Replica) onSnapshotRequest(q *apiv1.SnapshotRequest, done func(*control.Report)) {
 	switch {
+	case isLeadersStep(q) && r.leader == nil:
+		done(notLeading())
 	case q.Step == apiv1.SnapshotRequest_STEP_CUT:
-		if r.leader != nil {
-			r.leader.streamSender.hearOfCut(q.Cut)
-		}
+		r.leader.streamSender.hearOfCut(q.Cut)
 		r.confirm(&control.Question{Kind: &control.Question_Health{Health: true}}, done) // which takes an entry
+	case q.Step == apiv1.SnapshotRequest_STEP_WAITS:
+		done(&control.Report{Snapshot: &apiv1.SnapshotResponse{Delayed: r.leader.backupWaits.ask(r.world.Elapsed(), q.Slowest)}})
 	case !r.node.Trusted() && q.Step <= apiv1.SnapshotRequest_STEP_PREPARE:
 		done(catchingUp())
 	case q.Step == apiv1.SnapshotRequest_STEP_UNSPECIFIED:

@@ -84,7 +84,7 @@ func (r *Replica) onAsk(from sender, content []byte) {
 	if from.Group != grid.Gateways && !proto.Equal(q, lookUp) {
 		return
 	}
-	if (needsConfirming(q) || q.GetSnapshot().GetStep() == apiv1.SnapshotRequest_STEP_CUT) && r.leader == nil {
+	if (needsConfirming(q) || isLeadersStep(q.GetSnapshot())) && r.leader == nil {
 		r.tellLeadership(from)
 	}
 	r.ask(q, func(report *control.Report) {

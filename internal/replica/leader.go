@@ -24,6 +24,7 @@ type leader struct {
 	seals        seals
 	slowdown     slowdown
 	waits        transfer.Waits
+	backupWaits  backupWaits
 
 	succession succession
 
@@ -68,6 +69,7 @@ func (l *leader) onOutput(index uint64, out *machine.Output) {
 	l.whenVerified(index, func() {
 		l.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Verified, Entry: index})
 		l.timeEntry(out)
+		l.timeForBackups(index, out.Now)
 		for _, f := range out.Frames { // first, since there are far fewer gateways than groups
 			l.r.sendToGateway(f.Gateway, f.Data)
 		}

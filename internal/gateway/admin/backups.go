@@ -31,8 +31,12 @@ func (s *Server) Snapshot(ctx context.Context, r *connect.Request[apiv1.Snapshot
 	}
 	node := grid.NodeID{Group: grid.GroupID(in.Group), Index: uint16(in.Replica)}
 	q := &control.Question{Kind: &control.Question_Snapshot{Snapshot: in}}
-	if in.Step == apiv1.SnapshotRequest_STEP_CUT {
+	switch in.Step {
+	case apiv1.SnapshotRequest_STEP_CUT:
 		return respond(new(apiv1.SnapshotResponse), s.cut(ctx, node.Group, q))
+	case apiv1.SnapshotRequest_STEP_WAITS:
+		report, err := s.ask(ctx, node.Group, q, glanceTimeout)
+		return respond(&apiv1.SnapshotResponse{Delayed: report.GetSnapshot().GetDelayed()}, err)
 	}
 	timeout := queryTimeout
 	if in.Step == apiv1.SnapshotRequest_STEP_UNSPECIFIED || in.Step == apiv1.SnapshotRequest_STEP_RELEASE {

@@ -18,7 +18,8 @@ var simulated = strings.Fields("gateway/router replica replica/consensus replica
 // fixed lists their numeric constants, and their functions with a duration or a size written out, by the reason
 // why no seed needs to change them.
 var fixed = map[string]string{
-	"backups': a layout, a check of a request, or a hint": `machine.cutSpace calls.IncarnationBits host.incarnationGap replica.maxBackupPageBytes replica.splitBytes replica.awaitedCheckpoints`,
+	"backups': a layout, a check of a request, or a hint": `machine.cutSpace calls.IncarnationBits host.incarnationGap replica.maxBackupPageBytes replica.splitBytes replica.awaitedCheckpoints
+		replica.usualEntries replica.usualQuestions replica.backupSilence`,
 	"a name, a version or part of a format": `consensus.learnerIDs sessions.Deferred host.lookupSpace host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		sessions.eraLength sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
 		host.shed host.spilledCall host.spilledOutcome host.spillSpace replica.firstSteadyTime`,

@@ -17,7 +17,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
 	"meridian/client"
+	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/protocol/grid"
 )
@@ -264,6 +268,7 @@ func TestALostGroupsServicesAreRevived(t *testing.T) {
 	for _, part := range "abcdefgh" {
 		u.run("call visits fill %c", part)
 	}
+	u.run("backup backups") // so that the next has patches
 	u.run("call visits add 5")
 	u.run("call acme:alarms set 100")
 	u.run("backup backups")
@@ -296,6 +301,44 @@ func TestALostGroupsServicesAreRevived(t *testing.T) {
 	u.contains(u.pipe("call north transfer -", "ana 1 south ana"), "sent")
 	u.shows("call acme:alarms report", "100 fired, 0 again")
 	u.waitUntil("the grid is healthy", u.healthy)
+}
+
+func TestAGroupOfAProvisionedGridIsRevived(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	reach, _ := u.provisionOnLoopback(1)
+	u.run("add-group --dir grid --hosts %s", drawLoopback())
+	lost := u.startNode(filepath.Join("grid", "nodes", "1-0"), "--admin", drawLoopback()+":8101")
+	u.waitUntil("the group has joined", func() bool { _, _, err := u.try(nil, "add-group --dir grid --join 1"); return err == nil })
+	u.run("deploy hoard --address visits --group 1%s", reach)
+	u.run("call visits add 5%s", reach)
+	u.run("backup backups%s", reach)
+	u.kill(lost)
+	u.fails("backup backups"+reach, "no replica of group 1", "meridian status 1")
+	u.fails("revive 1 backups --yes"+reach, "must sign", "--dir")
+	u.fails("revive 1 backups --yes --dir grid", "--endpoint", "--pass")
+	u.mentions("revive 1 backups --yes --resume --dir grid --pass", "Resumed 1 service")
+	u.prints("call visits get"+reach, "5")
+}
+
+func TestALeaderTellsABackupThatItsCallersAreDelayed(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 3 --port 0")
+	u.run("deploy hoard --address visits")
+	u.run("call visits add 1")
+	c, delay := u.dialGrid(), time.Duration(0)
+	hears := func(want bool) bool {
+		u.number(c, "visits", "get")
+		waits, err := c.Grid().Snapshot(u.Context(), connect.NewRequest(&apiv1.SnapshotRequest{Step: apiv1.SnapshotRequest_STEP_WAITS}))
+		return err == nil && waits.Msg.Delayed == want
+	}
+	u.waitUntil("no caller is delayed", func() bool { return hears(false) })
+	u.waitUntil("callers are delayed", func() bool {
+		delay = 100*time.Millisecond - delay // so that it never becomes usual
+		u.toEach(u.openGrid().Group(0), func(n *localgrid.Node) error { return n.DelayFlushes(delay) })
+		return hears(true)
+	})
 }
 
 // The backup stays on the operator's machine, and each node gets only its own folder.
