@@ -140,6 +140,8 @@ Older pages use [older words](#older-words).
 ### Operating
 
 - [backups](backups.md): a consistent cut with no pause, why ranges of pairs are stored and not files, and pruning without locks.
+- [patches in backups](patches-in-backups.md): why a few writes made a backup store nearly everything again.
+- [the pace of a backup](the-pace-of-a-backup.md): what a backup costs callers, and how it gives way to them.
 - [rolling-out](rolling-out.md): how a node changes its program, and a gateway does so with no call failing.
 - [zones](zones.md): why each node reports its own zone, and how leaders prefer one without oscillating.
 - [replacing-a-machine](replacing-a-machine.md): shutting out a machine that may not be dead.

@@ -116,7 +116,7 @@ None of these ran beside an older build, and no cause was looked for.
 
 - **`four-gigabytes` is faster, but bystanders pay more.** Unstarved, it took 25.2 s with their p99 at 5.7 times its usual, and a stall of 70 ms. [Before](one-rate.md#results) it was 34.9 s, 1.48 times and 20 ms.
 - **The backups' load had waits of 1.4 s with no backup running,** on a machine that was not starved. The p99 before the first backup used to be 8 to 11 ms. So this run can't say what a backup adds to it.
-- **The fourth backup stored 826 MiB,** though only 5 writes a second were offered after the third began.
+- **The fourth backup stored 826 MiB,** though only 5 writes a second were offered after the third began. ([That was not so](patches-in-backups.md).)
 - The slowest order of `lost-zone` took 3.0 s, against 1.5 to 1.8.
 - In overload, `throughput` answers 30% more, but its median wait is about 200 ms in place of 70.
 
