@@ -24,5 +24,6 @@ Of 804, only the cases of three tests differed. Two flip a bit in the middle of 
 | in lockstep: that wait after each change, no statistics, and numbers from the seed | 0, in eight runs |
 
 So the scenarios that damage part of a table, or mix disks, use `store.Options.Lockstep`. Seeds and all other scenarios still let Pebble run beside them.
+100 ordinary seeds, 30 wide ones and 20 with rollouts each had the same trace under both settings.
 
 Two things still depend on tables, at sizes that seeds don't have: the ends of a copy's stripes above 4 MiB, and the parts of a backup above 8 MiB.
