@@ -47,3 +47,4 @@ The price is time: a backup also slows down for delays that it has not caused. A
 
 Four of the six starved runs had such spells, two of each build. In each of those one began with no backup running, within 6 s after one. Each lasted up to five seconds, with a p99 of up to 1.8 s, though some calls were answered in every second. On that machine the unpaced backup got only half as much of the disk.
 The guess is that checkpoints fell behind, and calls waited for them. Those runs were ended before `bench` had explained its longest waits, so that is not shown.
+But it fits. One replica at 18,000 writes a second had no wait over 68 ms. With each table's writing slowed to 5 MiB/s, it had eight calm seconds, and then three such spells, of up to 9 s, with calm seconds between.
