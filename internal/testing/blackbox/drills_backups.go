@@ -19,14 +19,16 @@ func backUpAndRestore(t *target) {
 		return // the first entries of its ledgers are gone
 	}
 	place := filepath.Join(t.Dir, fmt.Sprint("backups-", t.asked.Add(1)))
-	var taken Period
+	taken, ok := t.backUp(place) // so that the one which is restored has patches
+	if !ok {
+		return
+	}
 	var known []string
 	var resend []func(side)
 	t.interruptAmid(majorFaults, func(interrupt func(func() bool, ...any)) bool {
 		kill := t.now() + upTo(t.rng, max(taken.To-taken.From, time.Second)>>t.rng.IntN(4))
 		interrupt(func() bool { return t.now() > kill }, "backup", place)
 		resend, known = []func(side){t.callForResend(true)}, slices.Collect(maps.Keys(t.owners()))
-		var ok bool
 		taken, ok = t.backUp(place)
 		resend = append(resend, t.callForResend(false))
 		return ok
