@@ -65,6 +65,7 @@ Older pages use [older words](#older-words).
 - [queued-writes](queued-writes.md): handlers' writes reach the store in batches.
 - [new-keys](new-keys.md): knowing that the disk lacks a key, without reading it.
 - [distance-to-the-roofline](distance-to-the-roofline.md): a call's CPU time item by item, and a replica's memory.
+- [a-calls-targets](a-calls-targets.md): each target for a call with its latest figure, where the rest of the time goes, and what threads and the router's pause cost.
 - [short-hot-path](short-hot-path.md): the host in parts, cheap copies of outcomes, and what is left of a call's bookkeeping.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.

@@ -21,7 +21,7 @@ the grid's processes. The column for HTTP has the [plain loop](plain-http.md), w
 
 A call that is answered from a timer ran at 35,631 a second, for 135 µs. The large state exceeds the cache of 512 MiB, but not the machine's page cache.
 
-**The gaps, the worst first.** None of them is mended.
+**The gaps, the worst first.** [a-calls-targets](a-calls-targets.md#kinds-of-call) has later figures, and what was mended.
 
 - **A scan costs 4.7 µs for each key on each replica,** a third of a whole call that reads one. In a profile, 40% of that was the guest's code, and 27% the store, which seeks again for every key.
   A host call that returns several entries would remove most of both.

@@ -21,3 +21,5 @@ every workload.
 |---|---|
 | the CPU time that the helpers get, over the time that they take | Waiting for a disk, or stolen time, looks the same, and that is when spreading helps most |
 | the threads' time in the run queue | It includes waking an idle virtual CPU, which is as long as a short job |
+
+[Later](a-calls-targets.md#spreading) the one threshold became three: a replica gives up a thread for each quarter of the CPUs that others take.
