@@ -32,6 +32,7 @@ Older pages use [older words](#older-words).
 
 ### Moves: copying without delaying calls
 
+- [delays-that-copies-do-not-cause](delays-that-copies-do-not-cause.md): what the full grid's slow moves waited for, and how a leader tells a copy's delays from its machine's.
 - [one-rate](one-rate.md): pacing copies by the callers' waits, and what a wave shares at its two ends.
 - [quiet-moves](quiet-moves.md): why callers noticed moves when the freeze was short.
 - [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.
@@ -510,6 +511,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [four-groups-after-the-redesign](four-groups-after-the-redesign.md): the main job on 31 machines, and what is still in its way.
 - [where the time goes on separate machines](where-time-goes-on-separate-machines.md): the questions that were put to a cluster, and its answers.
 - [the full grid](the-full-grid.md): 343 replicas on machines of two cores, and what filled their leaders.
+- [the main job's targets](the-main-jobs-targets.md): each target for moves, its latest figure, and where the time of each miss goes.
 - [the last check](the-last-check.md): seeds, mutants, a soak and the check from outside before the release, and what failed.
 - [replays](replays.md): how real time reached a seed, and the search for other ways.
 - [earlier-figures](earlier-figures.md): all benchmarks of the builds up to the first release.

@@ -25,7 +25,7 @@ The wait ends when the replica has passed the takeovers that it was late for, ha
 
 The 2.5 s were later halved. Moves had become shorter, so each wait gained less log: with no grace for verifications the follower fell 5.4 s behind, and with the change 3.5.
 
-**What it costs.** Nothing while all replicas keep up. Otherwise mirrors last longer, by as long as that replica needs to catch up. That was not measured on real machines.
+**What it costs.** Nothing while all replicas keep up. Otherwise mirrors last longer, by as long as that replica needs to catch up. On the full grid moves also waited for replicas that were behind for lack of CPU time, which [no longer count](delays-that-copies-do-not-cause.md).
 
 **What is left.** A replica that is known to be slow, or short of disk space, is never waited for. Nor is one that needs over 5 s for each copy. One that needs over 10 s for the moves that run at once still loses ground, though more slowly.
 Each catches up when the moves stop, or takes a peer's state. That is [S641](S641-moves-outpace-a-slow-follower.md).

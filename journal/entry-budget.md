@@ -39,3 +39,17 @@ The leader whose lane was 94% busy in a trace ran on a virtual machine that was 
 **What is left.** In the next series on separate machines, whose hosts lost up to 2.2 cores, `four-groups` still refused 3.5% and 1.0% of its calls, and its control 1.5%. The longest waits were still in mailboxes.
 In one run of `throughput` a group that had just changed its leader kept calls there for a second, while its replicas used half a core. Two causes fit, and neither is proven. A new leader knows no cost of a commit, so slow commits
 would starve its handlers: hence the last clause of the rule. Or a pause of the machine was taken for a service's overtime, and that service rested: the leader now logs that.
+
+## Later: long entries in a backlog of long calls
+
+For [leaders with many peers](packets-of-a-leader.md), an entry in a backlog was given twice the usual gap. The stall of `hot-group` then rose from under 430 ms to over 500. Its entries took 33 ms, and each step of a move waits for several.
+The other suspect was the gateways' warm-up. These ran in turn on 32 cores, with the surge at 3 s, the order at 8, and the end at 16:
+
+| | stall, ms | the order, s | cooled, s |
+|---|---|---|---|
+| as it was | 696, 507, 771 | 2.5, 1.8, 1.9 | 3, 2, 2 |
+| with no warm-up (a third run met my time limit) | 758, 755 | 1.5, 1.3 | 2, 2 |
+| without those two gaps | 315, 353, 447 | 1.2, 1.3, 1.3 | 1, 1, 1 |
+| **with less of them, the longer a step is;** on another such machine | 356, 442, 335 | 1.1, 1.3, 1.2 | 1, 1, 1 |
+
+A step of `hot-group` takes 76 µs of fuel, and one of `throughput` or `eight-groups` under 8. So up to 12 µs nothing has changed. Short entries refuse a little more: 60,600 to 66,700 calls, against 57,600 to 66,800.

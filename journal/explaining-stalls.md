@@ -96,6 +96,10 @@ grid samples, so it asks for its own, 15 s after each.
 - In a run of two minutes on 3 groups of 3, overloaded throughout (a load average of 150), 50 moves were ordered at 10 s. All 50 stalls were explained, each to 9% or less.
 - Recording the frames between gateways and leaders was 0.5% of the gateway's profile, and 0.1 to 0.3% of a leader's.
 
+**Later: a budget.** I had bounded the number of explanations, but each costs by the spans that it reads, and so by the length of its wait. In a backlog on separate machines they took 23% of the gateways' CPU time,
+most of it to sort spans by kind. A gateway now reads 25,000 spans a second for them, the longest waits first, and records the others by their length alone. That this is a hundredth of a core is an estimate, and was not profiled.
+Sharing timelines among explanations was not built: its cost would still grow with the grid.
+
 **The way between a gateway and a leader** is timed with no change to any frame. A frame of calls is known by its first attempt, which only rises, so each end records at
 most one in a millisecond. A frame of answers is known by a digest of its first bytes. They have a ring of their own, so they push out no entries.
 
