@@ -458,3 +458,5 @@ Someone who wrote none of these read them, from `fb27ab3b` on.
 | The simulated disk passes a table on when it is closed | Nearly. A crash now leaves an open table empty, and never half written. Nothing reads such a file | |
 | The tests of the copies' rate, the slowdown and the spreading of work expect other figures | Yes. They follow new limits, and are as narrow | |
 | The demo's verdict, and its workload on 2 cores | **No,** as [its page](the-demo-on-two-cores.md#why-it-still-failed-and-the-new-verdict) says. Both were changed after it had failed. Waits must now fall from 200 ms to under 100, and no longer to a tenth. 3 of 10 runs pass the old verdict | It promises nothing, and no test runs it. Its passing is no sign of a better product |
+| The tests of P550, P640 and P642 are no longer expected to fail | Yes. Their bodies are the same | |
+| `TestParkedCallsEndWithOneThatItsGroupRefuses` sends its first call before the others | Yes. It wants the same outcomes. In the old order that call is now parked, by design | |

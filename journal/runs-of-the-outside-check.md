@@ -14,6 +14,11 @@ These had a tmpfs, 4 cores that were always full, 100 calls a second and `--slac
 | 08ff911f | 8104 | 2 of 3 | a build in which each flush of a table takes 0.4 s | **Failed,** as it was meant to: see below |
 | 448a3488 | 8106 | 3 of 7 | `bystanders`, `restore`, `minority-stays-down`, `holders-wiped`, `flip-minority-down` | **Failed:** a replica that had been down for 33 s was not ready 3 minutes later. It fetched a state twice, and then stayed 1,000 entries behind while moves kept arriving, as in [S641](S641-moves-outpace-a-slow-follower.md) |
 | 13856d27 | 8108 | 3 of 7 | `edges`, `overload`, `tenants`, `move-written`, `restart-loaded`, `flip-minority-down`, `revive`, `rollout` | Those held, `restart-loaded` with 24 s of its 30. **Failed:** a call ended 45 s after two loaded restarts at once |
+| 53b48a8c | 8109 | 2 of 3 | all seven scenarios of full disks | held: 140,282 calls, 1,321 moves |
+| ed9f1cc1 | 8111 | 2 of 3 | `overload`, `restart-two`, and `restore` from a backup with patches | held: 64,675 calls, 665 moves |
+| e5c7a65e | 8113 | 3 of 7 | five drills, `restart-arriving`, `restart-two`, `holders-cut`, `retire-dead` | held: 144,388 calls, 3,165 moves. `restart-two` took 16 s |
+
+By hand, 33 backups were taken with up to 30 writes between them and `--keep 1`, and others were killed beside a prune. Three times a small file was damaged or removed. `verify` and `restore` refused it, and the next backup was whole. All six restores had the source's state.
 
 ### Whose fault the findings of `fb27ab3b` were
 
