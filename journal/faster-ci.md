@@ -117,3 +117,18 @@ Packages with grids also run four parallel tests at a time on 2 cores, since tho
 | with all of them | 10 min 32 s. One test failed, on two unrelated constants that were not listed among the limits |
 
 **The aim is missed by half a minute.**
+
+## With Go and nothing else
+
+These are single runs on 2 cores of a busy machine, from a fresh clone. The build cache had only the program, as after the README's demo. All passed.
+
+| commit | the machine has | |
+|---|---|---|
+| near b74ab758 | a C compiler, Rust, Node, Chromium and the other programs that CI installs | 11 min 31 s |
+| 53b48a8c | the same | 10 min 57 s |
+| a5123c65 | only Go, Git and the shell's tools on its path. So there is no cgo, and 21 more tests and subtests skip themselves | **9 min 44 s** |
+
+Between the first two, the simulation became about a tenth cheaper, and three tests of `gateway` and `admin` that mostly wait got `t.Parallel`. Those two packages went from 70 s to 54.
+
+In the first run the grids' nodes and commands took 314 s of CPU, and the simulation 239. Compiling, linking and vet took 285, compiling modules 70, and 109 were idle.
+`TestEveryAddressOfACommandIsTried` takes 47 s, but waits for nearly all of them, while other tests keep both cores busy. So shortening it would gain little.
