@@ -8,18 +8,18 @@ And the pause for a frame is [a constant again](packets-of-a-leader.md), since a
 
 | | target | latest figures | commit | |
 |---|---|---|---|---|
-| `throughput` on 32 cores, with no refusal and a p99 under 100 ms | 500,000 calls/s at 50 µs | about 200,000 at 114 µs | a6524238 | **missed**: [why](#a-calls-cpu-time) |
-| `light` there, the median between groups | 6 ms | 8.4, 11.5\*, 23.9\* | e92b0f5e | **missed**: [why](#the-wait-in-light) |
-| twice the best rate: each second's p99, from the third | 300 ms | 283 to 614; 112 to 778\* | a6524238 | **missed**: [why](#overload-a-pause-and-a-lost-leader) |
-| its goodput | 95% of the best | 258,000 and 277,000 a second, more than any rate that was carried whole; 148,000\* | a6524238 | met, unless starved |
-| other groups' callers | none refused | 0 and 8 of 80,000 | a6524238 | **missed** by one burst |
-| `blip` at 80% of the best rate | no refusal, calm in 10 s | none; calm 3, 2 and 6\* s after the pause | a6524238 | met |
-| a lost leader at peak traffic | under 1 s | the longest wait was 0.32, 0.27 and 4.8\* s | a6524238 | met, unless starved |
+| `throughput` on 32 cores, with no refusal and a p99 under 100 ms | 500,000 calls/s at 50 µs | about 200,000 at 112 to 114 µs | 5f4ca485 | **missed**: [why](#a-calls-cpu-time) |
+| `light` there, the median between groups | 6 ms | 8.3, 8.6, 8.8 | 5f4ca485 | **missed**: [why](#the-wait-in-light) |
+| twice the best rate: each second's p99, from the third | 300 ms | 324 to 721 | 5f4ca485 | **missed**: [why](#overload-a-pause-and-a-lost-leader) |
+| its goodput | 95% of the best | 230,000, 268,000 and 258,000 a second | 5f4ca485 | met. The first is 92% of the most that was carried with none refused |
+| other groups' callers | none refused | none, in three runs | 5f4ca485 | met |
+| `blip` at 80% of the best rate | no refusal, calm in 10 s | none; calm 3, 3 and 2 s after the pause | 5f4ca485 | met |
+| a lost leader at peak traffic | under 1 s | the longest wait was 0.36, 0.33 and 0.30 s | 5f4ca485 | met. A starved run of a6524238 had 4.8 s |
 | plain HTTP, service to service | 45,000 calls/s | 24,900, 29,500, 26,000 | e92b0f5e | **missed**: [why](#plain-http) |
 | a group on machines of 4 cores | 120,000 calls/s | 1.9% refused, all in the first two seconds; p99 190 ms. [One run](where-time-goes-on-separate-machines.md#the-third-question) | 0b5281fd | met from the third second |
 | `light` there, with a round trip of 2 ms | 20 ms | 18.6 ms, in one run | 0b5281fd | met |
 | that, with two replicas of seven 80 ms away | within a fifth | 19.5 ms against 20.2, but [with delays made on one machine](pacing-entries.md#latency) | an early build | **not measured** there |
-| a replica's memory, apart from modules | 1 GiB | 874 and 940 MiB at most, in two runs of [the full grid](the-full-grid.md#the-fifth-question). Under 250 in every run of `bench` below | 7e114c03 | met by these workloads. [The worst known mix](../docs/overload.md) takes 1.41 GiB |
+| a replica's memory, apart from modules | 1 GiB | 874 and 940 MiB at most, in two runs of [the full grid](the-full-grid.md#the-fifth-question). Under 300 in every run of `bench` below | 7e114c03 | met by these workloads. [The worst known mix](../docs/overload.md) takes 1.41 GiB |
 
 **The method.** Each series had a virtual machine of 32 cores that ran nothing else. `throughput` was cut to 7 s and `light` to 6, with the new seeds 91101 to 91103. Every answer was checked, and was right.
 A star marks a run in which the machine was denied over a core on average. "e92b0f5e" is that commit and its parent on top of cbd3f0eb, before they were rebased.
@@ -128,21 +128,27 @@ cbd3f0eb without the change to scans, and e92b0f5e, in turn. The host starved ma
 | plain HTTP, service to service: calls/s | 27,319, 19,799, 23,906 | 24,948, 29,473, 26,049 |
 | `BenchmarkWalk`: ns for each key | 1,275, 1,308, 1,203 | 821, 663, 872 |
 
+`light` ran again on a machine that was not starved: **10.2, 9.7 and 9.9 ms at a6524238, against 8.3, 8.6 and 8.8 at 5f4ca485,** which has other changes too. A client's call went from 4.5 to 3.5 ms.
+
 ## Overload, a pause and a lost leader
 
 Twice the best rate is `throughput --scale 1.8`, or 450,000 calls/s, which is a little more than twice. `blip` had 168,000, and its pause at 3 s. The leader of group 0 was killed for good at 200,000.
-The last three rows are `hot-group` for 10 s with no moves, its other services on groups 1 to 3, and from the fourth second 28,000 calls/s for group 0, which carries 11,000.
+The last five rows are `hot-group` for 10 s with no moves, its other services on groups 1 to 3, and from the fourth second 28,000 calls/s for group 0, which carries 11,000.
 
-| | a6524238 |
-|---|---|
-| twice the best: each second's p99 from the third, ms | 112, 606, 778, 467, 360\*; 360, 614, 293, 283, 297; 348, 362, 344, 557, 537 |
-| answered in those seconds, 1,000/s | 148\*; 258; 277 |
-| `blip`: refused | none |
-| from its end until each second's p99 is under 100 ms, s | 6\*; 3; 2 |
-| a lost leader: longest wait, ms | 4,825\*; 323; 267 |
-| one overloaded group: its callers' p99 from the third second, ms | 139 to 167; 134 to 180 |
-| other groups' callers: refused, of 80,000 | 0; 8 |
-| their p99, ms | 17; 17 |
+| | a6524238 | 5f4ca485, on another machine |
+|---|---|---|
+| twice the best: each second's p99 from the third, ms | 112, 606, 778, 467, 360\*; 360, 614, 293, 283, 297; 348, 362, 344, 557, 537 | 590, 672, 358, 373, 422; 537, 516, 651, 352, 324; 514, 532, 721, 334, 360 |
+| answered in those seconds, 1,000/s | 148\*; 258; 277 | 230; 268; 258 |
+| `blip`: refused | none | none |
+| from its end until each second's p99 is under 100 ms, s | 6\*; 3; 2 | 3; 3; 2 |
+| a lost leader: longest wait, ms | 4,825\*; 323; 267 | 363; 332; 303 |
+| one overloaded group: its callers' p99 in the first second, ms | 684; 745 | 995; 856; 983 |
+| from the third second | 139 to 167; 134 to 180 | 130 to 178; 117 to 184; 114 to 152 |
+| their calls that were answered | 80,152; 75,864 | 63,544; 67,384; 71,440 |
+| other groups' callers: refused, of 80,000 | 0; 8 | 0; 0; 0 |
+| their p99, ms | 17; 17 | 16; 12; 13 |
+
+**The overloaded group answered 14% fewer calls in the later build.** The two did not run side by side, and the cause was not looked for.
 
 One overloaded group meets the 300 ms. A whole machine that is overloaded doesn't: at its top rate the p99 is 189 to 514 ms with no call refused, so admission has nothing to spare.
 It would have to hold the grid near 225,000 calls/s, and give up a tenth or more of that goodput. Those waits were not divided by stage.
@@ -182,7 +188,7 @@ So the rest of the distance is the standard server and small entries. [A loop of
 
 ## The guests' code
 
-None of 2,000,000 generated calculations differed with [the newest layout](cold-modules.md), from seed 0, on amd64.
+None of 2,000,000 generated calculations differed with [the newest layout](cold-modules.md), from seed 0, on amd64. Nor did any of 50,000 more without BMI1. arm64, whose code is not laid out anew, was not run again.
 One process with five workers took 17 ms of CPU time for each, on a busy machine. Separate processes with `GOMAXPROCS=1 GOGC=1500`, each with its own `-first`, took 5.
 
 ## Not measured
