@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,6 +40,28 @@ func TestAScrubReadsEveryTableWhateverItsSteps(t *testing.T) {
 					t.Errorf("written %s, and taken for %d bytes, a copy with damage in %s gave: %v", name, bytes, path, err)
 				}
 			}
+		}
+	}
+}
+
+func TestAScrubMissesNoneOfManyTables(t *testing.T) {
+	sound := vfs.NewCrashableMem()
+	source, s := openSmall(t, vfs.NewMem()), openSmall(t, sound)
+	for n := range 3000 {
+		source.Set(1, fmt.Append(nil, n), bytes.Repeat([]byte(copyValue), 8))
+	}
+	checkpoint(t, source, 1)
+	fetch(t, s, arriving, source)
+	must(t, compact(s)) // or one in the background would change the tables
+	tables, _ := tablesOf(t, s)
+	if len(tables) <= manyTables {
+		t.Fatalf("the copy has only %d tables", len(tables))
+	}
+	for _, path := range tables {
+		fs := sound.CrashClone(vfs.CrashCloneCfg{})
+		ruin(t, fs, path)
+		if err := use(fs, func(s *Store) { scrubInSteps(s, 30_000, 1000) }); !errors.Is(err, ErrDamaged) {
+			t.Errorf("damage in %s gave: %v", path, err)
 		}
 	}
 }
