@@ -5,6 +5,8 @@
 **How it shows.** `TestACatchUpOnANearlyFullDiskEndsUnderAFloodOfLargeCalls` failed in one run of two [on btrfs](other-file-systems.md), on two cores. In 30 s the replica began to fetch its state
 of 256 MiB five times. Each time but the last it then ran out of space, and erased that state for a newer one.
 
+`TestAFullGroupGoesOnAndHealsOnBtrfs` failed once, on five cores that it shared with three busy grids: the group went on, but rejected too few calls in the time. It passed ten other runs on those cores, nine of them three at once.
+
 **The likely cause.** A full disk's writes get their space from the reserve in small pieces, so that another program can take little of it. Btrfs lets no freed extent be used again until
 it has committed a transaction. In pieces of 256 KiB, 16 MiB cost 271 of those, and the disk takes about 15 MB/s. The failed run itself was not traced.
 
