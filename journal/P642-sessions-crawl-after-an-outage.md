@@ -56,6 +56,9 @@ These are as in the first table, and then the slowest call after the last fault.
 | no admission at all | | 19, 24, 24 | 14, 11, 25 |
 | with all of this | 25, **30.5, 37** | 21, **49**, 28 | 15, 18, 16 |
 
+At f0638458 seed 7301 took 14, 15 and 13 s, and seed 8824 **51**, 25 and 22. In that run 157 calls were open after 30 s, and the one that the log shows was being refused as `overloaded`.
+It had no trace, and a traced run of that seed at c1a6c3b4 took about 15 s.
+
 In the trace of the 49 s no group counted as overloaded, and mailboxes often had seconds of work, which is P100. From the 30th second the next fault added to it.
 But `restart-two` took longer with admission in each pair, and that is not explained.
 
