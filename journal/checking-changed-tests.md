@@ -460,3 +460,5 @@ Someone who wrote none of these read them, from `fb27ab3b` on.
 | The demo's verdict, and its workload on 2 cores | **No,** as [its page](the-demo-on-two-cores.md#why-it-still-failed-and-the-new-verdict) says. Both were changed after it had failed. Waits must now fall from 200 ms to under 100, and no longer to a tenth. 3 of 10 runs pass the old verdict | It promises nothing, and no test runs it. Its passing is no sign of a better product |
 | The tests of P550, P640 and P642 are no longer expected to fail | Yes. Their bodies are the same | |
 | `TestParkedCallsEndWithOneThatItsGroupRefuses` sends its first call before the others | Yes. It wants the same outcomes. In the old order that call is now parked, by design | |
+
+That reader changed the check from outside in two places. Another found it as strict to count refused probes as one finding. That `flip-last` no longer pauses its move has had no second reading.

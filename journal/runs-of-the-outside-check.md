@@ -2,7 +2,26 @@
 
 All runs of [the check from outside](../docs/promises.md) that were recorded, newest first. "This page" below means that description, of which this record was a part.
 
-## Between `a6524238` and the release
+## The runs of `2e4c6c6a`
+
+Someone who had written none of the product ran the whole check in four parts, each on 3 groups of 7 and 5 cores, and four further runs. Two of those shared the parts' cores. All had new seeds, a tmpfs, and
+`--slack 3 --rate 100 --largest 16`. Each was run once, to its end. **All eight passed. In 1,385,221 calls and 20,327 moves no answer was wrong, and no confirmed call was lost.**
+
+| seed | what | calls | moves |
+|---|---|---|---|
+| 9402 | part 0 | 224,788 | 3,007 |
+| 9411 | part 1, with `--autopilot` | 296,620 | 6,657 |
+| 9423 | part 2 | 243,596 | 2,607 |
+| 9434 | part 3 | 313,837 | 4,453 |
+| 9451 | the seven scenarios of full disks, 2 groups of 3 | 114,988 | 1,274 |
+| 9481 | three of those, 2 groups of 7 | 35,828 | 492 |
+| 9463 | the build of `--carriers`, 2 groups of 5, 4 minutes of faults | 74,567 | 869 |
+| 9472 | 4 minutes of faults, 3 groups of 7 | 80,997 | 968 |
+
+**Two limits were kept only with the slack.** A call ended 16 s after `restart-loaded`, and one 24 s after `restart-two`, where D43 promises 10 ([P642](P642-sessions-crawl-after-an-outage.md)). In the timed scenarios a lost leader cost 0.81 s at most, a cut link 1.3 s and a restart 2.0 s.
+On a tmpfs a flush costs nothing, so these runs say nothing of slow disks.
+
+## Between `a6524238` and `2e4c6c6a`
 
 These had a tmpfs, 4 cores that were always full, 100 calls a second and `--slack 3`. Two often shared those cores. *Carrying* is the build of `--carriers`. **None is the whole check. No answer was wrong in any.**
 
