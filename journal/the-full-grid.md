@@ -107,3 +107,19 @@ The clusters up to here took 724 core-hours.
 
 The logs of those runs led to [S740](S740-held-slices-were-sent-over-and-over.md) and [S741](S741-a-backlog-in-streams-was-not-seen.md), which the simulation shows. On one machine bytes cost too little for either to matter.
 Do their fixes shorten the recovery of a hot group on 2-core machines? The two loaded groups answer that, with the old build beside the new. The same machines can run `eight-groups`, to show what the slowest moves wait for.
+
+The first cluster gave one run, with no verdict: my time limit killed it, and its disks were left behind and made the other three fail. The second gave one run of each build.
+Three of the hot group's seven were killed for 25 s, a fourth was paused for 3 s, and the order came as that pause ended.
+
+| | a6524238 | 164fbd26 |
+|---|---|---|
+| longest wait; stall | 18.7 s; 16.9 s | 8.3 s; 5.4 s |
+| refused, of 7.3 million | 1,406,573 | 484,241 |
+| longest wait when the three came back | 10.0 s | 4.0 s |
+
+The later build also has S680, a bound on explaining, and changes to the copies' pace, so what each fix gains by itself is not known. The last row led to [S742](S742-returning-followers-took-their-leaders-machine.md).
+The old build did not collapse here, so this doesn't show that the collapse is gone.
+
+## The seventh question
+
+Is it gone? Only the whole grid has ever shown it. One run with the same kinds of fault, during the order, answers that.
