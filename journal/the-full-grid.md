@@ -123,3 +123,25 @@ The old build did not collapse here, so this doesn't show that the collapse is g
 ## The seventh question
 
 Is it gone? Only the whole grid has ever shown it. One run with the same kinds of fault, during the order, answers that.
+
+One run at 2e4c6c6a, cut to 90 s. In the 15 s after the order, 27 machines lost power, 24 were cut off, and 6 were destroyed: three replicas each of 18 groups and the registry. The first two kinds came back about 30 s later.
+The hosts were quieter than before: 6 of 321 were denied over 0.4 cores.
+
+| | 575bd942 | 2e4c6c6a |
+|---|---|---|
+| answers | all right | all right |
+| refused | 14% | 8.9% |
+| p50; p99; longest | 315 ms; 135 s; 176 s | 196 ms; 10.9 s; 30.0 s |
+| the stall | 176 s | 24.7 s |
+| moves | 372 done, 128 aborted | all 500 done: 498 in 22 s, and the 4 GB in 123 s |
+| the last call, after the traffic had ended | over 100 s | 9 s |
+
+So the grid now recovers, and is still far from a stall of 2 s. The waits came in two waves.
+
+- **At the faults,** up to 11.6 s. The longest were mostly on streams toward groups that were being cut off, which took the cluster 8 s to do. They are not traced.
+- **At the return,** up to 30 s, in two groups. Both leaders were replaced several times. One group was receiving the 4 GB, and its leaders sent about 100 MB/s, with the rations of S742.
+  In the other a former leader was busy while the rest waited for a majority to apply entries. It had probably been rolled back, and so had a cold cache, but its log was not fetched.
+
+## The eighth question
+
+S742's fix has not been measured by itself. Does it help, or does it stretch a stall of seconds into half a minute? The two loaded groups answer that, with and without it.
