@@ -145,3 +145,17 @@ So the grid now recovers, and is still far from a stall of 2 s. The waits came i
 ## The eighth question
 
 S742's fix has not been measured by itself. Does it help, or does it stretch a stall of seconds into half a minute? The two loaded groups answer that, with and without it.
+
+Two runs of each at 2e4c6c6a, in turn, on the same machines. Three of the hot group's followers were killed for 18 s, and nothing moved. All answers were right.
+
+| after their return | with rations | without |
+|---|---|---|
+| longest wait | 6.4 s; 7.8 s | 14.5 s; 11.6 s |
+| refused | 147,568; 488,140 | 599,876; 570,182 |
+| changes of leader | 1; 1 | 2; 2 |
+| until the last had caught up | 52 s; 17 s | 34 s; 40 s |
+
+So the rations stay, but they are not enough. While the three were away, no call waited over 1.6 s, and none was refused. Within about a second of their return the leader gave way for lack of CPU time, in all four runs, and the longest waits began then.
+To try next: let the rations start small, or have the returning followers pass entries on to each other.
+
+The clusters of the last three questions took 183 core-hours.

@@ -73,13 +73,13 @@ So **two seconds at any size holds only for a staged service.**
 
 | | target | latest | build | |
 |---|---|---|---|---|
-| `four-groups`: refusals | none | none | 0b5281fd | met |
-| all its moves | 10 s | 17.1 s, and 470 in 10 s | | **missed** |
-| its stall, above the control's | 25 ms | 145 ms in both | | met |
-| `draw crowd`: the stall; the control's; bystanders | 15 ms more; 1.5× | 89 ms; 98 ms; 1.16× | 0b5281fd | one seed of six |
-| `draw haul` | the same | 127 ms; 43 ms; 0.86× | 0b5281fd | one seed of six |
+| `four-groups`: refusals | none | none | 474f16e9 | met |
+| all its moves | 10 s | 15.6 s, and 483 in 10 s | | **missed** |
+| its stall, above the control's | 25 ms | 74 ms | | **missed** |
+| `draw crowd`, six seeds: the median stall above the control's; bystanders | 15 ms; 1.5× | 26 ms; 1.15 to 1.66× | 474f16e9 | **missed** |
+| `draw haul` | the same | 113 ms; 0.67 to 1.54× | 474f16e9 | **missed** |
 
-[Those runs](where-time-goes-on-separate-machines.md#the-third-question) had machines of 4 cores. On machines of 2, [`eight-groups`](delays-that-copies-do-not-cause.md#results) took 13 s for its small moves, 16 s for the busy 256 MiB, and about 76 s for 4 GB.
+[Those runs](where-time-goes-on-separate-machines.md#the-fourth-question) had machines of 4 cores. On machines of 2, [`eight-groups`](delays-that-copies-do-not-cause.md#results) took 13 s for its small moves, 16 s for the busy 256 MiB, and about 76 s for 4 GB.
 The small moves raised their groups' entries from 5 to 8 ms to between 15 and 170, so they went at their slowest pace, and held the large copies at their least rate meanwhile. **On such machines callers do notice an order of 500.**
 
 ## The six parts

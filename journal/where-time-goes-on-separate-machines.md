@@ -64,3 +64,38 @@ The three series took 59 core-hours together.
 
 Three targets are set for separate machines and have never been measured there: `light` with two replicas of seven 80 ms away, and six seeds each of `draw haul` and `draw crowd`. One machine has no round trips, and there a copy takes its bystanders' CPUs.
 Does the present build meet them? And does it still carry `four-groups` and 120,000 calls/s a group, now that followers carry frames? Four groups are the fewest that those workloads have, and `haul` needs three.
+
+One run of each at 474f16e9, built with the profile, at full length but for `throughput`. The round trip was 2 ms. Every answer was right, and no call was refused.
+The hosts grew busier as the series went on: they denied a machine 0.3 cores on average in the first runs, 0.5 in most of `crowd`, and 0.7 in `haul`. It took 77 core-hours.
+
+| | result | target |
+|---|---|---|
+| `throughput` for 20 s, at 120,000 calls/s a group | none refused; p99 151 ms; 77 µs a call | 120,000: met |
+| `light`, the median between groups | 25.3 ms | 20 ms: **missed** |
+| with two replicas of seven 80 ms away | 36.6 ms | within a fifth: **missed** |
+| `four-groups` | 483 moves in 10 s, and all in 15.6 | 10 s: **missed** |
+| | a stall of 220 ms, and 146 in the control; bystanders 2.0 | within 25 ms: **missed** |
+
+No call of `light` waited for a distant replica as a rule: all leaders were near, and a call's three commits would have added 240 ms. Flushes, queues and acknowledgements each took 1.5 to 3 ms longer.
+The two runs were seven minutes apart, with 0.3 and 0.5 cores denied, so they can't tell the distance from the noise. The earlier 18.6 ms was on other machines.
+
+| seed | MiB moved | order, s | stall, ms | the control's | bystanders | the stall's largest part |
+|---|---|---|---|---|---|---|
+| `crowd 55001` | 365 | 6.4 | 135 | 74 | 1.22 | 76 ms held or resent at the gateway, as its move ended |
+| 55004 | 335 | 11.7 | 100 | 162 | 1.46 | none over 25 ms |
+| 55007 | 304 | 8.4 | 117 | 126 | 1.15 | 29 ms for the source's followers |
+| 55012 | 341 | 11.3 | 209 | 109 | 1.66 | 38 ms from the gateway to a group, 3 s after its move |
+| 55014 | 353 | 8.7 | 183 | 118 | 1.43 | 115 ms held or resent at the gateway, as its move ended |
+| 55016 | 386 | 8.2 | 102 | 112 | 1.20 | 50 ms for the source's followers |
+| `haul 55001` | 202 | 6.6 | 198 | 84 | 1.04 | 42 ms while the destination's leader took in frames |
+| 55002 | 239 | 11.6 | 182 | 71 | 1.54 | 58 ms for the source's followers |
+| 55003 | 1,442 | 51.7 | 250 | 556 | 0.67 | 112 ms, the same |
+| 55004 | 126 | 5.9 | 65 | 90 | 0.82 | none over 25 ms |
+| 55005 | 1,187 | 44.7 | 393 | 83 | 1.21 | 258 ms for the source's followers |
+| 55006 | 874 | 26.7 | 281 | 141 | 1.25 | 207 ms, the same |
+
+The seeds of `crowd` are the first six from 55001 that have four groups; the others have five or six. The moves of 55003 and 55005 outlasted their traffic, so those stalls leave out the freeze.
+
+At the median the stall is 26 ms above the control's in `crowd`, and 113 ms in `haul`. The target is 15, so **both miss.** Bystanders stayed within 1.5 times in ten runs of twelve.
+A freeze lasted up to 102 ms in `crowd`, and 45 in `haul`. In `haul` the long waits come during the copy, when a majority of the source is late in applying an entry. Those followers also send the copy, and write its checkpoints; which of the two holds them up is not known.
+The large copies went at about their least rate, 32 MiB/s.
