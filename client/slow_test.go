@@ -1,10 +1,9 @@
 package client_test
 
 import (
-	"context"
 	"regexp"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,17 +36,18 @@ func TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway(t *testing.T) {
 	}))
 	must(t, err)
 
-	// Callers are added until status names the service, so the speed of the machine doesn't matter. Most come at first, before the flood is refused.
-	var callers sync.WaitGroup
-	ctx, stop := context.WithCancel(t.Context())
-	defer callers.Wait()
-	defer stop()
+	// A flood would be refused, but a burst is left to drain. One that ends too soon is followed by a larger, so the speed of the machine doesn't matter.
+	ctx, session := t.Context(), caller.NewSession()
+	var waiting atomic.Int64
 	named := regexp.MustCompile(`group 0: slow has \d+ calls waiting at gateway 1, the first for \d+s`)
-	for began, burst := time.Now(), 5000; ; time.Sleep(100 * time.Millisecond) {
-		for range burst {
-			callers.Go(func() { caller.Call(ctx, "slow", "unrolled", []byte("3000000")) })
+	for began, burst := time.Now(), int64(5000); ; time.Sleep(100 * time.Millisecond) {
+		if waiting.CompareAndSwap(0, burst) {
+			for range burst {
+				session.Go("slow", "unrolled", []byte("3000000"), func(client.Reply, error) { waiting.Add(-1) })
+			}
+			t.Logf("sent %d calls after %v", burst, time.Since(began))
+			burst += 1000
 		}
-		burst = 100
 		status, err := operator.Grid().Status(ctx, connect.NewRequest(new(apiv1.StatusRequest)))
 		must(t, err)
 		lines := strings.Join(status.Msg.Stuck, "\n")
