@@ -148,7 +148,7 @@ The last five rows are `hot-group` for 10 s with no moves, its other services on
 | other groups' callers: refused, of 80,000 | 0; 8 | 0; 0; 0 |
 | their p99, ms | 17; 17 | 16; 12; 13 |
 
-**The overloaded group answered 14% fewer calls in the later build.** The two did not run side by side, and the cause was not looked for.
+**The overloaded group answered 14% fewer calls in the later build.** The two did not run side by side, and the cause was not looked for. [A later comparison](the-last-comparison.md#what-got-worse) also found a loss.
 
 One overloaded group meets the 300 ms. A whole machine that is overloaded doesn't: at its top rate the p99 is 189 to 514 ms with no call refused, so admission has nothing to spare.
 It would have to hold the grid near 225,000 calls/s, and give up a tenth or more of that goodput. Those waits were not divided by stage.

@@ -462,3 +462,6 @@ Someone who wrote none of these read them, from `fb27ab3b` on.
 | `TestParkedCallsEndWithOneThatItsGroupRefuses` sends its first call before the others | Yes. It wants the same outcomes. In the old order that call is now parked, by design | |
 
 That reader changed the check from outside in two places. Another found it as strict to count refused probes as one finding. That `flip-last` no longer pauses its move has had no second reading.
+
+A further reader found `TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway` as strict after 6b2b6eff: it wants the same line and the same condition from the other gateway, by the same deadline.
+Its load is narrower. One session sends bursts, where many callers made a lasting flood, whose held calls are [now refused](P550-a-floods-first-calls-wait.md). So it no longer shows what `status` says during a flood at one service.

@@ -1,12 +1,128 @@
 # The last comparison
 
+## 2e4c6c6a
+
+It ran in turn with a6524238, and then with the released build, d62a20c, three times each. Each series had its own virtual machine of 32 cores, which ran nothing else.
+The method and the workloads are [those of 575bd942](#575bd942), with the longer time limits. Each pair had a new seed. Every run passed, and finished all its moves.
+A star marks a workload during which the machine was denied over a core on average.
+
+| run | build | seed | its CPUs waited for the host's, s | stolen cores, mean: `throughput`; `hot-group`; `storm` |
+|---|---|---|---|---|
+| 1 | a6524238 | 8101 | 94 | 0.15; 0.08; 2.26\* |
+| 2 | 2e4c6c6a | 8101 | 12 | 0.46; 0.02; 0.18 |
+| 3 | a6524238 | 8102 | 5.1 | 0.04; 0.01; 0.10 |
+| 4 | 2e4c6c6a | 8102 | 4.8 | 0.13; 0.02; 0.07 |
+| 5 | a6524238 | 8103 | 51 | 0.18; 0.05; 0.81 |
+| 6 | 2e4c6c6a | 8103 | 3.3 | 0.03; 0.01; 0.07 |
+| 7 | d62a20c | 8301 | 51 | 2.83\*; 0.06; 0.20 |
+| 8 | 2e4c6c6a | 8301 | 5.3 | 0.11; 0.02; 0.09 |
+| 9 | d62a20c | 8302 | 3.0 | 0.06; 0.00; 0.03 |
+| 10 | 2e4c6c6a | 8302 | 3.2 | 0.06; 0.01; 0.06 |
+| 11 | d62a20c | 8303 | 23 | 0.10; 0.02; 0.32 |
+| 12 | 2e4c6c6a | 8303 | 4.3 | 0.22; 0.01; 0.04 |
+
+**`throughput --scale 0.6`** offers 1,200,000 calls.
+
+| run | build | rejected | p50; p99; max, ms | CPU a call, µs | largest replica, MiB |
+|---|---|---|---|---|---|
+| 1 | a6524238 | 0 | 17; 52; 78 | 149 | 180 |
+| 2 | 2e4c6c6a | 0 | 18; 45; 69 | 140 | 179 |
+| 3 | a6524238 | 0 | 15; 35; 51 | 148 | 181 |
+| 4 | 2e4c6c6a | 0 | 17; 42; 59 | 140 | 180 |
+| 5 | a6524238 | 0 | 16; 38; 51 | 148 | 180 |
+| 6 | 2e4c6c6a | 0 | 17; 45; 63 | 139 | 177 |
+| 7\* | d62a20c | 21,408 | 2343; 6324; 8270 | 229 | 344 |
+| 8 | 2e4c6c6a | 0 | 18; 37; 54 | 142 | 181 |
+| 9 | d62a20c | 0 | 203; 383; 459 | 167 | 311 |
+| 10 | 2e4c6c6a | 0 | 18; 42; 63 | 143 | 179 |
+| 11 | d62a20c | 0 | 356; 545; 690 | 168 | 324 |
+| 12 | 2e4c6c6a | 0 | 20; 52; 76 | 144 | 179 |
+
+**`hot-group`** offers 640,000 calls, and orders 40 moves. "In overload" is the four seconds before the order, in each of which the grid is offered 28,000.
+
+| run | build | rejected | p50; p99; max, ms | CPU a call, µs | the order, s | longest stall, ms | cooled, s | in overload: answered a second | each second's p99, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | a6524238 | 55,000 | 34; 492; 628 | 757 | 1.2 | 598 | 1 | 19,046 | 204 to 257 |
+| 2 | 2e4c6c6a | 64,520 | 32; 403; 659 | 770 | 1.1 | 393 | 1 | 16,954 | 123 to 181 |
+| 3 | a6524238 | 55,504 | 33; 362; 570 | 753 | 1.3 | 466 | 1 | 18,876 | 203 to 241 |
+| 4 | 2e4c6c6a | 60,568 | 33; 418; 623 | 758 | 1.2 | 458 | 1 | 18,038 | 118 to 137 |
+| 5 | a6524238 | 56,184 | 35; 473; 654 | 753 | 1.3 | 654 | 2 | 19,178 | 187 to 287 |
+| 6 | 2e4c6c6a | 54,232 | 30; 247; 478 | 737 | 0.9 | 255 | 1 | 18,294 | 112 to 157 |
+| 7 | d62a20c | 20,547 | 3375; 7373; 10348 | 716 | 4.3 | 10348 | | 9,742 | 5210 to 7963 |
+| 8 | 2e4c6c6a | 66,656 | 34; 643; 789 | 782 | 2.0 | 471 | 2 | 17,058 | 141 to 146 |
+| 9 | d62a20c | 7,576 | 2089; 5702; 8574 | 637 | 4.7 | 7963 | | 11,024 | 4882 to 6586 |
+| 10 | 2e4c6c6a | 61,344 | 34; 326; 672 | 760 | 1.3 | 407 | 1 | 17,586 | 116 to 150 |
+| 11 | d62a20c | 5,875 | 2867; 6324; 8949 | 661 | 2.1 | 8949 | | 11,534 | 4850 to 6849 |
+| 12 | 2e4c6c6a | 51,952 | 33; 367; 532 | 745 | 0.9 | 451 | 1 | 19,072 | 110 to 142 |
+
+**`storm`** offers 1,488,000 calls, and orders 500 moves.
+
+| run | build | rejected | p50; p99; max, ms | CPU a call, µs | slowest order, s | longest stall, ms | cooled, s |
+|---|---|---|---|---|---|---|---|
+| 1\* | a6524238 | 0 | 101; 2343; 4334 | 476 | 24.8 | 4334 | no |
+| 2 | 2e4c6c6a | 0 | 24; 975; 2057 | 468 | 6.0 | 2057 | 6 |
+| 3 | a6524238 | 0 | 25; 639; 1469 | 475 | 8.8 | 1469 | 7 |
+| 4 | 2e4c6c6a | 0 | 30; 696; 1299 | 446 | 5.9 | 1299 | 15 |
+| 5 | a6524238 | 0 | 33; 1155; 2355 | 477 | 7.9 | 2355 | 8 |
+| 6 | 2e4c6c6a | 0 | 22; 897; 2003 | 466 | 5.5 | 2003 | 6 |
+| 7 | d62a20c | 18,161 | 1212; 14680; 22512 | 640 | 29.3 | 22512 | |
+| 8 | 2e4c6c6a | 0 | 28; 1081; 1838 | 488 | 8.0 | 1838 | 9 |
+| 9 | d62a20c | 3,805 | 489; 3752; 12726 | 552 | 22.8 | 12843 | |
+| 10 | 2e4c6c6a | 3,661 | 26; 1311; 2260 | 480 | 8.6 | 2260 | 7 |
+| 11 | d62a20c | 29,896 | 659; 9372; 13433 | 596 | 26.0 | 13405 | |
+| 12 | 2e4c6c6a | 0 | 23; 659; 1500 | 465 | 5.5 | 1500 | 6 |
+
+Leaving out the starred runs:
+
+- **Against a6524238,** a call of `throughput` costs 6% less CPU. The stall of `hot-group` is under 500 ms in all six runs, where the older build's was in one of three.
+  The moves of `storm` took under 6 s in place of 8 or 9. But two runs on the second machine took as long as the older build's, so that gain is not certain. Its stalls overlap.
+- **Against d62a20c,** the p99 of `throughput` is about a tenth, at 14% less CPU. The stall of `hot-group` is a twentieth, and the moves of `storm` take under a third of the time in the median.
+  But `hot-group` rejects 8 to 10% of its calls in place of 1 to 3%, and an answered call there costs 9 to 19% more CPU.
+
+### What got worse
+
+- **An overloaded group answers fewer calls than at a6524238.** The whole grid answered 11, 4 and 5% fewer in those seconds, and their p99 was about 40% lower. Two of the three pairs rejected more over the run.
+  That supports [an earlier suspicion](a-calls-targets.md#overload-a-pause-and-a-lost-leader), though run 12 reached the older rate. The guess is [the shorter entries](entry-budget.md#later-long-entries-in-a-backlog-of-long-calls) that cut the stall. That change was not run by itself here.
+- The median wait of `throughput` is 1 ms longer in each pair with a6524238, and its p99 is 7 ms longer in two.
+- One `storm` rejected 3,661 calls, and another took 15 s to cool. Neither was starved, and no cause was looked for.
+
+### Backups
+
+One group of 7 held 256 services of 4 MiB, and took 30,000 writes/s. A first backup began after 8 s. It went in turn to a folder in memory and to the replicas' disk, on a third such machine.
+The time is the whole command's, and the rate is 1,024 MiB over it. The p99 is the mean of each second's, for five seconds before the backup and during it. **The load was stopped after the backup, so its state was not read back.**
+
+| place | seed | CPUs waited, s | took, s | MiB/s | p99 before → during, ms | times |
+|---|---|---|---|---|---|---|
+| memory | 8201 | 2.0 | 5.96 | 172 | 11.6 → 11.8 | 1.02 |
+| disk | 8201 | 0.5 | 4.72 | 217 | 8.3 → 10.4 | 1.25 |
+| memory | 8202 | 0.3 | 4.55 | 225 | 8.7 → 9.7 | 1.11 |
+| disk | 8202 | 0.3 | 5.17 | 198 | 7.5 → 10.7 | 1.43 |
+| memory | 8203 | 0.5 | 4.77 | 215 | 8.8 → 10.4 | 1.18 |
+| disk | 8203 | 0.2 | 5.04 | 203 | 8.7 → 13.5 | 1.55 |
+
+The targets are 200 MiB/s and 1.5 times. Each place's median meets both. **One run to each missed the rate, and one to the disk the p99.** No second's p99 was over 18 ms. Most of the rise comes from sharing the disk.
+
+### Where the manual's figures come from
+
+| rows of [performance.md](../docs/performance.md#on-one-machine) | commit | page |
+|---|---|---|
+| `hot-group`, `storm`, `throughput --scale 0.6`, a first backup | 2e4c6c6a | above |
+| `four-gigabytes`, staged or not | 61b731e6 | [the-main-jobs-targets](the-main-jobs-targets.md) |
+| `drain` | 1d8b551f, then 61b731e6 | the same |
+| the best rate, `throughput --scale 1.8`, `blip`, `light` | 5f4ca485 | [a-calls-targets](a-calls-targets.md) |
+| plain HTTP | e92b0f5e | the same. The host starved much of that series |
+| the next backup | not recorded; before chunks went to the disk in pieces | [backups](backups.md#under-scattered-writes). The first run is starred for the 234 s that it was denied |
+| `surge`, `lost-zone`, `lost-leader`, `sick-leader`, `throughput --scale 1.2`, `many-modules` | 575bd942 | [below](#the-other-workloads) |
+
+## 575bd942
+
 575bd942 ran in turn with the released build, d62a20c, and then with the first working one, 2915993, three times each. Each series had its own virtual machine of 32 cores, which ran nothing else.
 All were built with plain `go build`. Each build ran its own `bench`, with its own service and checks, so a difference may also come from those. The three workloads' files are the same in all.
 
 Only `duration` was changed, [as before](one-machine-after-the-profiles.md): `throughput --scale 0.6` to 8 s, `hot-group` to 30 s and `storm` to 31 s. A run was those three, in that order.
 With their start and their checks they were allowed 45, 70 and 100 s in the first series, and 38, 62 and 88 s in the second. One `storm` of d62a20c timed out. All the others passed, and finished all their moves.
 
-## Against the old builds
+### Against the old builds
 
 Runs are in the order in which they ran. The first two were starved by the host, the old build's more, so that pair says little. 2915993 doesn't report stolen cores, and neither old build reports `cooled_s`.
 
@@ -83,7 +199,7 @@ Leaving out the starved pair:
   In `hot-group` the old build rejects nothing, and lets calls wait for up to 10 s instead.
 - **The stall of `hot-group` is longer than at 000ee26f:** 441 to 621 ms, against [324 to 421](one-machine-after-the-profiles.md). It rejects fewer calls, 8% against 11%. Those two builds did not run side by side, and the cause was not looked for.
 
-## The other workloads
+### The other workloads
 
 575bd942 ran alone, on a third such machine. Each workload ran once, and a time limit left room for a second run of four. Every run passed, and finished all its moves.
 The host starved the first runs: the CPUs waited 615 s during the first three and 397 s during the next three, and then 0.8, 9.9 and 3.7 s for each further three.
@@ -110,7 +226,7 @@ The host starved the first runs: the CPUs waited 615 s during the first three an
 **Backups** had [the same load as before](one-machine-after-the-profiles.md), for 24 s. Four began at 9.0, 17.6, 24.4 and 30.0 s, the third with `--rate 0`. They took 4.4, 6.2, 5.5 and 4.4 s.
 The first three added 1.0 GiB each, and the fourth 826 MiB. The mean of each second's p99 was 449 ms before the first, and 9.8 ms during it.
 
-### What got worse, or is not explained
+#### What got worse, or is not explained
 
 None of these ran beside an older build, and no cause was looked for.
 
@@ -122,4 +238,4 @@ None of these ran beside an older build, and no cause was looked for.
 
 ## Not measured again
 
-[140 groups](many-groups.md#the-day-in-seconds), [plain HTTP](plain-http.md) and [an upgrade under load](checking-upgrades.md#the-run-on-which-the-bridge-was-pinned) have figures of earlier builds only.
+2e4c6c6a did not run beside 2915993. [140 groups](many-groups.md#the-day-in-seconds) and [an upgrade under load](checking-upgrades.md#the-run-on-which-the-bridge-was-pinned) have figures of earlier builds only.
