@@ -99,3 +99,7 @@ The seeds of `crowd` are the first six from 55001 that have four groups; the oth
 At the median the stall is 26 ms above the control's in `crowd`, and 113 ms in `haul`. The target is 15, so **both miss.** Bystanders stayed within 1.5 times in ten runs of twelve.
 A freeze lasted up to 102 ms in `crowd`, and 45 in `haul`. In `haul` the long waits come during the copy, when a majority of the source is late in applying an entry. Those followers also send the copy, and write its checkpoints; which of the two holds them up is not known.
 The large copies went at about their least rate, 32 MiB/s.
+
+## The fifth question
+
+Was it the distance or the noise that slowed `light`? Three runs with the distance and three without, in turn on the same machines, answer that.
