@@ -17,8 +17,8 @@ And the pause for a frame is [a constant again](packets-of-a-leader.md), since a
 | a lost leader at peak traffic | under 1 s | the longest wait was 0.36, 0.33 and 0.30 s | 5f4ca485 | met. A starved run of a6524238 had 4.8 s |
 | plain HTTP, service to service | 45,000 calls/s | 24,900, 29,500, 26,000 | e92b0f5e | **missed**: [why](#plain-http) |
 | a group on machines of 4 cores | 120,000 calls/s | none refused; p99 151 ms. [One run](where-time-goes-on-separate-machines.md#the-fourth-question) | 474f16e9 | met |
-| `light` there, with a round trip of 2 ms | 20 ms | 25.3 ms, in one run on noisy hosts. 0b5281fd had 18.6 | 474f16e9 | **missed** |
-| that, with two replicas of seven 80 ms away | within a fifth | 36.6 ms, in one run on noisier hosts | 474f16e9 | **missed**, and [not explained](where-time-goes-on-separate-machines.md#the-fourth-question) |
+| `light` there, with a round trip of 2 ms | 20 ms | 20.5, 25.2, 38.1 ms, [rising with the CPU time denied](where-time-goes-on-separate-machines.md#the-fifth-question). 0b5281fd had 18.6 | 2e4c6c6a | **missed** |
+| that, with two replicas of seven 80 ms away | within a fifth | 40.7, 29.4, 25.2 ms | 2e4c6c6a | met at the median, by less than the noise |
 | a replica's memory, apart from modules | 1 GiB | 874 and 940 MiB at most, in two runs of [the full grid](the-full-grid.md#the-fifth-question). Under 300 in every run of `bench` below | 7e114c03 | met by these workloads. [The worst known mix](../docs/overload.md) takes 1.41 GiB |
 
 **The method.** Each series had a virtual machine of 32 cores that ran nothing else. `throughput` was cut to 7 s and `light` to 6, with the new seeds 91101 to 91103. Every answer was checked, and was right.

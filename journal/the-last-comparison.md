@@ -112,7 +112,8 @@ The targets are 200 MiB/s and 1.5 times. Each place's median meets both. **One r
 | the best rate, `throughput --scale 1.8`, `blip`, `light` | 5f4ca485 | [a-calls-targets](a-calls-targets.md) |
 | plain HTTP | e92b0f5e | the same. The host starved much of that series |
 | the next backup | not recorded; before chunks went to the disk in pieces | [backups](backups.md#under-scattered-writes). The first run is starred for the 234 s that it was denied |
-| `surge`, `lost-zone`, `lost-leader`, `sick-leader`, `throughput --scale 1.2`, `many-modules` | 575bd942 | [below](#the-other-workloads) |
+| `lost-zone` | a build shortly before c6391ab9 | three runs, with longest waits of 1.5, 0.99 and 0.84 s, and no call rejected |
+| `surge`, `lost-leader`, `sick-leader`, `throughput --scale 1.2`, `many-modules` | 575bd942 | [below](#the-other-workloads) |
 
 ## 575bd942
 

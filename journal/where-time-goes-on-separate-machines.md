@@ -103,3 +103,12 @@ The large copies went at about their least rate, 32 MiB/s.
 ## The fifth question
 
 Was it the distance or the noise that slowed `light`? Three runs with the distance and three without, in turn on the same machines, answer that.
+
+At 2e4c6c6a, in the order of the columns. Every answer was right, and no call was refused. It took 8 core-hours.
+
+| | near | 80 ms | 80 ms | near | near | 80 ms |
+|---|---|---|---|---|---|---|
+| the median between groups, ms | 20.5 | 40.7 | 29.4 | 25.2 | 38.1 | 25.2 |
+| cores denied to a machine | 0.32 | 0.41 | 0.39 | 0.45 | 0.48 | 0.36 |
+
+The medians are 25.2 and 29.4 ms, which is within a fifth. But runs of one kind differ by more than the kinds do, each in the order of the time that they were denied. No run met 20 ms, as 0b5281fd once did. Whether the build has a part in that is not known.
