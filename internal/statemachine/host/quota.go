@@ -77,6 +77,15 @@ func (ts *tenants) mayReport(t *tenant) {
 	}
 }
 
+// loadReporting lists the tenants that reportQuotas had kept at the end of the last entry.
+func (h *Host) loadReporting() {
+	for _, t := range h.tenants.sorted {
+		if q := &t.quota; h.env.Now < q.reportAt && q.worthReporting(h.routes.Owners(), h.limits.QuotaReport.Get()) {
+			h.tenants.mayReport(t)
+		}
+	}
+}
+
 // chargeBytes counts what a service holds in (+1) or out (-1) of its tenant's bytes.
 func (h *Host) chargeBytes(s *service, sign int64) {
 	if s.tenant.name != "" {

@@ -151,7 +151,6 @@ func (h *Host) loadTenancy(key, value []byte) {
 		t := h.tenants.named(string(key[len(tenantKeyPrefix):]))
 		t.quota = quota{record.Quota, record.Bytes, record.ReportedBytes, record.UnreportedFuel, grid.Time(record.ReportAt), grid.Time(record.PaidAt)}
 		t.served, t.stored = record.Lead, tenantState{t.quota, record.Lead}
-		h.tenants.mayReport(t)
 	case h.knows(id) && proto.Unmarshal(value, a) == nil:
 		h.tenants.setAccess(&h.rows[id], a)
 	default:
