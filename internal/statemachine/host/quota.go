@@ -77,15 +77,6 @@ func (ts *tenants) mayReport(t *tenant) {
 	}
 }
 
-// loadReporting lists the tenants that reportQuotas had kept at the end of the last entry.
-func (h *Host) loadReporting() {
-	for _, t := range h.tenants.sorted {
-		if q := &t.quota; h.env.Now < q.reportAt && q.worthReporting(h.routes.Owners(), h.limits.QuotaReport.Get()) {
-			h.tenants.mayReport(t)
-		}
-	}
-}
-
 // chargeBytes counts what a service holds in (+1) or out (-1) of its tenant's bytes.
 func (h *Host) chargeBytes(s *service, sign int64) {
 	if s.tenant.name != "" {
@@ -107,6 +98,12 @@ func (h *Host) recountBytes() {
 
 // reportQuotas ends an entry, and returns when it wants the next.
 func (h *Host) reportQuotas() grid.Time {
+	if owners := h.routes.Owners(); owners != h.tenants.reportingFor {
+		h.tenants.reportingFor = owners
+		for _, t := range h.tenants.sorted {
+			h.tenants.mayReport(t)
+		}
+	}
 	wake, now := grid.Never, h.env.Now
 	h.tenants.reporting = slices.DeleteFunc(h.tenants.reporting, func(t *tenant) (done bool) {
 		defer func() { t.reports = !done }()

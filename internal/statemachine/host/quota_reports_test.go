@@ -13,7 +13,7 @@ func TestARestartChangesNoReportOfATenantsBytes(t *testing.T) {
 	for _, c := range []struct {
 		bytes int
 		pause time.Duration
-	}{{2700, time.Second}, {4000, 0}} {
+	}{{2700, time.Second}, {2700, 0}, {4000, 0}} {
 		reported := func(restart bool) int64 {
 			g := newBench(t)
 			g.deployFor("acme", 10, 1)

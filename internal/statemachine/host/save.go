@@ -145,7 +145,6 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	}
 	h.routes.Version, h.pumpedAt, h.overdrawn, h.disk = r.Uint(), grid.Time(r.Uint()), int64(r.Uint()), readDiskCredit(&r)
 	h.loadRows()
-	h.loadReporting()
 	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
 		s := h.newService(id, store.SpaceID(r.Uint()))
 		s.readState(&r)

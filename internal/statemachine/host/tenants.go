@@ -46,10 +46,14 @@ type tenantState struct {
 
 // tenants are all that a group has heard of.
 type tenants struct {
-	sorted    []*tenant // by name
-	floor     int64     // see shares.go
-	active    []*tenant // scratch for planRound
-	reporting []*tenant // by name: those whose use the registry may have to be told
+	sorted []*tenant // by name
+	floor  int64     // see shares.go
+	active []*tenant // scratch for planRound
+
+	// reporting saves a look at every tenant in every entry, and is not saved. So it must decide nothing: it has, by name,
+	// at least all whose use is worth reporting to a grid of reportingFor groups.
+	reporting    []*tenant
+	reportingFor int
 }
 
 func compareName(t *tenant, name string) int { return cmp.Compare(t.name, name) }
@@ -151,6 +155,7 @@ func (h *Host) loadTenancy(key, value []byte) {
 		t := h.tenants.named(string(key[len(tenantKeyPrefix):]))
 		t.quota = quota{record.Quota, record.Bytes, record.ReportedBytes, record.UnreportedFuel, grid.Time(record.ReportAt), grid.Time(record.PaidAt)}
 		t.served, t.stored = record.Lead, tenantState{t.quota, record.Lead}
+		h.tenants.mayReport(t)
 	case h.knows(id) && proto.Unmarshal(value, a) == nil:
 		h.tenants.setAccess(&h.rows[id], a)
 	default:
