@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/program"
 	"meridian/internal/protocol/grid"
@@ -71,7 +73,8 @@ func rehearseOnCopy(cfg replica.Config, r program.Rehearsal) error {
 			return err
 		}
 	}
-	s, err := store.Open(cfg.FS, r.Scratch, store.Options{CacheBytes: rehearsalCacheBytes, BlockCacheBytes: rehearsalCacheBytes})
+	// A replica's own file system frees a table by cutting it short, and these tables are the running replica's.
+	s, err := store.Open(vfs.Default, r.Scratch, store.Options{CacheBytes: rehearsalCacheBytes, BlockCacheBytes: rehearsalCacheBytes})
 	if err != nil {
 		return err
 	}

@@ -80,3 +80,20 @@ func must(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+// L801: the copy on which a build rehearses has such links to the tables of a state that is in use.
+func TestRemovingASymbolicLinkLeavesItsTableWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, link := filepath.Join(t.TempDir(), "1.sst"), filepath.Join(t.TempDir(), "1.sst")
+		block := bytes.Repeat([]byte("pairs"), 800)
+		must(t, os.WriteFile(table, bytes.Repeat(block, 1000), 0o600))
+		must(t, os.Symlink(table, link))
+		ballast, err := OpenBallast(t.TempDir())
+		if must(t, err); ballast.Adopt(link) {
+			t.Fatal("the reserve has taken the table")
+		}
+		must(t, FS().Remove(link))
+		time.Sleep(reapSteps * reapInterval)
+		expectWhole(t, table, block)
+	})
+}

@@ -47,11 +47,11 @@ func (r *reaper) take(name string) bool {
 	return true
 }
 
-// sizeIfAlone reports false for a file that has another name, and so must keep its contents.
+// sizeIfAlone reports false for a symbolic link, and for a file that has another name. Both must keep their contents.
 func sizeIfAlone(name string) (int64, bool) {
 	var stat syscall.Stat_t
-	err := syscall.Stat(name, &stat)
-	return stat.Size, err == nil && stat.Nlink == 1
+	err := syscall.Lstat(name, &stat)
+	return stat.Size, err == nil && stat.Mode&syscall.S_IFMT == syscall.S_IFREG && stat.Nlink == 1
 }
 
 func (r *reaper) reap() {
