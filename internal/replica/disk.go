@@ -134,13 +134,17 @@ func (r *Replica) repairStore(damage error) error {
 		_, options.DamagedTable, _ = strings.Cut(marks[0], ".")
 	}
 	erased, err := store.Repair(r.cfg.FS, r.cfg.path(stateDir), options, r.removeDamageMark)
+	gone := false
+	if err == nil && len(erased) == 0 && r.cfg.Replicas > 1 && options.DamagedTable != "" {
+		gone, err = store.Lacks(r.cfg.FS, r.cfg.path(stateDir), options, options.DamagedTable)
+	}
 	switch {
 	case err != nil:
 		return err
 	case len(erased) > 0:
 		r.cfg.Log.Warn("erased damaged copies of arriving services, which will be fetched again", "copies", len(erased))
 		r.cfg.Event("damaged copy erased")
-	case r.cfg.Replicas > 1 && (options.DamagedTable == "" || !store.Lacks(r.cfg.FS, r.cfg.path(stateDir), options, options.DamagedTable)):
+	case r.cfg.Replicas > 1 && !gone:
 		return damage
 	default: // the damaged table has gone. Or there is no other state, so it goes on with this one as far as it can
 		if err := r.removeDamageMark(); err != nil {

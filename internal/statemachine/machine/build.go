@@ -135,10 +135,12 @@ func (b *Build) open(assumed *upgrade.Order, group grid.GroupID, s *store.Store,
 			return nil, fmt.Errorf("%w: converting from formats %v: %w", ErrFormat, from, err)
 		}
 	}
-	if err := m.load(index, state, load); err != nil {
+	// A store that has failed reads as empty, so whatever the loader then finds missing is no damage.
+	err = m.load(index, state, load)
+	if err = cmp.Or(s.Err(), err); err != nil {
 		return nil, err
 	}
-	return m, s.Err()
+	return m, nil
 }
 
 func cutHaltPrefix(state []byte) (order *upgrade.Order, rest []byte, err error) {

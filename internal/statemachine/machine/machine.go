@@ -6,6 +6,7 @@
 package machine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -330,7 +331,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 			e.AddToHash(xxh3.HashSeed(slice.Data, uint64(u.Peer)))
 		}
 	}
-	return out, errors.Join(e.Store.Err(), e.err)
+	return out, cmp.Or(e.Store.Err(), e.err) // what a failed store seemed to lack is no damage
 }
 
 // input takes one input. What is malformed is skipped, on every replica alike.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -102,7 +101,7 @@ func (p *Snapshot) Version(salt uint64, from, end []byte) (version []byte, err e
 				continue
 			}
 			if touches, err := p.tables.touches(table.path, keys); err != nil {
-				s.fail(fmt.Errorf("%w: %w", ErrDamaged, &tableError{table.path, err}))
+				s.fail(asDamage(&tableError{table.path, err}))
 				return
 			} else if touches {
 				version = wire.Bytes(wire.Bytes(wire.Bytes(version, []byte(table.path)), keys.Start), keys.End)

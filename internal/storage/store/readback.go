@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -88,7 +87,7 @@ func (s *Store) failAsDamaged(err error) error {
 	if err == nil {
 		return nil
 	}
-	return s.fail(fmt.Errorf("%w: %w", ErrDamaged, err)) // an I/O error has failed the store first
+	return s.fail(asDamage(err))
 }
 
 // PinSpace is [Store.Pin] for a reader of one space, who will soon close it.

@@ -33,16 +33,19 @@ func DamagedTable(failure error) string {
 	return ""
 }
 
-// Lacks reports whether a store that isn't open certainly has no use for the table with this name. A snapshot goes on reading
+// Lacks reports whether a store that isn't open has no use for the table with this name. A snapshot goes on reading
 // tables that have been erased, so damage may be found in one. It has not spread, since a compaction checks what it reads.
-func Lacks(fsys vfs.FS, dir string, o Options, name string) bool {
+func Lacks(fsys vfs.FS, dir string, o Options, name string) (bool, error) {
 	s := newStore(fsys, dir, &o)
 	defer s.Close()
-	if s.openDamaged(o) != nil {
-		return false
+	if err := s.openDamaged(o); err != nil {
+		return false, err
 	}
 	runs, err := s.listRuns(wholeRange)
-	return err == nil && !slices.ContainsFunc(runs, func(r run) bool { return fsys.PathBase(r.path) == name })
+	if err != nil {
+		return false, asDamage(err)
+	}
+	return !slices.ContainsFunc(runs, func(r run) bool { return fsys.PathBase(r.path) == name }), nil
 }
 
 // openDamaged opens Pebble without reading its tables.
@@ -82,7 +85,9 @@ func (s *Store) damagedCopies(log *slog.Logger) (damaged []SpaceID, err error) {
 		return nil, err
 	}
 	for _, sp := range s.copies.list() {
-		if damage := s.checkCopy(sp); damage != nil {
+		if damage := s.checkCopy(sp); isIOError(damage) {
+			return nil, damage
+		} else if damage != nil {
 			log.Warn("a copy is damaged", "error", damage)
 			damaged = append(damaged, sp)
 		}
@@ -96,20 +101,22 @@ func (s *Store) checkCopy(sp SpaceID) error {
 	if err != nil {
 		return err
 	}
-	if s.lacksRecord(sp, runs) {
+	switch found, err := s.hasRecord(sp, runs); {
+	case isIOError(err):
+		return err
+	case err == nil && !found:
 		return nil // it is owned, whatever its name says
 	}
 	return s.checkTables(s.fs, runs, keys, keys)
 }
 
-// lacksRecord reports false if the record can't be read. It reads past Pebble, which would fail the store for that.
-func (s *Store) lacksRecord(sp SpaceID, runs []run) bool {
-	found := false
-	err := s.merge(s.fs, runs, pebble.KeyRange{Start: arrivalKey(sp), End: holesKey(sp)}, func(_, _ []byte, present bool) bool {
+// hasRecord reads past Pebble, which would fail the store if the record is damaged.
+func (s *Store) hasRecord(sp SpaceID, runs []run) (found bool, err error) {
+	err = s.merge(s.fs, runs, pebble.KeyRange{Start: arrivalKey(sp), End: holesKey(sp)}, func(_, _ []byte, present bool) bool {
 		found = present
 		return false
 	})
-	return err == nil && !found
+	return found, err
 }
 
 // checkTables reads every block of the tables that lie within a copy, and whose first key is among starts.

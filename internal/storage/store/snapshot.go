@@ -260,7 +260,7 @@ func (p *Snapshot) check(sp SpaceID, starts pebble.KeyRange) error {
 	s := p.store
 	return p.read(func(*pebble.Iterator) {
 		if err := s.checkTables(fuse{s.pebbleFS, s}, p.runs, spaceRange(sp), starts); err != nil {
-			s.fail(fmt.Errorf("%w: %w", ErrDamaged, err))
+			s.fail(asDamage(err))
 		}
 	})
 }

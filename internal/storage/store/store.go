@@ -197,7 +197,7 @@ func (s *Store) openTables(options *pebble.Options, compactions *scheduler) (err
 	if s.db, err = openPebble(s.dir, options); err != nil {
 		_ = s.fs.Remove(skip) // or the next opening does
 		// The fuse has seen any I/O error. Otherwise Pebble read the files well and disliked them.
-		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
+		return cmp.Or(s.Err(), asDamage(err))
 	}
 	s.tableOptions = options.MakeWriterOptions(0, s.db.TableFormat())
 	s.readOptions = options.MakeReaderOptions()
@@ -212,7 +212,7 @@ func (s *Store) open(o Options) error {
 	// Pebble reads every table's properties in the background anyway. Waiting for that finds a ruined table now,
 	// and not at a moment that depends on its goroutines, which a simulation could not replay.
 	if _, err := s.db.SSTables(pebble.WithProperties()); err != nil {
-		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
+		return cmp.Or(s.Err(), asDamage(err))
 	}
 	if err := s.reviewCopies(); err != nil {
 		return err
@@ -299,7 +299,7 @@ func (s *Store) fail(err error) error {
 	}
 	failure := err
 	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrDamaged) {
-		failure = fmt.Errorf("%w: %w", ErrDamaged, err)
+		failure = asDamage(err)
 	}
 	if s.failure.CompareAndSwap(nil, &failure) {
 		if report := s.onDamage.Load(); report != nil {
@@ -307,6 +307,19 @@ func (s *Store) fail(err error) error {
 		}
 	}
 	return s.Err()
+}
+
+// asDamage returns the error for a file that is missing or makes no sense. If the system failed to read it, nothing is known of it.
+func asDamage(err error) error {
+	if isIOError(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+func isIOError(err error) bool {
+	failed, is := errors.AsType[*fs.PathError](err)
+	return is && !errors.Is(failed, fs.ErrNotExist)
 }
 
 func (s *Store) beside(a, b func()) {

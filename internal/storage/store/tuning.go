@@ -48,7 +48,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 			BackgroundError: func(err error) { s.fail(err) },
 			CompactionBegin: s.compactions.begin,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				s.fail(fmt.Errorf("%w: %w", ErrDamaged, &tableError{info.Path, info.Details}))
+				s.fail(asDamage(&tableError{info.Path, info.Details}))
 			},
 		},
 	}
