@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"time"
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
@@ -69,6 +68,10 @@ func (t *tracker) settle(c *call, a *grid.Answer) {
 			t.chargeClaim(c, c.service.groupQueue.tenant.queue(a.Onward.Group), a.Onward.Wait)
 		}
 		if c.state == flying && slices.Contains(c.open, a.Attempt) {
+			if c.behindHole && !c.avoided && t.holes.before(c) {
+				t.finish(c, Outcome{Code: outcome.Timeout}) // the group holds it for a number that its client can't send until this has ended
+				return
+			}
 			if t.acknowledged(c); c.avoided {
 				t.noteOnward(c, a)
 			}
@@ -127,7 +130,7 @@ func (t *tracker) turnedAway(c *call, a *grid.Answer) {
 		t.refuse(c, outcome.BadStamp)
 	}
 	if c.state == closing && len(c.open) == 0 {
-		t.giveUp(c)
+		t.endRefused(c)
 	}
 }
 
@@ -171,17 +174,4 @@ func (t *tracker) gap(c *call, why outcome.Code) {
 		t.refuse(c, why)
 	}
 	c.service.pause = 0 // it has taken a call from its queue, if only to find that the call was early
-}
-
-// closingWait is how long a refused call waits for its other attempts to be turned away too.
-func (t *tracker) closingWait() time.Duration {
-	return t.cfg.Limits.Client.MaxGapWait.Get() + t.limits.ClosingSlack.Use()
-}
-
-func (t *tracker) refuse(c *call, why outcome.Code) {
-	if c.state != closing {
-		c.service.setState(c, closing)
-		c.refusal, c.sentAt = why, t.now
-		t.reviewBy(c, t.now+t.closingWait())
-	}
 }

@@ -16,6 +16,7 @@ import (
 type tracker struct {
 	*env
 	links    *links
+	asker    *asker
 	resolver *resolver
 	admitter *admitter
 
@@ -47,7 +48,7 @@ const (
 	parked                   // it is out of order in an overload, and waits for its turn: see parked.go
 	flying                   // its latest attempt has had no answer
 	taken                    // it has left the service's queue, and its outcome is still to come
-	closing                  // refused in a way that resending won't cure; other attempts may be open
+	closing                  // it has been refused, and waits for what becomes of its other attempts
 )
 
 // A call is one identity under way.
@@ -110,7 +111,10 @@ func (c *call) timeLeft(now time.Duration) time.Duration {
 	return c.waiters[len(c.waiters)-1].waitLimit - now
 }
 
-func (t *tracker) accept(in *Call, done func(Outcome)) {
+func (t *tracker) accept(in *Call, done func(Outcome)) { t.enter(in, done, false) }
+
+// enter puts a call in its service's queue. One that is known to have run, or is under way, needs no access.
+func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 	if t.resigned {
 		done(returned(in.Tag, in.Body, false))
 		return
@@ -119,7 +123,7 @@ func (t *tracker) accept(in *Call, done func(Outcome)) {
 	id := flowID{s, in.Session}
 	f := s.flows.find(in.Session)
 	c := f.call(in.Number)
-	if s.id != 0 && !s.admits(in.Caller) {
+	if s.id != 0 && c == nil && !hasRun && !s.admits(in.Caller) {
 		t.holdStranger(s, in, done)
 		return
 	}
@@ -289,6 +293,9 @@ func (t *tracker) giveUp(c *call) {
 		t.finish(c, Outcome{Code: outcome.Timeout})
 	case c.refusal == outcome.Overloaded:
 		t.finish(c, s.refusedByGroup)
+	case c.refusal == outcome.UnknownAddress:
+		t.dismiss(c)
+		t.askFates(s)
 	case c.refusal == outcome.Busy, c.refusal == outcome.Unavailable && s.window.Limited() && !t.links.down(s.group):
 		t.finish(c, t.refusal(s, outcome.Busy, s.pause))
 	case c.eras == RoutersEra && (c.refusal == outcome.Gap || c.refusal == outcome.UnknownSession):
@@ -322,9 +329,13 @@ func (t *tracker) review(c *call) {
 			due = min(due, w.until)
 		}
 	}
-	if due == never || c.state == closing && t.now-c.sentAt >= t.closingWait() {
+	unanswered := c.state == closing && t.now-c.sentAt >= t.closingWait()
+	if due == never || unanswered && c.needsItsClient() {
 		t.giveUp(c)
 		return
+	}
+	if unanswered {
+		s.setState(c, held) // its open attempts may wait in the mailbox, or be lost, and only another can tell
 	}
 	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
 		if w.until <= t.now {

@@ -83,8 +83,7 @@ func (t *tracker) refusalFor(q *groupQueue) Outcome {
 	return q.refusal
 }
 
-// refuseOnward takes the answer grid.Overloaded. A client can't reuse the number until all calls behind it have ended, so none of
-// those may be left to wait for it.
+// refuseOnward takes the answer grid.Overloaded.
 func (t *tracker) refuseOnward(c *call, a *grid.Answer) {
 	s := c.service
 	if len(c.open) > 0 {
@@ -97,18 +96,8 @@ func (t *tracker) refuseOnward(c *call, a *grid.Answer) {
 		t.park(c)
 		return
 	}
-	t.holes.leave(c.flowID, c.number)
+	c.behindHole = false // its handler has run
 	t.refuse(c, outcome.Overloaded)
-	for _, later := range c.flow.after(c) {
-		switch {
-		case !later.mayRun():
-			t.finish(later, s.refusedByGroup)
-		case later.state != flying || !later.avoided:
-			t.finish(later, Outcome{Code: outcome.Timeout})
-		default:
-			later.behindHole = true // its gap is on its way, and may come after the hole has been forgotten
-		}
-	}
 }
 
 // maxRenumbered is how many of the calls behind one that its group has refused get gap, so that their client sends them

@@ -126,6 +126,12 @@ func (h *holes) none() bool { return len(h.recent)+len(h.older) == 0 }
 
 func (h *holes) find(id flowID) uint64 { return cmp.Or(h.recent[id], h.older[id]) }
 
+// before reports whether a call's flow has a hole at a lower number.
+func (h *holes) before(c *call) bool {
+	hole := h.find(c.flowID)
+	return hole != 0 && hole < c.number
+}
+
 func (h *holes) remove(id flowID) {
 	delete(h.recent, id)
 	delete(h.older, id)

@@ -9,7 +9,7 @@
 //   - No single group is believed about a service that it doesn't own.
 //   - A service's calls are sent, and resent, in the order in which they came, except that a session's
 //     are always in the order of their numbers.
-//   - A refusal is reported only if every attempt has been turned away by name.
+//   - A refusal is reported only if every attempt has been turned away by name: see refusals.go.
 //
 // It is also where an overloaded service's backlog waits (window.go), and is refused (overload.go). A call that is only waiting
 // costs no time.
@@ -83,7 +83,7 @@ func New(cfg Config, w world.World) *Router {
 	r.lease = &lease{env: e, links: r.links, asker: r.asker, unbarred: r.resend, denouncedAt: map[grid.GroupID]time.Duration{}}
 	r.resolver = &resolver{env: e, links: r.links, asker: r.asker, byAddress: map[string]*service{}, byID: map[grid.ServiceID]*service{}}
 	r.admitter = &admitter{limits: e.limits, tenants: map[string]*tenant{}}
-	r.tracker = &tracker{claims: claims{}, env: e, links: r.links, resolver: r.resolver, admitter: r.admitter, attempt: grid.AttemptID(w.Random())}
+	r.tracker = &tracker{claims: claims{}, env: e, links: r.links, asker: r.asker, resolver: r.resolver, admitter: r.admitter, attempt: grid.AttemptID(w.Random())}
 	r.resolver.listener, r.tracker.timers.grain = r.tracker, r.limits.TickEvery.Get()
 	r.counts.unleased.Store(cfg.Lease > 0)
 	// Meeting every group now keeps the handshake with a move's destination out of the move's stall.

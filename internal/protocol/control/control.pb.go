@@ -72,6 +72,59 @@ func (Strain) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{0}
 }
 
+// A Fate says what has become of one such call.
+type Fate int32
+
+const (
+	Fate_FATE_UNSURE   Fate = 0 // the service is moving or elsewhere, or it admits the caller
+	Fate_FATE_SHUT_OUT Fate = 1 // the service has no record of it, and lets no attempt in
+	Fate_FATE_WAITING  Fate = 2 // it was let in, and has yet to run
+	Fate_FATE_RAN      Fate = 3
+)
+
+// Enum value maps for Fate.
+var (
+	Fate_name = map[int32]string{
+		0: "FATE_UNSURE",
+		1: "FATE_SHUT_OUT",
+		2: "FATE_WAITING",
+		3: "FATE_RAN",
+	}
+	Fate_value = map[string]int32{
+		"FATE_UNSURE":   0,
+		"FATE_SHUT_OUT": 1,
+		"FATE_WAITING":  2,
+		"FATE_RAN":      3,
+	}
+)
+
+func (x Fate) Enum() *Fate {
+	p := new(Fate)
+	*p = x
+	return p
+}
+
+func (x Fate) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Fate) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_control_control_proto_enumTypes[1].Descriptor()
+}
+
+func (Fate) Type() protoreflect.EnumType {
+	return &file_internal_protocol_control_control_proto_enumTypes[1]
+}
+
+func (x Fate) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Fate.Descriptor instead.
+func (Fate) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{1}
+}
+
 type Ready_Stage int32
 
 const (
@@ -108,11 +161,11 @@ func (x Ready_Stage) String() string {
 }
 
 func (Ready_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[1].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[2].Descriptor()
 }
 
 func (Ready_Stage) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[1]
+	return &file_internal_protocol_control_control_proto_enumTypes[2]
 }
 
 func (x Ready_Stage) Number() protoreflect.EnumNumber {
@@ -163,11 +216,11 @@ func (x Progress_Stage) String() string {
 }
 
 func (Progress_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[2].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[3].Descriptor()
 }
 
 func (Progress_Stage) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[2]
+	return &file_internal_protocol_control_control_proto_enumTypes[3]
 }
 
 func (x Progress_Stage) Number() protoreflect.EnumNumber {
@@ -215,11 +268,11 @@ func (x Canvass_Step) String() string {
 }
 
 func (Canvass_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[3].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[4].Descriptor()
 }
 
 func (Canvass_Step) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[3]
+	return &file_internal_protocol_control_control_proto_enumTypes[4]
 }
 
 func (x Canvass_Step) Number() protoreflect.EnumNumber {
@@ -267,11 +320,11 @@ func (x LoadQuestion_Measure) String() string {
 }
 
 func (LoadQuestion_Measure) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[4].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[5].Descriptor()
 }
 
 func (LoadQuestion_Measure) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[4]
+	return &file_internal_protocol_control_control_proto_enumTypes[5]
 }
 
 func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
@@ -280,7 +333,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -326,11 +379,11 @@ func (x Refused_Cause) String() string {
 }
 
 func (Refused_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[5].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[6].Descriptor()
 }
 
 func (Refused_Cause) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[5]
+	return &file_internal_protocol_control_control_proto_enumTypes[6]
 }
 
 func (x Refused_Cause) Number() protoreflect.EnumNumber {
@@ -339,7 +392,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67, 0}
 }
 
 type BlockedService_Cause int32
@@ -381,11 +434,11 @@ func (x BlockedService_Cause) String() string {
 }
 
 func (BlockedService_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[6].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[7].Descriptor()
 }
 
 func (BlockedService_Cause) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[6]
+	return &file_internal_protocol_control_control_proto_enumTypes[7]
 }
 
 func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
@@ -394,7 +447,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -4136,6 +4189,7 @@ type Question struct {
 	//	*Question_Usage
 	//	*Question_Log
 	//	*Question_Inspect
+	//	*Question_Fate
 	Kind isQuestion_Kind `protobuf_oneof:"kind"`
 	// Only a leader answers, and from a state that holds all that was committed before the question came. That costs
 	// a log entry. An export always begins so.
@@ -4291,6 +4345,15 @@ func (x *Question) GetInspect() *InspectQuestion {
 	return nil
 }
 
+func (x *Question) GetFate() *FateQuestion {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_Fate); ok {
+			return x.Fate
+		}
+	}
+	return nil
+}
+
 func (x *Question) GetConfirmed() bool {
 	if x != nil {
 		return x.Confirmed
@@ -4361,6 +4424,10 @@ type Question_Inspect struct {
 	Inspect *InspectQuestion `protobuf:"bytes,421,opt,name=inspect,proto3,oneof"`
 }
 
+type Question_Fate struct {
+	Fate *FateQuestion `protobuf:"bytes,430,opt,name=fate,proto3,oneof"`
+}
+
 func (*Question_Resolve) isQuestion_Kind() {}
 
 func (*Question_Health) isQuestion_Kind() {}
@@ -4385,6 +4452,61 @@ func (*Question_Log) isQuestion_Kind() {}
 
 func (*Question_Inspect) isQuestion_Kind() {}
 
+func (*Question_Fate) isQuestion_Kind() {}
+
+// A FateQuestion asks a service's owner what has become of some calls whose callers the service doesn't admit.
+type FateQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Calls         []*FateQuestion_Call   `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FateQuestion) Reset() {
+	*x = FateQuestion{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FateQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FateQuestion) ProtoMessage() {}
+
+func (x *FateQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FateQuestion.ProtoReflect.Descriptor instead.
+func (*FateQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *FateQuestion) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *FateQuestion) GetCalls() []*FateQuestion_Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
 type InspectQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -4395,7 +4517,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4529,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4542,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -4449,7 +4571,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4583,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4596,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -4510,7 +4632,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4644,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4657,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -4585,7 +4707,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4719,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4732,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -4692,7 +4814,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4704,7 +4826,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4717,7 +4839,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -4739,7 +4861,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +4873,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +4886,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -4802,7 +4924,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4814,7 +4936,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4827,7 +4949,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -4881,7 +5003,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4893,7 +5015,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4906,7 +5028,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -4929,7 +5051,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4941,7 +5063,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4954,7 +5076,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -4995,7 +5117,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5129,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5142,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -5047,7 +5169,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5059,7 +5181,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5072,7 +5194,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -5103,7 +5225,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5115,7 +5237,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,7 +5250,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -5187,7 +5309,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5199,7 +5321,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5212,7 +5334,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -5266,14 +5388,15 @@ type Report struct {
 	Timeline      *Timeline              `protobuf:"bytes,50,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	Usage         []*TenantUsage         `protobuf:"bytes,70,rep,name=usage,proto3" json:"usage,omitempty"`
 	Log           *LogPage               `protobuf:"bytes,420,opt,name=log,proto3" json:"log,omitempty"`
-	Inspection    *v1.InspectResponse    `protobuf:"bytes,421,opt,name=inspection,proto3" json:"inspection,omitempty"` // unset if the service doesn't run here
+	Inspection    *v1.InspectResponse    `protobuf:"bytes,421,opt,name=inspection,proto3" json:"inspection,omitempty"`                          // unset if the service doesn't run here
+	Fates         []Fate                 `protobuf:"varint,430,rep,packed,name=fates,proto3,enum=meridian.control.Fate" json:"fates,omitempty"` // in the order of the question's calls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5285,7 +5408,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5298,7 +5421,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Report) GetError() string {
@@ -5399,6 +5522,13 @@ func (x *Report) GetInspection() *v1.InspectResponse {
 	return nil
 }
 
+func (x *Report) GetFates() []Fate {
+	if x != nil {
+		return x.Fates
+	}
+	return nil
+}
+
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -5430,7 +5560,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5442,7 +5572,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5455,7 +5585,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Health) GetZone() string {
@@ -5632,7 +5762,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5644,7 +5774,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5657,7 +5787,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -5698,7 +5828,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5710,7 +5840,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5723,7 +5853,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -5753,7 +5883,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5765,7 +5895,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5778,7 +5908,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -5852,7 +5982,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5864,7 +5994,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5877,7 +6007,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -6074,7 +6204,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6086,7 +6216,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6099,7 +6229,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -6142,7 +6272,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6154,7 +6284,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6167,7 +6297,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -6246,7 +6376,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6258,7 +6388,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6271,7 +6401,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -6314,7 +6444,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6326,7 +6456,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6339,7 +6469,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -6376,7 +6506,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6388,7 +6518,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6401,7 +6531,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Refused) GetAddress() string {
@@ -6444,7 +6574,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6456,7 +6586,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6469,7 +6599,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -6507,7 +6637,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6519,7 +6649,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6532,7 +6662,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -6591,7 +6721,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6603,7 +6733,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6616,7 +6746,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -6722,7 +6852,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6734,7 +6864,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6747,7 +6877,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -6809,6 +6939,82 @@ func (x *ExportPage) GetCalls() uint32 {
 func (x *ExportPage) GetReplies() uint32 {
 	if x != nil {
 		return x.Replies
+	}
+	return 0
+}
+
+type FateQuestion_Call struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Caller        []byte                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	SessionHigh   uint64                 `protobuf:"fixed64,2,opt,name=session_high,json=sessionHigh,proto3" json:"session_high,omitempty"`
+	SessionLow    uint64                 `protobuf:"fixed64,3,opt,name=session_low,json=sessionLow,proto3" json:"session_low,omitempty"`
+	Number        uint64                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	FirstSent     int64                  `protobuf:"varint,5,opt,name=first_sent,json=firstSent,proto3" json:"first_sent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FateQuestion_Call) Reset() {
+	*x = FateQuestion_Call{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FateQuestion_Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FateQuestion_Call) ProtoMessage() {}
+
+func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FateQuestion_Call.ProtoReflect.Descriptor instead.
+func (*FateQuestion_Call) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43, 0}
+}
+
+func (x *FateQuestion_Call) GetCaller() []byte {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *FateQuestion_Call) GetSessionHigh() uint64 {
+	if x != nil {
+		return x.SessionHigh
+	}
+	return 0
+}
+
+func (x *FateQuestion_Call) GetSessionLow() uint64 {
+	if x != nil {
+		return x.SessionLow
+	}
+	return 0
+}
+
+func (x *FateQuestion_Call) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *FateQuestion_Call) GetFirstSent() int64 {
+	if x != nil {
+		return x.FirstSent
 	}
 	return 0
 }
@@ -7149,7 +7355,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xc4\x05\n" +
+	"fallBehind\"\xfb\x05\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -7163,11 +7369,23 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\aretired\x18\b \x01(\bH\x00R\aretired\x127\n" +
 	"\x05usage\x18F \x01(\v2\x1f.meridian.control.UsageQuestionH\x00R\x05usage\x122\n" +
 	"\x03log\x18\xa4\x03 \x01(\v2\x1d.meridian.control.LogQuestionH\x00R\x03log\x12>\n" +
-	"\ainspect\x18\xa5\x03 \x01(\v2!.meridian.control.InspectQuestionH\x00R\ainspect\x12\x1c\n" +
+	"\ainspect\x18\xa5\x03 \x01(\v2!.meridian.control.InspectQuestionH\x00R\ainspect\x125\n" +
+	"\x04fate\x18\xae\x03 \x01(\v2\x1e.meridian.control.FateQuestionH\x00R\x04fate\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12\x1f\n" +
 	"\vprove_disks\x18n \x01(\bR\n" +
 	"proveDisksB\x06\n" +
-	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"b\n" +
+	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"\xff\x01\n" +
+	"\fFateQuestion\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x129\n" +
+	"\x05calls\x18\x02 \x03(\v2#.meridian.control.FateQuestion.CallR\x05calls\x1a\x99\x01\n" +
+	"\x04Call\x12\x16\n" +
+	"\x06caller\x18\x01 \x01(\fR\x06caller\x12!\n" +
+	"\fsession_high\x18\x02 \x01(\x06R\vsessionHigh\x12\x1f\n" +
+	"\vsession_low\x18\x03 \x01(\x06R\n" +
+	"sessionLow\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x1d\n" +
+	"\n" +
+	"first_sent\x18\x05 \x01(\x03R\tfirstSent\"b\n" +
 	"\x0fInspectQuestion\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.meridian.v1.InspectRequestR\arequest\"S\n" +
@@ -7240,7 +7458,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
-	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xe0\x04\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\x8f\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
@@ -7258,7 +7476,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x03log\x18\xa4\x03 \x01(\v2\x19.meridian.control.LogPageR\x03log\x12=\n" +
 	"\n" +
 	"inspection\x18\xa5\x03 \x01(\v2\x1c.meridian.v1.InspectResponseR\n" +
-	"inspection\"\xbe\x06\n" +
+	"inspection\x12-\n" +
+	"\x05fates\x18\xae\x03 \x03(\x0e2\x16.meridian.control.FateR\x05fates\"\xbe\x06\n" +
 	"\x06Health\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
@@ -7422,7 +7641,12 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04CALM\x10\x00\x12\v\n" +
 	"\aDELAYED\x10\x01\x12\x0e\n" +
 	"\n" +
-	"OVERLOADED\x10\x02B$Z\"meridian/internal/protocol/controlb\x06proto3"
+	"OVERLOADED\x10\x02*J\n" +
+	"\x04Fate\x12\x0f\n" +
+	"\vFATE_UNSURE\x10\x00\x12\x11\n" +
+	"\rFATE_SHUT_OUT\x10\x01\x12\x10\n" +
+	"\fFATE_WAITING\x10\x02\x12\f\n" +
+	"\bFATE_RAN\x10\x03B$Z\"meridian/internal/protocol/controlb\x06proto3"
 
 var (
 	file_internal_protocol_control_control_proto_rawDescOnce sync.Once
@@ -7436,187 +7660,193 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_control_control_proto_rawDescData
 }
 
-var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                 // 0: meridian.control.Strain
-	(Ready_Stage)(0),            // 1: meridian.control.Ready.Stage
-	(Progress_Stage)(0),         // 2: meridian.control.Progress.Stage
-	(Canvass_Step)(0),           // 3: meridian.control.Canvass.Step
-	(LoadQuestion_Measure)(0),   // 4: meridian.control.LoadQuestion.Measure
-	(Refused_Cause)(0),          // 5: meridian.control.Refused.Cause
-	(BlockedService_Cause)(0),   // 6: meridian.control.BlockedService.Cause
-	(*Message)(nil),             // 7: meridian.control.Message
-	(*Rows)(nil),                // 8: meridian.control.Rows
-	(*Row)(nil),                 // 9: meridian.control.Row
-	(*Access)(nil),              // 10: meridian.control.Access
-	(*Quota)(nil),               // 11: meridian.control.Quota
-	(*QuotaUse)(nil),            // 12: meridian.control.QuotaUse
-	(*TenantRecord)(nil),        // 13: meridian.control.TenantRecord
-	(*Retire)(nil),              // 14: meridian.control.Retire
-	(*Flush)(nil),               // 15: meridian.control.Flush
-	(*Module)(nil),              // 16: meridian.control.Module
-	(*Migrate)(nil),             // 17: meridian.control.Migrate
-	(*Migrated)(nil),            // 18: meridian.control.Migrated
-	(*ModuleReady)(nil),         // 19: meridian.control.ModuleReady
-	(*DropModule)(nil),          // 20: meridian.control.DropModule
-	(*ModuleGone)(nil),          // 21: meridian.control.ModuleGone
-	(*Begin)(nil),               // 22: meridian.control.Begin
-	(*Begun)(nil),               // 23: meridian.control.Begun
-	(*Expect)(nil),              // 24: meridian.control.Expect
-	(*Pace)(nil),                // 25: meridian.control.Pace
-	(*Ready)(nil),               // 26: meridian.control.Ready
-	(*Mirror)(nil),              // 27: meridian.control.Mirror
-	(*Changes)(nil),             // 28: meridian.control.Changes
-	(*Held)(nil),                // 29: meridian.control.Held
-	(*Seal)(nil),                // 30: meridian.control.Seal
-	(*Frozen)(nil),              // 31: meridian.control.Frozen
-	(*Prepared)(nil),            // 32: meridian.control.Prepared
-	(*Left)(nil),                // 33: meridian.control.Left
-	(*Settled)(nil),             // 34: meridian.control.Settled
-	(*Release)(nil),             // 35: meridian.control.Release
-	(*Abort)(nil),               // 36: meridian.control.Abort
-	(*Failed)(nil),              // 37: meridian.control.Failed
-	(*Progress)(nil),            // 38: meridian.control.Progress
-	(*Observations)(nil),        // 39: meridian.control.Observations
-	(*Overtime)(nil),            // 40: meridian.control.Overtime
-	(*DiskCredit)(nil),          // 41: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),       // 42: meridian.control.ReplicaStatus
-	(*Canvass)(nil),             // 43: meridian.control.Canvass
-	(*Delay)(nil),               // 44: meridian.control.Delay
-	(*Ping)(nil),                // 45: meridian.control.Ping
-	(*SlowReplica)(nil),         // 46: meridian.control.SlowReplica
-	(*Squeeze)(nil),             // 47: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),         // 48: meridian.control.SpaceAdvice
-	(*Question)(nil),            // 49: meridian.control.Question
-	(*InspectQuestion)(nil),     // 50: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),         // 51: meridian.control.LogQuestion
-	(*LogPage)(nil),             // 52: meridian.control.LogPage
-	(*LogRecord)(nil),           // 53: meridian.control.LogRecord
-	(*UsageQuestion)(nil),       // 54: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),         // 55: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),        // 56: meridian.control.ServiceUsage
-	(*Lives)(nil),               // 57: meridian.control.Lives
-	(*TimelineQuestion)(nil),    // 58: meridian.control.TimelineQuestion
-	(*Timeline)(nil),            // 59: meridian.control.Timeline
-	(*Addresses)(nil),           // 60: meridian.control.Addresses
-	(*LoadQuestion)(nil),        // 61: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),      // 62: meridian.control.ExportQuestion
-	(*Report)(nil),              // 63: meridian.control.Report
-	(*Health)(nil),              // 64: meridian.control.Health
-	(*Clock)(nil),               // 65: meridian.control.Clock
-	(*GatewayClock)(nil),        // 66: meridian.control.GatewayClock
-	(*Backlog)(nil),             // 67: meridian.control.Backlog
-	(*Load)(nil),                // 68: meridian.control.Load
-	(*ApplyTotals)(nil),         // 69: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),          // 70: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 71: meridian.control.LongWait
-	(*Pool)(nil),                // 72: meridian.control.Pool
-	(*Refused)(nil),             // 73: meridian.control.Refused
-	(*CalendarLead)(nil),        // 74: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 75: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 76: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 77: meridian.control.ExportPage
-	(*v1.SnapshotRequest)(nil),  // 78: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),   // 79: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil), // 80: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),  // 81: meridian.v1.InspectResponse
+	(Fate)(0),                   // 1: meridian.control.Fate
+	(Ready_Stage)(0),            // 2: meridian.control.Ready.Stage
+	(Progress_Stage)(0),         // 3: meridian.control.Progress.Stage
+	(Canvass_Step)(0),           // 4: meridian.control.Canvass.Step
+	(LoadQuestion_Measure)(0),   // 5: meridian.control.LoadQuestion.Measure
+	(Refused_Cause)(0),          // 6: meridian.control.Refused.Cause
+	(BlockedService_Cause)(0),   // 7: meridian.control.BlockedService.Cause
+	(*Message)(nil),             // 8: meridian.control.Message
+	(*Rows)(nil),                // 9: meridian.control.Rows
+	(*Row)(nil),                 // 10: meridian.control.Row
+	(*Access)(nil),              // 11: meridian.control.Access
+	(*Quota)(nil),               // 12: meridian.control.Quota
+	(*QuotaUse)(nil),            // 13: meridian.control.QuotaUse
+	(*TenantRecord)(nil),        // 14: meridian.control.TenantRecord
+	(*Retire)(nil),              // 15: meridian.control.Retire
+	(*Flush)(nil),               // 16: meridian.control.Flush
+	(*Module)(nil),              // 17: meridian.control.Module
+	(*Migrate)(nil),             // 18: meridian.control.Migrate
+	(*Migrated)(nil),            // 19: meridian.control.Migrated
+	(*ModuleReady)(nil),         // 20: meridian.control.ModuleReady
+	(*DropModule)(nil),          // 21: meridian.control.DropModule
+	(*ModuleGone)(nil),          // 22: meridian.control.ModuleGone
+	(*Begin)(nil),               // 23: meridian.control.Begin
+	(*Begun)(nil),               // 24: meridian.control.Begun
+	(*Expect)(nil),              // 25: meridian.control.Expect
+	(*Pace)(nil),                // 26: meridian.control.Pace
+	(*Ready)(nil),               // 27: meridian.control.Ready
+	(*Mirror)(nil),              // 28: meridian.control.Mirror
+	(*Changes)(nil),             // 29: meridian.control.Changes
+	(*Held)(nil),                // 30: meridian.control.Held
+	(*Seal)(nil),                // 31: meridian.control.Seal
+	(*Frozen)(nil),              // 32: meridian.control.Frozen
+	(*Prepared)(nil),            // 33: meridian.control.Prepared
+	(*Left)(nil),                // 34: meridian.control.Left
+	(*Settled)(nil),             // 35: meridian.control.Settled
+	(*Release)(nil),             // 36: meridian.control.Release
+	(*Abort)(nil),               // 37: meridian.control.Abort
+	(*Failed)(nil),              // 38: meridian.control.Failed
+	(*Progress)(nil),            // 39: meridian.control.Progress
+	(*Observations)(nil),        // 40: meridian.control.Observations
+	(*Overtime)(nil),            // 41: meridian.control.Overtime
+	(*DiskCredit)(nil),          // 42: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),       // 43: meridian.control.ReplicaStatus
+	(*Canvass)(nil),             // 44: meridian.control.Canvass
+	(*Delay)(nil),               // 45: meridian.control.Delay
+	(*Ping)(nil),                // 46: meridian.control.Ping
+	(*SlowReplica)(nil),         // 47: meridian.control.SlowReplica
+	(*Squeeze)(nil),             // 48: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),         // 49: meridian.control.SpaceAdvice
+	(*Question)(nil),            // 50: meridian.control.Question
+	(*FateQuestion)(nil),        // 51: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),     // 52: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),         // 53: meridian.control.LogQuestion
+	(*LogPage)(nil),             // 54: meridian.control.LogPage
+	(*LogRecord)(nil),           // 55: meridian.control.LogRecord
+	(*UsageQuestion)(nil),       // 56: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),         // 57: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),        // 58: meridian.control.ServiceUsage
+	(*Lives)(nil),               // 59: meridian.control.Lives
+	(*TimelineQuestion)(nil),    // 60: meridian.control.TimelineQuestion
+	(*Timeline)(nil),            // 61: meridian.control.Timeline
+	(*Addresses)(nil),           // 62: meridian.control.Addresses
+	(*LoadQuestion)(nil),        // 63: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),      // 64: meridian.control.ExportQuestion
+	(*Report)(nil),              // 65: meridian.control.Report
+	(*Health)(nil),              // 66: meridian.control.Health
+	(*Clock)(nil),               // 67: meridian.control.Clock
+	(*GatewayClock)(nil),        // 68: meridian.control.GatewayClock
+	(*Backlog)(nil),             // 69: meridian.control.Backlog
+	(*Load)(nil),                // 70: meridian.control.Load
+	(*ApplyTotals)(nil),         // 71: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),          // 72: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 73: meridian.control.LongWait
+	(*Pool)(nil),                // 74: meridian.control.Pool
+	(*Refused)(nil),             // 75: meridian.control.Refused
+	(*CalendarLead)(nil),        // 76: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 77: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 78: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 79: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),   // 80: meridian.control.FateQuestion.Call
+	(*v1.SnapshotRequest)(nil),  // 81: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),   // 82: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil), // 83: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),  // 84: meridian.v1.InspectResponse
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
-	8,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	16, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	19, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	22, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	23, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	24, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	26, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	28, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	32, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	33, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	34, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	35, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	36, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	37, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	38, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	25, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	14, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	15, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
-	27, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	29, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
-	20, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	21, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
-	11, // 22: meridian.control.Message.quota:type_name -> meridian.control.Quota
-	12, // 23: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
-	17, // 24: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
-	18, // 25: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
-	9,  // 26: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	10, // 27: meridian.control.Row.access:type_name -> meridian.control.Access
-	11, // 28: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	1,  // 29: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	30, // 30: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	30, // 31: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	30, // 32: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	2,  // 33: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	38, // 34: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	9,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
+	17, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	20, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	23, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	24, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	25, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	27, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	29, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	33, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	34, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	35, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	36, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	37, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	38, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	39, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	26, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	15, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	16, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	28, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	30, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
+	21, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	22, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	12, // 22: meridian.control.Message.quota:type_name -> meridian.control.Quota
+	13, // 23: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
+	18, // 24: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
+	19, // 25: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
+	10, // 26: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	11, // 27: meridian.control.Row.access:type_name -> meridian.control.Access
+	12, // 28: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	2,  // 29: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	31, // 30: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	31, // 31: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	31, // 32: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	3,  // 33: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	39, // 34: meridian.control.Observations.copying:type_name -> meridian.control.Progress
 	0,  // 35: meridian.control.Observations.strain:type_name -> meridian.control.Strain
-	31, // 36: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	41, // 37: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	40, // 38: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	38, // 39: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	41, // 40: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	44, // 41: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	45, // 42: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	48, // 43: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	47, // 44: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	43, // 45: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
-	3,  // 46: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	44, // 47: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	60, // 48: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	61, // 49: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	62, // 50: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	78, // 51: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	57, // 52: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	58, // 53: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	54, // 54: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	51, // 55: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	50, // 56: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	79, // 57: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	56, // 58: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	4,  // 59: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	8,  // 60: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	64, // 61: meridian.control.Report.health:type_name -> meridian.control.Health
-	68, // 62: meridian.control.Report.load:type_name -> meridian.control.Load
-	77, // 63: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	80, // 64: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	59, // 65: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	55, // 66: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	52, // 67: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	81, // 68: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	67, // 69: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	65, // 70: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	66, // 71: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	71, // 72: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	46, // 73: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	46, // 74: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	71, // 75: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	65, // 76: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	76, // 77: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	75, // 78: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	74, // 79: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	72, // 80: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	72, // 81: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	72, // 82: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	73, // 83: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	71, // 84: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	70, // 85: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	69, // 86: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	5,  // 87: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	6,  // 88: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	32, // 36: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	42, // 37: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	41, // 38: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	39, // 39: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	42, // 40: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	45, // 41: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	46, // 42: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	49, // 43: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	48, // 44: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	44, // 45: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
+	4,  // 46: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	45, // 47: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	62, // 48: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	63, // 49: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	64, // 50: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	81, // 51: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	59, // 52: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	60, // 53: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	56, // 54: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	53, // 55: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	52, // 56: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	51, // 57: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	80, // 58: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	82, // 59: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	58, // 60: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	5,  // 61: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	9,  // 62: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	66, // 63: meridian.control.Report.health:type_name -> meridian.control.Health
+	70, // 64: meridian.control.Report.load:type_name -> meridian.control.Load
+	79, // 65: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	83, // 66: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	61, // 67: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	57, // 68: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	54, // 69: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	84, // 70: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	1,  // 71: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	69, // 72: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	67, // 73: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	68, // 74: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	73, // 75: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	47, // 76: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	47, // 77: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	73, // 78: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	67, // 79: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	78, // 80: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	77, // 81: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	76, // 82: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	74, // 83: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	74, // 84: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	74, // 85: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	75, // 86: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	73, // 87: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	72, // 88: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	71, // 89: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	6,  // 90: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	7,  // 91: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -7673,18 +7903,19 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Usage)(nil),
 		(*Question_Log)(nil),
 		(*Question_Inspect)(nil),
+		(*Question_Fate)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[46].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[54].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[61].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[64].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[47].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[55].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[62].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   71,
+			NumEnums:      8,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

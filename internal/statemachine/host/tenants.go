@@ -101,7 +101,7 @@ func (s *service) join(r *row) {
 
 // admitsClient refuses a client's call that may not enter a service's mailbox. The fields are those after the message's header.
 func (h *Host) admitsClient(r *row, message, fields []byte) bool {
-	if caller := grid.CallerOf(fields); !caller.Operator() && !r.access.Admits(caller.Tenant()) {
+	if !r.access.admitsCaller(grid.CallerOf(fields)) && !r.service.hasRun(message) {
 		h.env.Note("call to a private service")
 		h.desk().refuse(message, grid.Private)
 		return false

@@ -76,6 +76,12 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 	return Run, Outcome{}
 }
 
+// HasRun reports whether a session's record covers a call. No attempt at such a call can run: the record stays until the stamp is too old.
+func (t *Table) HasRun(id CallID, stamp grid.Time) bool {
+	s, exists := t.sessions.Get(id.Session)
+	return exists && id.Number <= s.Ran && stamp <= s.newestStamp
+}
+
 func (t *Table) acknowledge(c *grid.ClientCall) *Session {
 	s := t.sessions.Edit(ID(c.Session))
 	t.dropOutcomes(ID(c.Session), s, min(c.Received, s.Ran), grid.Never)
