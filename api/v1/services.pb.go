@@ -759,7 +759,10 @@ type UpgradeRequest struct {
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Module  *Module                `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
 	// Optional. This handler of the new code runs first, atomically with the change. If it fails, the upgrade is refused.
-	Migration     string `protobuf:"bytes,420,opt,name=migration,proto3" json:"migration,omitempty"`
+	// If the service runs this module, and has run this migration since it got that, the upgrade succeeds and runs nothing.
+	Migration string `protobuf:"bytes,420,opt,name=migration,proto3" json:"migration,omitempty"`
+	// Optional. A label for one more run of such a migration. It runs once for each label.
+	Again         string `protobuf:"bytes,421,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,11 +818,19 @@ func (x *UpgradeRequest) GetMigration() string {
 	return ""
 }
 
+func (x *UpgradeRequest) GetAgain() string {
+	if x != nil {
+		return x.Again
+	}
+	return ""
+}
+
 type UpgradeResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Service        *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	PreviousModule []byte                 `protobuf:"bytes,420,opt,name=previous_module,json=previousModule,proto3" json:"previous_module,omitempty"` // its hash
+	PreviousModule []byte                 `protobuf:"bytes,420,opt,name=previous_module,json=previousModule,proto3" json:"previous_module,omitempty"`  // its hash
+	MigratedBefore bool                   `protobuf:"varint,421,opt,name=migrated_before,json=migratedBefore,proto3" json:"migrated_before,omitempty"` // so the migration was not run now
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -873,6 +884,13 @@ func (x *UpgradeResponse) GetPreviousModule() []byte {
 		return x.PreviousModule
 	}
 	return nil
+}
+
+func (x *UpgradeResponse) GetMigratedBefore() bool {
+	if x != nil {
+		return x.MigratedBefore
+	}
+	return false
 }
 
 type DeleteRequest struct {
@@ -1645,15 +1663,17 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x0eDeployResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
-	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"v\n" +
+	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\x8d\x01\n" +
 	"\x0eUpgradeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x1d\n" +
-	"\tmigration\x18\xa4\x03 \x01(\tR\tmigration\"\x85\x01\n" +
+	"\tmigration\x18\xa4\x03 \x01(\tR\tmigration\x12\x15\n" +
+	"\x05again\x18\xa5\x03 \x01(\tR\x05again\"\xaf\x01\n" +
 	"\x0fUpgradeResponse\x12.\n" +
 	"\aservice\x18\x01 \x01(\v2\x14.meridian.v1.ServiceR\aservice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
-	"\x0fprevious_module\x18\xa4\x03 \x01(\fR\x0epreviousModule\")\n" +
+	"\x0fprevious_module\x18\xa4\x03 \x01(\fR\x0epreviousModule\x12(\n" +
+	"\x0fmigrated_before\x18\xa5\x03 \x01(\bR\x0emigratedBefore\")\n" +
 	"\rDeleteRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"*\n" +
 	"\x0eDeleteResponse\x12\x18\n" +

@@ -62,20 +62,25 @@ same wherever the service moves, and is not used again after the service is dele
 
 func upgradeCommand() *cobra.Command {
 	var addresses []string
-	var migration string
+	var migration, again string
 	cmd := &cobra.Command{
 		Use:   "upgrade MODULE --address A",
 		Short: "Give a service new code, and keep its state",
 		Long: `Upgrade changes a service's code between two of its handlers. MODULE is a .wasm file,
 a Go package's folder, or the hash of a module that the grid has.
 
-With --migrate, that migration of the new code runs first. If it fails, nothing is changed.`,
+With --migrate, that migration of the new code runs first. If it fails, nothing is changed.
+A service that already has this code, and has run this migration since it got that, doesn't
+run it again. So the command can be repeated after a timeout.`,
 		Example: `  meridian upgrade ./examples/counter --address visits
   meridian upgrade ./shop --address shop --migrate to-v2`,
 		Args: arguments("MODULE"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
 			if r.cmd.Flags().Changed("migrate") && migration == "" {
 				return misuse(r.cmd, errors.New("--migrate needs the name of a migration"))
+			}
+			if again != "" && migration == "" {
+				return misuse(r.cmd, errors.New("--again needs --migrate"))
 			}
 			module, err := findModule(ctx, args[0])
 			if err != nil {
@@ -87,13 +92,16 @@ With --migrate, that migration of the new code runs first. If it fails, nothing 
 				}
 			}
 			return forEachAddress(addresses, 1, func(a string) error {
-				upgraded, err := ask(ctx, r, r.api.Upgrade, &apiv1.UpgradeRequest{Address: a, Module: module, Migration: migration})
+				upgraded, err := ask(ctx, r, r.api.Upgrade, &apiv1.UpgradeRequest{Address: a, Module: module, Migration: migration, Again: again})
 				if err != nil {
 					return err
 				}
 				module = &apiv1.Module{Hash: upgraded.Service.GetModule()}
 				return r.print(upgraded, func(w io.Writer) {
 					fmt.Fprintf(w, "%s now runs module %.6x\n", a, module.Hash)
+					if upgraded.MigratedBefore {
+						fmt.Fprintf(w, "It had run the migration %s already, so that was not run again. If you mean it to, add --again with a new label.\n", migration)
+					}
 					if old := upgraded.PreviousModule; len(old) > 0 && !bytes.Equal(old, module.Hash) {
 						fmt.Fprintf(w, "To go back to its old code: meridian upgrade %x --address %s\n", old, a)
 					}
@@ -103,6 +111,7 @@ With --migrate, that migration of the new code runs first. If it fails, nothing 
 	}
 	cmd.Flags().StringSliceVar(&addresses, "address", nil, "the service's address; several are upgraded one by one")
 	cmd.Flags().StringVar(&migration, "migrate", "", "the migration of the new code to run first")
+	cmd.Flags().StringVar(&again, "again", "", "run the migration once more, and only once for this `label`")
 	cobra.CheckErr(cmd.MarkFlagRequired("address"))
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("address", completeAddresses))
 	return cmd

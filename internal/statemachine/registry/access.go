@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"fmt"
 	"time"
 
 	apiv1 "meridian/api/v1"
@@ -10,50 +9,13 @@ import (
 	"meridian/internal/statemachine/registry/request"
 )
 
-const (
-	defaultAuditLimit = 100
-	maxAuditLimit     = 10_000
-)
-
-// audit records a change, who asked for it, and the order that it started, if any.
-func (r *Registry) audit(c *request.Command, order uint64, action, format string, args ...any) {
-	r.state.LastAudit++
-	number := r.state.LastAudit
-	r.records.Put(record.Key(record.AuditKeys, number), &apiv1.AuditRecord{
-		Number: number, At: r.now(), Subject: c.Subject, Tenant: c.Tenant, Token: c.Token, Order: order,
-		Action: action, Detail: fmt.Sprintf("%.1000s", fmt.Sprintf(format, args...)),
-	})
-	if r.limits.MaxAuditRecords.Exceeded(number) {
-		r.records.Delete(record.Key(record.AuditKeys, number-r.limits.MaxAuditRecords.Get()))
-	}
-}
-
-func (r *Registry) listAudit(q *apiv1.AuditRequest) *apiv1.AuditResponse {
-	number, limit := r.state.LastAudit, defaultAuditLimit
-	if q.Before != 0 {
-		number = min(number, q.Before-1)
-	}
-	if q.Limit != 0 {
-		limit = min(int(q.Limit), maxAuditLimit)
-	}
-	response := new(apiv1.AuditResponse)
-	for ; len(response.Records) < limit; number-- {
-		stored := new(apiv1.AuditRecord)
-		if !r.records.Get(record.Key(record.AuditKeys, number), stored) {
-			break
-		}
-		response.Records = append(response.Records, stored)
-	}
-	return response
-}
-
 // Gateways sign and check tokens. The registry never sees one: it lists them, and says which are revoked.
 
 func (r *Registry) issueToken(c *request.Command, t *apiv1.Token) error {
 	if t.Id == "" || len(t.Id) > maxNameBytes || len(t.Subject) > maxNameBytes {
 		return invalid("a token has an id and a subject of at most %d bytes", maxNameBytes)
 	}
-	if r.records.Get(record.NamedKey(record.TokenKeys, t.Id), new(apiv1.Token)) {
+	if _, taken := r.tokens.Get(t.Id); taken {
 		return request.Refuse(request.Response_EXISTS, "there is a token %q already", t.Id)
 	}
 	if err := r.checkTenantsToken(t); err != nil {
@@ -64,13 +26,18 @@ func (r *Registry) issueToken(c *request.Command, t *apiv1.Token) error {
 		return err
 	}
 	t.IssuedBy, t.Revoked = c.Subject, false
-	r.records.Put(record.NamedKey(record.TokenKeys, t.Id), t)
+	r.saveToken(t)
 	of := ""
 	if t.Tenant != "" {
 		of = ", tenant " + t.Tenant
 	}
 	r.audit(c, 0, "issue-token", "%s for %s, role %s%s", t.Id, t.Subject, t.Role, of)
 	return nil
+}
+
+func (r *Registry) saveToken(t *apiv1.Token) {
+	r.tokens.Set(t.Id, t)
+	r.records.Put(record.NamedKey(record.TokenKeys, t.Id), t)
 }
 
 // checkTenantsToken also refuses a token whose parent has been revoked, which a gateway may not know yet.
@@ -93,18 +60,19 @@ func (r *Registry) revokeToken(c *request.Command, q *apiv1.RevokeTokenRequest) 
 	if id == "" || len(id) > maxNameBytes {
 		return invalid("%.64q is not a token's id", id)
 	}
-	t := &apiv1.Token{Id: id}
-	if !r.records.Get(record.NamedKey(record.TokenKeys, id), t) || c.Tenant != "" && t.Tenant != c.Tenant {
+	t, listed := r.tokens.Get(id)
+	if !listed || c.Tenant != "" && t.Tenant != c.Tenant {
 		if !q.Unlisted || c.Tenant != "" {
 			return notFound("nothing was revoked: no listed token has this id: see meridian token list, or give the token itself")
 		}
 		if err := r.roomForToken(uint32(r.limits.MaxTokens.Get())); err != nil {
 			return err
 		}
+		t = &apiv1.Token{Id: id}
 	}
 	for _, t := range r.withDescendants(t) {
 		t.Revoked = true
-		r.records.Put(record.NamedKey(record.TokenKeys, t.Id), t)
+		r.saveToken(t)
 		r.records.PutBytes(record.NamedKey(record.RevokedKeys, t.Id), []byte(t.Id))
 	}
 	r.audit(c, 0, "revoke-token", "%s", id)
@@ -145,12 +113,13 @@ func (r *Registry) forgetTokens(unwanted func(*apiv1.Token) bool) {
 	for _, t := range r.findTokens(unwanted) {
 		r.records.Delete(record.NamedKey(record.TokenKeys, t.Id))
 		r.records.Delete(record.NamedKey(record.RevokedKeys, t.Id))
+		r.tokens.Delete(t.Id)
 		r.state.Tokens--
 	}
 }
 
 func (r *Registry) findTokens(wanted func(*apiv1.Token) bool) (found []*apiv1.Token) {
-	for t := range record.Each[apiv1.Token](r.records, record.Key(record.TokenKeys), nil) {
+	for _, t := range r.tokens.Scan {
 		if wanted(t) {
 			found = append(found, t)
 		}

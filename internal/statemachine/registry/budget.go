@@ -50,13 +50,16 @@ func (r *Registry) giveBudget(g *record.Group, bytes int64) {
 	}
 }
 
-// room returns what the groups have room for, once the moves under way are committed.
+// room returns what the groups have room for, once the moves under way are committed and the migrations have run.
 func (r *Registry) room() *placement.Room {
 	room := placement.NewRoom(r.env.Limits, r.use)
 	for _, m := range r.moves.Active() {
 		if moves.Undecided(m) {
 			room.Add(m.View.Destination, r.services[m.Service-1])
 		}
+	}
+	for _, s := range r.migrating() {
+		room.AddModule(s)
 	}
 	return room
 }

@@ -48,9 +48,9 @@ func (r *Registry) Request(in machine.Request) {
 		return
 	}
 	c.AsOf = min(c.AsOf, r.env.Index) // or a client could shut out all later commands
-	p := &record.Pending{Askers: []*record.Asker{asker}, Command: c}
+	p := &record.Pending{Askers: []*record.Asker{asker}, Command: c, Account: c.Account()}
 	if err := identify(p); err != nil {
-		r.conclude(asker, request.NewResponse(nil, err))
+		r.conclude(p, request.NewResponse(nil, err))
 		return
 	}
 	if r.repeatsKey(p) {
@@ -127,35 +127,24 @@ func (r *Registry) encode(response *request.Response) []byte {
 
 // conclude responds, and keeps the response for a repeat. Refusals are kept too: a repeat that ran after
 // its first copy had been refused would make that refusal a lie.
-func (r *Registry) conclude(to *record.Asker, response *request.Response) {
-	r.remember(record.MemoKeys, record.Key(record.MemoKeys, to.Id), &record.Memo{Response: response})
-	r.respond(to, response)
+func (r *Registry) conclude(p *record.Pending, response *request.Response) {
+	for _, to := range p.Askers {
+		r.remember(record.MemoKeys, p.Account, record.Key(record.MemoKeys, to.Id), &record.Memo{Response: response})
+		r.respond(to, response)
+	}
 }
 
-// remember keeps a memo, and forgets the oldest of its kind beyond the bounds. They are not forgotten by age, because a
-// clock that jumped would then let a repeat run twice. Only other keys push a key out: every copy of any command has a memo for its request.
-func (r *Registry) remember(kind uint64, name []byte, memo *record.Memo) {
-	q := r.state.RequestMemos
+// remember keeps a memo until others of its kind need the room. Age alone never ends one, because a clock that jumped would
+// then let a repeat run twice. Only other keys push a key out: every copy of any command has a memo for its request.
+func (r *Registry) remember(kind byte, account string, name []byte, memo *record.Memo) {
+	ring := record.Ring{
+		Store: r.records, Space: kind, Queues: &r.state.RequestMemos,
+		MaxRecords: &r.limits.MaxMemos, MaxBytes: &r.limits.MaxMemoBytes, StaleAfter: &r.limits.StaleAfter,
+	}
 	if kind == record.CommandKeys {
-		q = r.state.KeyMemos
+		ring.Queues = &r.state.KeyMemos
 	}
-	q.Last++
-	q.Memos++
-	q.Bytes += int64(proto.Size(memo))
-	r.records.Put(name, memo)
-	r.records.PutBytes(record.Key(record.MemoQueueKeys, kind, q.Last), name)
-	for r.limits.MaxMemos.Exceeded(q.Memos) || r.limits.MaxMemoBytes.Exceeded(q.Bytes) {
-		place := record.Key(record.MemoQueueKeys, kind, q.Last-q.Memos+1)
-		oldest, ok := r.records.GetBytes(place)
-		if !ok {
-			return // the store has failed, and says so itself
-		}
-		encoded, _ := r.records.GetBytes(oldest)
-		q.Memos--
-		q.Bytes -= int64(len(encoded))
-		r.records.Delete(oldest)
-		r.records.Delete(place)
-	}
+	ring.Add(account, "memo", name, memo, r.state.Clock)
 }
 
 // A command that changes rows is answered only when its services can be called. It may first have to wait
@@ -176,8 +165,8 @@ func (r *Registry) beginPending(p *record.Pending) {
 	if err == nil {
 		err = r.storeModule(p.Command)
 	}
-	if err == nil && r.limits.MaxPending.Reached(len(r.pending)) {
-		err = request.Refuse(request.Response_FULL, "%d commands are waiting for their groups: try again later", len(r.pending))
+	if err == nil {
+		err = r.vetPendingShare(p.Account)
 	}
 	if err != nil {
 		r.answer(p, request.NewResponse(nil, err))
@@ -190,7 +179,7 @@ func (r *Registry) beginPending(p *record.Pending) {
 
 // checkNotOvertaken refuses an upgrade that has been held up on its way here while another was made. Its client may be long gone.
 func (r *Registry) checkNotOvertaken(c *request.Command) error {
-	if u := c.GetUpgrade(); u != nil && c.CheckedVersion != nil {
+	if u := c.GetUpgrade(); u != nil && c.CheckedVersion != nil && r.mayChange(c, u.Address) == nil { // or it would show that the service exists
 		if s, err := r.live(u.Address); err == nil && s.Upgraded > *c.CheckedVersion {
 			return overtaken(u)
 		}
@@ -279,7 +268,7 @@ func (r *Registry) responseIfDue(p *record.Pending) *request.Response {
 	waited := r.since(p.Since)
 	if p.Command != nil {
 		for _, group := range r.lacking(p.Module, p.Compiling) {
-			if r.limits.MaxCompile.Reached(waited) || r.limits.OwnerWait.Reached(min(waited, r.silence(group))) {
+			if r.limits.MaxCompile.Reached(min(waited, r.sinceCompiled(group))) || r.limits.OwnerWait.Reached(min(waited, r.silence(group))) {
 				return request.NewResponse(nil, conflict("group %d has not taken the module, so nothing was changed: see meridian status", group))
 			}
 		}

@@ -168,7 +168,7 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 	if err := r.requireModule(u.Module.Hash, owners); err != nil {
 		return nil, nil, err
 	}
-	if u.Migration != "" {
+	if u.Migration != "" && !hasMigrated(s, u) {
 		return nil, nil, cmp.Or(r.vetMigration(s, u), errMigrateFirst)
 	}
 	return r.switchModule(c, s), owners, nil
@@ -176,13 +176,15 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 
 func (r *Registry) switchModule(c *request.Command, s *record.Service) *apiv1.UpgradeResponse {
 	u, previous := c.GetUpgrade(), s.Module
+	repeated := hasMigrated(s, u)
+	r.noteMigrations(s, u)
 	r.moves.Unstage(s.Id, "the service was upgraded")
 	r.audit(c, 0, "upgrade", "%s from module %.6x to %.6x", s.Address, s.Module, u.Module.Hash)
 	r.state.Version++
 	s.Upgraded, s.ModuleAsOf = r.state.Version, max(s.ModuleAsOf, c.AsOf)
 	s.Module, r.untidied = u.Module.Hash, append(r.untidied, s.Owner)
 	r.publish(s, s.Owner)
-	return &apiv1.UpgradeResponse{Service: r.describe(s), Version: r.state.Version, PreviousModule: previous}
+	return &apiv1.UpgradeResponse{Service: r.describe(s), Version: r.state.Version, PreviousModule: previous, MigratedBefore: repeated}
 }
 
 // delete leaves the service its owner, which goes on rejecting the calls that reach it.

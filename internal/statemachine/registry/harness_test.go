@@ -67,6 +67,7 @@ type harness struct {
 	t            fataler
 	leader       *replica
 	twin         *replica // if set, it applies the same entries, and must stay the same though it restarts
+	reloaded     *replica // likewise, and it restarts after every entry
 	now          grid.Time
 	wake         grid.Time
 	observations *control.Observations // of every entry
@@ -82,7 +83,7 @@ func newHarness(t fataler, withTwin bool) *harness {
 	h := &harness{t: t, leader: newReplica(t), now: grid.Time(time.Hour), responses: make(map[uint64][][]byte)}
 	h.leader.Lead(true)
 	if withTwin {
-		h.twin = newReplica(t)
+		h.twin, h.reloaded = newReplica(t), newReplica(t)
 	}
 	return h
 }
@@ -92,10 +93,13 @@ func (h *harness) apply(inputs machine.Inputs) {
 	entry := machine.Entry(h.now, h.observations, inputs)
 	out := must(h.leader.Apply(must(machine.OpenEntry(entry))(h.t)))(h.t)
 	if h.twin != nil {
-		twin := must(h.twin.Apply(must(machine.OpenEntry(entry))(h.t)))(h.t)
-		if h.twin.StateHash() != h.leader.StateHash() || twin.Wake != out.Wake {
-			h.t.Fatalf("the replicas differ after entry %d", h.leader.Index())
+		for _, r := range []*replica{h.twin, h.reloaded} {
+			own := must(r.Apply(must(machine.OpenEntry(entry))(h.t)))(h.t)
+			if r.StateHash() != h.leader.StateHash() || own.Wake != out.Wake {
+				h.t.Fatalf("the replicas differ after entry %d", h.leader.Index())
+			}
 		}
+		h.reloaded.restart(h.t)
 	}
 	h.wake = out.Wake
 	for _, u := range out.Streams {

@@ -76,14 +76,14 @@ func (r *Registry) repeatsKey(p *record.Pending) bool {
 	case i < 0 && !r.records.Get(p.Key, memo):
 		return false
 	case i >= 0 || memo.Fingerprint != p.Fingerprint:
-		r.conclude(asker, request.NewResponse(nil, keyTaken(keyOf(p.Command))))
+		r.conclude(p, request.NewResponse(nil, keyTaken(keyOf(p.Command))))
 	case memo.Unconfirmed == nil:
-		r.conclude(asker, memo.Response)
-	case r.limits.MaxPending.Reached(len(r.pending)):
-		r.conclude(asker, request.NewResponse(nil, request.Refuse(request.Response_UNAVAILABLE, "the change is saved, and too many others are waiting for their groups")))
+		r.conclude(p, memo.Response)
+	case r.vetPendingShare(p.Account) != nil:
+		r.conclude(p, request.NewResponse(nil, request.Refuse(request.Response_UNAVAILABLE, "the change is saved, and too many others are waiting for their groups")))
 	default: // it waits for the same groups as the first
 		again := memo.Unconfirmed
-		again.Askers, again.Remembered = p.Askers, true
+		again.Askers, again.Account, again.Remembered = p.Askers, p.Account, true
 		r.addPending(again)
 		r.records.Put(record.Key(record.PendingKeys, again.Number), again)
 	}
@@ -92,23 +92,21 @@ func (r *Registry) repeatsKey(p *record.Pending) bool {
 
 // answer concludes a command for all who have asked, and keeps what a repeat of its key needs.
 func (r *Registry) answer(p *record.Pending, response *request.Response) {
-	for _, asker := range p.Askers {
-		r.conclude(asker, response)
-	}
+	r.conclude(p, response)
 	order := r.orderWithKey(p.Command)
 	switch p.Askers = nil; {
 	case len(p.Key) == 0 || p.Remembered:
 	case p.Command.GetNote() != nil: // no client has chosen that key
-		r.remember(record.MemoKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: response})
+		r.remember(record.MemoKeys, p.Account, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: response})
 	case order != 0: // its moves may be forgotten sooner than a key
 		if response.Code == request.Response_OK && !r.records.Get(p.Key, new(record.Memo)) {
 			again := request.NewResponse(&apiv1.OrderResponse{Order: order, Repeated: true}, nil)
-			r.remember(record.CommandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: again})
+			r.remember(record.CommandKeys, p.Account, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: again})
 		}
 	case response.Code == request.Response_UNAVAILABLE:
-		r.remember(record.CommandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Unconfirmed: p})
+		r.remember(record.CommandKeys, p.Account, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Unconfirmed: p})
 	default:
-		r.remember(record.CommandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: response})
+		r.remember(record.CommandKeys, p.Account, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: response})
 	}
 }
 

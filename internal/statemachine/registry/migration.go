@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -36,6 +37,39 @@ func (r *Registry) migrationsOf(tenant string) (of []*record.Pending) {
 	return of
 }
 
+// migrating returns the services that wait for a migration, as they will be if it succeeds. Their new modules count from now
+// on, since nothing can be refused once the owner has switched.
+func (r *Registry) migrating() (upgraded []*record.Service) {
+	for _, p := range r.pending {
+		if s, ok := r.addresses.Get(p.Migration.GetUpgrade().GetAddress()); ok {
+			upgraded = append(upgraded, &record.Service{Owner: s.Owner, Tenant: s.Tenant, Creator: s.Creator, Module: p.Module})
+		}
+	}
+	return upgraded
+}
+
+// migrationRun names one run of a migration.
+func migrationRun(u *apiv1.UpgradeRequest) uint64 {
+	return fingerprint(&apiv1.UpgradeRequest{Migration: u.Migration, Again: u.Again})
+}
+
+// hasMigrated reports whether an upgrade repeats one that has succeeded. Its client may never have heard of that.
+func hasMigrated(s *record.Service, u *apiv1.UpgradeRequest) bool {
+	return u.Migration != "" && bytes.Equal(s.Module, u.Module.Hash) && slices.Contains(s.Migrated, migrationRun(u))
+}
+
+// noteMigrations comes before a service gets the module of an upgrade that has succeeded.
+func (r *Registry) noteMigrations(s *record.Service, u *apiv1.UpgradeRequest) {
+	if !bytes.Equal(s.Module, u.Module.Hash) {
+		s.Migrated = nil
+	}
+	if u.Migration != "" && !hasMigrated(s, u) {
+		if s.Migrated = append(s.Migrated, migrationRun(u)); r.limits.MaxMigrationRuns.Exceeded(len(s.Migrated)) {
+			s.Migrated = s.Migrated[1:]
+		}
+	}
+}
+
 // waitingMigrations returns those that the status shows.
 func (r *Registry) waitingMigrations() (waiting []*request.WaitingMigration) {
 	for _, p := range r.pending {
@@ -47,8 +81,8 @@ func (r *Registry) waitingMigrations() (waiting []*request.WaitingMigration) {
 }
 
 func (r *Registry) vetMigration(s *record.Service, u *apiv1.UpgradeRequest) error {
-	if len(u.Migration) > grid.MaxMethodBytes {
-		return invalid("a migration's name has at most %d bytes", grid.MaxMethodBytes)
+	if max(len(u.Migration), len(u.Again)) > grid.MaxMethodBytes {
+		return invalid("a migration's name or label has at most %d bytes", grid.MaxMethodBytes)
 	}
 	if n := len(r.migrationsOf(s.Tenant)); r.limits.MaxPending.Reached(n * migrationShare) {
 		return request.Refuse(request.Response_FULL, "%d migrations are waiting for their services: try again later", n)

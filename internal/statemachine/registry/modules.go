@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
@@ -261,8 +262,13 @@ func (r *Registry) sendModule(group uint32, hash []byte) {
 func (r *Registry) moduleReady(from uint32, hash []byte) {
 	g := r.group(from)
 	if i, sent := findDelivery(g, hash); sent && !g.Modules[i].Dropping {
-		g.Modules[i].Ready = true
+		g.Modules[i].Ready, g.CompiledAt = true, r.state.Clock
 	}
+}
+
+// sinceCompiled is for how long a group's compiler may have stood still. It takes one module at a time, so others wait their turn.
+func (r *Registry) sinceCompiled(group uint32) time.Duration {
+	return r.since(r.group(group).CompiledAt)
 }
 
 func (r *Registry) compiled(group uint32, hash []byte) bool {

@@ -13,6 +13,7 @@ type gridOfMoves struct{ r *Registry }
 func (g gridOfMoves) Service(id uint32) *record.Service         { return g.r.services[id-1] }
 func (g gridOfMoves) Silence(group uint32) time.Duration        { return g.r.silence(group) }
 func (g gridOfMoves) Compiled(group uint32, module []byte) bool { return g.r.compiled(group, module) }
+func (g gridOfMoves) SinceCompiled(group uint32) time.Duration  { return g.r.sinceCompiled(group) }
 func (g gridOfMoves) SendModule(group uint32, module []byte)    { g.r.sendModule(group, module) }
 func (g gridOfMoves) SendRows()                                 { g.r.sendRows() }
 func (g gridOfMoves) MoveEnded(v *apiv1.Move)                   { g.r.autopilotMoveEnded(v) }

@@ -12,10 +12,11 @@
 //     it does. A deleted service needs none.
 //   - A command takes effect once, however often it is in the log, and through however many gateways (keys.go).
 //   - A command doesn't undo one that was asked for after it (overtaking.go).
+//   - No tenant can use up what all share: it is refused first (shares.go), or its records are forgotten first (record.Ring).
 //
 // Timeouts only ever abort a move or give up on an answer, so none of these depends on a clock.
 //
-// Whatever grows is written to the store as it changes; the table, the moves under way and the pending
+// Whatever grows is written to the store as it changes; the table, the tokens, the moves under way and the pending
 // commands are mirrored in memory. A checkpoint adds only a record.State, so its cost doesn't grow.
 //
 // To follow a move, read order.go, and then package moves.
@@ -29,6 +30,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -58,6 +60,7 @@ type Registry struct {
 	moves     *moves.Coordinator
 	pending   []*record.Pending
 	use       *placement.ModuleUse
+	tokens    btree.Map[string, *apiv1.Token] // by id
 
 	tenants    btree.Map[string, *record.Tenant]
 	announcing btree.Map[string, *record.Tenant] // those that have an AnnounceAt
@@ -70,7 +73,7 @@ type Registry struct {
 // Load is a machine.Loader.
 func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
 	r := &Registry{env: env, limits: &env.Limits.Registry}
-	r.state = &record.State{Format: stateFormat, Autopilot: newAutopilot(), RequestMemos: new(record.MemoQueue), KeyMemos: new(record.MemoQueue)}
+	r.state = &record.State{Format: stateFormat, Autopilot: newAutopilot()}
 	r.records = record.NewStore(env, &r.state.Written)
 	if len(saved) > 0 {
 		if err := proto.Unmarshal(saved, r.state); err != nil {
@@ -93,6 +96,9 @@ func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
 		if r.tenants.Set(t.View.Name, t); t.AnnounceAt != 0 {
 			r.announcing.Set(t.View.Name, t)
 		}
+	}
+	for t := range record.Each[apiv1.Token](r.records, record.Key(record.TokenKeys), nil) {
+		r.tokens.Set(t.Id, t)
 	}
 	return r, nil
 }

@@ -63,6 +63,7 @@ func (r *Registry) revive(g *record.Group, revivals []revival) {
 	for _, v := range revivals {
 		s := v.service
 		s.Owner, s.Epoch, s.Revivals, s.RevivedFrom = v.heir, s.Epoch+1, s.Revivals+1, g.Id
+		s.Migrated = nil // its data goes back to the backup
 		g.Services--
 		r.group(v.heir).Services++
 		r.publish(s, g.Id)

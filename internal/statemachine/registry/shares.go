@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/platform/admission"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
@@ -19,6 +20,30 @@ const (
 	moduleShare  = 4
 	tokenShare   = 4
 )
+
+// operatorsShare is the part of MaxPending that is kept for operators.
+const operatorsShare = 4
+
+// vetPendingShare says why one more of an account's commands may not wait for its groups.
+func (r *Registry) vetPendingShare(account string) error {
+	most := r.limits.MaxPending.Get()
+	if r.limits.MaxPending.Reached(len(r.pending)) {
+		return request.Refuse(request.Response_FULL, "%d commands are waiting for their groups: try again later", len(r.pending))
+	}
+	held, pool := 0, admission.Pool{Size: most - most/operatorsShare}
+	for _, p := range r.pending {
+		if p.Account != "" {
+			pool.Used++
+		}
+		if p.Account == account {
+			held++
+		}
+	}
+	if account != "" && !pool.Admits(held, 1) {
+		return request.Refuse(request.Response_FULL, "%d of your commands are waiting for their groups, and there is no room for more: try again later", held)
+	}
+	return nil
+}
 
 // vetAddressShare counts deleted services too.
 func (r *Registry) vetAddressShare(c *request.Command, more int) error {
@@ -43,7 +68,7 @@ func (r *Registry) vetModuleShare(c *request.Command, hash []byte, upgraded *rec
 		return nil
 	}
 	own := map[string]bool{} // by each module in use
-	for _, s := range r.services {
+	for _, s := range slices.Concat(r.services, r.migrating()) {
 		mine := owns(c, s)
 		if mine && !s.Deleted && bytes.Equal(s.Module, hash) {
 			return nil

@@ -148,6 +148,7 @@ func TestEachGroupIsToldWhatTheOthersUse(t *testing.T) {
 func TestATokenWithNoTenantCannotAskWhichExistWithoutATrace(t *testing.T) {
 	h := newTenancy(t)
 	h.want("acme", `deploy{module{code:"code"} services{address:"acme:a"}}`, "")
+	h.want("acme", `upgrade{address:"acme:a" module{code:"code"}}`, "")
 	try := func(command, name string) string {
 		c := parse(t, strings.ReplaceAll(command, "NAME", name), new(request.Command))
 		c.Subject = "eve"
@@ -156,6 +157,7 @@ func TestATokenWithNoTenantCannotAskWhichExistWithoutATrace(t *testing.T) {
 	for _, command := range []string{
 		`delete{address:"NAME:a"}`,
 		`upgrade{address:"NAME:a" module{code:"code"}}`,
+		`upgrade{address:"NAME:a" module{code:"code"}} checked_version:0`,
 		`set_audience{address:"NAME:a" audience{all:true}}`,
 		`where{address:"NAME:a"} to_change:true`,
 		`deploy{module{code:"code"} services{address:"NAME:a" tenant:"NAME"}}`,

@@ -24,6 +24,8 @@ type Grid interface {
 	// Silence returns for how long a group has owed an acknowledgement.
 	Silence(group uint32) time.Duration
 	Compiled(group uint32, module []byte) bool
+	// SinceCompiled returns how long ago a group last compiled any module.
+	SinceCompiled(group uint32) time.Duration
 	SendModule(group uint32, module []byte)
 	// Reassign gives a service to its move's destination, in a new version of the table.
 	Reassign(*record.Service, *apiv1.Move)

@@ -52,7 +52,7 @@ func (c *Coordinator) waitLimit(m *record.Move) (waited time.Duration, waitLimit
 	case silentDestination:
 		return min(waited, c.grid.Silence(v.Destination)), &c.limits.MaxIdle
 	case moduleNotCompiled:
-		return waited, &c.limits.MaxCompile
+		return min(waited, c.grid.SinceCompiled(v.Destination)), &c.limits.MaxCompile
 	}
 	return waited, nil
 }

@@ -26,6 +26,7 @@ type Room struct {
 	limits   *limits.Shared
 	use      *ModuleUse
 	arriving map[uint32][]*record.Service
+	upgrades []*record.Service
 	modules  map[uint32]*moduleSet // of the groups that have been asked about
 }
 
@@ -49,6 +50,9 @@ func (r *Room) Add(group uint32, s *record.Service) {
 	}
 }
 
+// AddModule counts the module that a service is about to get, besides the one that it has. It must come before anything is vetted.
+func (r *Room) AddModule(upgraded *record.Service) { r.upgrades = append(r.upgrades, upgraded) }
+
 func (r *Room) modulesOf(group uint32) *moduleSet {
 	if set := r.modules[group]; set != nil {
 		return set
@@ -61,6 +65,11 @@ func (r *Room) modulesOf(group uint32) *moduleSet {
 	}
 	for _, s := range r.arriving[group] {
 		if !s.Deleted {
+			set.add(string(s.Module))
+		}
+	}
+	for _, s := range r.upgrades {
+		if s.Owner == group {
 			set.add(string(s.Module))
 		}
 	}
@@ -102,7 +111,7 @@ func (r *Room) VetModule(g *record.Group, hash []byte) error {
 // held is what the Holder's modules count for on a group.
 func (r *Room) held(group uint32) int64 {
 	own := r.use.newSet()
-	for _, s := range r.Holder.Services {
+	for _, s := range slices.Concat(r.Holder.Services, r.upgrades) {
 		if s.Owner == group && !s.Deleted && s != r.Upgraded && r.Holder.Owns(s) {
 			own.add(string(s.Module))
 		}

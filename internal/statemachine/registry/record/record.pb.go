@@ -43,15 +43,16 @@ type State struct {
 	LastAudit        uint64                 `protobuf:"varint,11,opt,name=last_audit,json=lastAudit,proto3" json:"last_audit,omitempty"`
 	LastPending      uint64                 `protobuf:"varint,12,opt,name=last_pending,json=lastPending,proto3" json:"last_pending,omitempty"`
 	// What the store holds, for its bounds.
-	EndedMoves     uint64     `protobuf:"varint,14,opt,name=ended_moves,json=endedMoves,proto3" json:"ended_moves,omitempty"`
-	RequestMemos   *MemoQueue `protobuf:"bytes,45,opt,name=request_memos,json=requestMemos,proto3" json:"request_memos,omitempty"`
-	KeyMemos       *MemoQueue `protobuf:"bytes,46,opt,name=key_memos,json=keyMemos,proto3" json:"key_memos,omitempty"`
-	ModuleBytes    int64      `protobuf:"varint,17,opt,name=module_bytes,json=moduleBytes,proto3" json:"module_bytes,omitempty"`
-	Tokens         uint32     `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	LastFiled      uint64     `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
-	LastModule     uint64     `protobuf:"varint,40,opt,name=last_module,json=lastModule,proto3" json:"last_module,omitempty"`
-	ModuleBudget   int64      `protobuf:"varint,55,opt,name=module_budget,json=moduleBudget,proto3" json:"module_budget,omitempty"` // of a new group; 0 for the default
-	TenantsVersion uint64     `protobuf:"varint,70,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"`
+	EndedMoves     uint64   `protobuf:"varint,14,opt,name=ended_moves,json=endedMoves,proto3" json:"ended_moves,omitempty"`
+	RequestMemos   []*Queue `protobuf:"bytes,45,rep,name=request_memos,json=requestMemos,proto3" json:"request_memos,omitempty"`
+	KeyMemos       []*Queue `protobuf:"bytes,46,rep,name=key_memos,json=keyMemos,proto3" json:"key_memos,omitempty"`
+	AuditRecords   []*Queue `protobuf:"bytes,47,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
+	ModuleBytes    int64    `protobuf:"varint,17,opt,name=module_bytes,json=moduleBytes,proto3" json:"module_bytes,omitempty"`
+	Tokens         uint32   `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	LastFiled      uint64   `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
+	LastModule     uint64   `protobuf:"varint,40,opt,name=last_module,json=lastModule,proto3" json:"last_module,omitempty"`
+	ModuleBudget   int64    `protobuf:"varint,55,opt,name=module_budget,json=moduleBudget,proto3" json:"module_budget,omitempty"` // of a new group; 0 for the default
+	TenantsVersion uint64   `protobuf:"varint,70,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"`
 	// The credit of the registry's own disks: see control.DiskCredit.
 	Written        int64 `protobuf:"varint,41,opt,name=written,proto3" json:"written,omitempty"`
 	DiskLimit      int64 `protobuf:"zigzag64,42,opt,name=disk_limit,json=diskLimit,proto3" json:"disk_limit,omitempty"`
@@ -210,16 +211,23 @@ func (x *State) GetEndedMoves() uint64 {
 	return 0
 }
 
-func (x *State) GetRequestMemos() *MemoQueue {
+func (x *State) GetRequestMemos() []*Queue {
 	if x != nil {
 		return x.RequestMemos
 	}
 	return nil
 }
 
-func (x *State) GetKeyMemos() *MemoQueue {
+func (x *State) GetKeyMemos() []*Queue {
 	if x != nil {
 		return x.KeyMemos
+	}
+	return nil
+}
+
+func (x *State) GetAuditRecords() []*Queue {
+	if x != nil {
+		return x.AuditRecords
 	}
 	return nil
 }
@@ -374,6 +382,8 @@ type Group struct {
 	DrainingAsOf     uint64                 `protobuf:"varint,13,opt,name=draining_as_of,json=drainingAsOf,proto3" json:"draining_as_of,omitempty"`      // see registry/overtaking.go
 	ModuleBudget     int64                  `protobuf:"varint,55,opt,name=module_budget,json=moduleBudget,proto3" json:"module_budget,omitempty"`        // 0 for the default
 	ModuleBudgetAsOf uint64                 `protobuf:"varint,56,opt,name=module_budget_as_of,json=moduleBudgetAsOf,proto3" json:"module_budget_as_of,omitempty"`
+	CompiledAt       int64                  `protobuf:"varint,57,opt,name=compiled_at,json=compiledAt,proto3" json:"compiled_at,omitempty"` // the clock when it last said that it had compiled a module
+	TriedHeirs       uint32                 `protobuf:"varint,58,opt,name=tried_heirs,json=triedHeirs,proto3" json:"tried_heirs,omitempty"` // how often its deleted services have been ordered elsewhere
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -523,6 +533,20 @@ func (x *Group) GetModuleBudget() int64 {
 func (x *Group) GetModuleBudgetAsOf() uint64 {
 	if x != nil {
 		return x.ModuleBudgetAsOf
+	}
+	return 0
+}
+
+func (x *Group) GetCompiledAt() int64 {
+	if x != nil {
+		return x.CompiledAt
+	}
+	return 0
+}
+
+func (x *Group) GetTriedHeirs() uint32 {
+	if x != nil {
+		return x.TriedHeirs
 	}
 	return 0
 }
@@ -687,7 +711,8 @@ type Service struct {
 	Tenant        string                 `protobuf:"bytes,70,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Audience      *v1.Audience           `protobuf:"bytes,71,opt,name=audience,proto3" json:"audience,omitempty"`
 	AudienceAsOf  uint64                 `protobuf:"varint,72,opt,name=audience_as_of,json=audienceAsOf,proto3" json:"audience_as_of,omitempty"`
-	Migration     uint64                 `protobuf:"varint,420,opt,name=migration,proto3" json:"migration,omitempty"` // the number of the pending command whose migration it has been sent, or 0
+	Migration     uint64                 `protobuf:"varint,420,opt,name=migration,proto3" json:"migration,omitempty"`       // the number of the pending command whose migration it has been sent, or 0
+	Migrated      []uint64               `protobuf:"fixed64,421,rep,packed,name=migrated,proto3" json:"migrated,omitempty"` // the migrations that it has run since it got its module: see migrationRun
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +892,13 @@ func (x *Service) GetMigration() uint64 {
 		return x.Migration
 	}
 	return 0
+}
+
+func (x *Service) GetMigrated() []uint64 {
+	if x != nil {
+		return x.Migrated
+	}
+	return nil
 }
 
 type Tenant struct {
@@ -1246,6 +1278,7 @@ type Pending struct {
 	Marks         []*Mark           `protobuf:"bytes,11,rep,name=marks,proto3" json:"marks,omitempty"`
 	Everywhere    bool              `protobuf:"varint,12,opt,name=everywhere,proto3" json:"everywhere,omitempty"` // it needs all groups to, and not only the owners
 	Remembered    bool              `protobuf:"varint,13,opt,name=remembered,proto3" json:"remembered,omitempty"` // it is a repeat, so its key has a memo already
+	Account       string            `protobuf:"bytes,14,opt,name=account,proto3" json:"account,omitempty"`        // see request.Account
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1411,13 @@ func (x *Pending) GetRemembered() bool {
 	return false
 }
 
+func (x *Pending) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
 type Asker struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gateway       uint32                 `protobuf:"varint,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
@@ -1490,30 +1530,33 @@ func (x *Mark) GetWithheld() bool {
 	return false
 }
 
-// A MemoQueue counts the memos of one kind.
-type MemoQueue struct {
+// A Queue counts the records of a Ring that one account has on one topic.
+type Queue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Last          uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
-	Memos         uint64                 `protobuf:"varint,2,opt,name=memos,proto3" json:"memos,omitempty"`
+	Last          uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"` // the number of its newest Place
+	Records       uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Account       string                 `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
+	Topic         string                 `protobuf:"bytes,5,opt,name=topic,proto3" json:"topic,omitempty"`                        // empty for what was kept before there were accounts
+	OldestAt      int64                  `protobuf:"varint,6,opt,name=oldest_at,json=oldestAt,proto3" json:"oldest_at,omitempty"` // of its oldest Place
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MemoQueue) Reset() {
-	*x = MemoQueue{}
+func (x *Queue) Reset() {
+	*x = Queue{}
 	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MemoQueue) String() string {
+func (x *Queue) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MemoQueue) ProtoMessage() {}
+func (*Queue) ProtoMessage() {}
 
-func (x *MemoQueue) ProtoReflect() protoreflect.Message {
+func (x *Queue) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1525,28 +1568,110 @@ func (x *MemoQueue) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MemoQueue.ProtoReflect.Descriptor instead.
-func (*MemoQueue) Descriptor() ([]byte, []int) {
+// Deprecated: Use Queue.ProtoReflect.Descriptor instead.
+func (*Queue) Descriptor() ([]byte, []int) {
 	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *MemoQueue) GetLast() uint64 {
+func (x *Queue) GetLast() uint64 {
 	if x != nil {
 		return x.Last
 	}
 	return 0
 }
 
-func (x *MemoQueue) GetMemos() uint64 {
+func (x *Queue) GetRecords() uint64 {
 	if x != nil {
-		return x.Memos
+		return x.Records
 	}
 	return 0
 }
 
-func (x *MemoQueue) GetBytes() int64 {
+func (x *Queue) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Queue) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Queue) GetTopic() string {
+	if x != nil {
+		return x.Topic
+	}
+	return ""
+}
+
+func (x *Queue) GetOldestAt() int64 {
+	if x != nil {
+		return x.OldestAt
+	}
+	return 0
+}
+
+// A Place in a Queue names a record.
+type Place struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"` // the clock when it was added
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Place) Reset() {
+	*x = Place{}
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Place) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Place) ProtoMessage() {}
+
+func (x *Place) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Place.ProtoReflect.Descriptor instead.
+func (*Place) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Place) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Place) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Place) GetAt() int64 {
+	if x != nil {
+		return x.At
 	}
 	return 0
 }
@@ -1563,7 +1688,7 @@ type Memo struct {
 
 func (x *Memo) Reset() {
 	*x = Memo{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[13]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1700,7 @@ func (x *Memo) String() string {
 func (*Memo) ProtoMessage() {}
 
 func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[13]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1713,7 @@ func (x *Memo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memo.ProtoReflect.Descriptor instead.
 func (*Memo) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{13}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Memo) GetResponse() *request.Response {
@@ -1625,7 +1750,7 @@ type Autopilot struct {
 
 func (x *Autopilot) Reset() {
 	*x = Autopilot{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1762,7 @@ func (x *Autopilot) String() string {
 func (*Autopilot) ProtoMessage() {}
 
 func (x *Autopilot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1775,7 @@ func (x *Autopilot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Autopilot.ProtoReflect.Descriptor instead.
 func (*Autopilot) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{14}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Autopilot) GetView() *v1.Autopilot {
@@ -1699,7 +1824,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[15]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1836,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[15]
+	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1849,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{15}
+	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Spending) GetAt() int64 {
@@ -1752,7 +1877,7 @@ var File_internal_statemachine_registry_record_record_proto protoreflect.FileDes
 
 const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xe3\b\n" +
+	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\x98\t\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1774,9 +1899,10 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"last_audit\x18\v \x01(\x04R\tlastAudit\x12!\n" +
 	"\flast_pending\x18\f \x01(\x04R\vlastPending\x12\x1f\n" +
 	"\vended_moves\x18\x0e \x01(\x04R\n" +
-	"endedMoves\x12?\n" +
-	"\rrequest_memos\x18- \x01(\v2\x1a.meridian.record.MemoQueueR\frequestMemos\x127\n" +
-	"\tkey_memos\x18. \x01(\v2\x1a.meridian.record.MemoQueueR\bkeyMemos\x12!\n" +
+	"endedMoves\x12;\n" +
+	"\rrequest_memos\x18- \x03(\v2\x16.meridian.record.QueueR\frequestMemos\x123\n" +
+	"\tkey_memos\x18. \x03(\v2\x16.meridian.record.QueueR\bkeyMemos\x12;\n" +
+	"\raudit_records\x18/ \x03(\v2\x16.meridian.record.QueueR\fauditRecords\x12!\n" +
 	"\fmodule_bytes\x18\x11 \x01(\x03R\vmoduleBytes\x12\x16\n" +
 	"\x06tokens\x18\x12 \x01(\rR\x06tokens\x12\x1d\n" +
 	"\n" +
@@ -1793,7 +1919,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\bSlowdown\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\rR\apercent\x12\x16\n" +
-	"\x06needed\x18\x03 \x01(\x03R\x06needed\"\xa2\x04\n" +
+	"\x06needed\x18\x03 \x01(\x03R\x06needed\"\xe4\x04\n" +
 	"\x05Group\x12\x17\n" +
 	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
 	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\x12\x0e\n" +
@@ -1815,7 +1941,11 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"ownedUntil\x12$\n" +
 	"\x0edraining_as_of\x18\r \x01(\x04R\fdrainingAsOf\x12#\n" +
 	"\rmodule_budget\x187 \x01(\x03R\fmoduleBudget\x12-\n" +
-	"\x13module_budget_as_of\x188 \x01(\x04R\x10moduleBudgetAsOf\"P\n" +
+	"\x13module_budget_as_of\x188 \x01(\x04R\x10moduleBudgetAsOf\x12\x1f\n" +
+	"\vcompiled_at\x189 \x01(\x03R\n" +
+	"compiledAt\x12\x1f\n" +
+	"\vtried_heirs\x18: \x01(\rR\n" +
+	"triedHeirs\"P\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
@@ -1825,7 +1955,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\xe5\x04\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\x82\x05\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
 	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x0e\n" +
@@ -1849,7 +1979,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x06tenant\x18F \x01(\tR\x06tenant\x121\n" +
 	"\baudience\x18G \x01(\v2\x15.meridian.v1.AudienceR\baudience\x12$\n" +
 	"\x0eaudience_as_of\x18H \x01(\x04R\faudienceAsOf\x12\x1d\n" +
-	"\tmigration\x18\xa4\x03 \x01(\x04R\tmigration\"\x95\x02\n" +
+	"\tmigration\x18\xa4\x03 \x01(\x04R\tmigration\x12\x1b\n" +
+	"\bmigrated\x18\xa5\x03 \x03(\x06R\bmigrated\"\x95\x02\n" +
 	"\x06Tenant\x12'\n" +
 	"\x04view\x18\x01 \x01(\v2\x13.meridian.v1.TenantR\x04view\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x128\n" +
@@ -1891,7 +2022,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\tforgotten\x18\x04 \x01(\rR\tforgotten\x120\n" +
 	"\brefusals\x18\x05 \x03(\v2\x14.meridian.v1.RefusalR\brefusals\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\"\xfd\x03\n" +
+	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\"\x97\x04\n" +
 	"\aPending\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\x06askers\x18\x02 \x03(\v2\x16.meridian.record.AskerR\x06askers\x12\x10\n" +
@@ -1911,18 +2042,26 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"everywhere\x12\x1e\n" +
 	"\n" +
 	"remembered\x18\r \x01(\bR\n" +
-	"remembered\"1\n" +
+	"remembered\x12\x18\n" +
+	"\aaccount\x18\x0e \x01(\tR\aaccount\"1\n" +
 	"\x05Asker\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\rR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"N\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05slice\x18\x02 \x01(\x04R\x05slice\x12\x1a\n" +
-	"\bwithheld\x18\x03 \x01(\bR\bwithheld\"K\n" +
-	"\tMemoQueue\x12\x12\n" +
-	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
-	"\x05memos\x18\x02 \x01(\x04R\x05memos\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x9c\x01\n" +
+	"\bwithheld\x18\x03 \x01(\bR\bwithheld\"\x98\x01\n" +
+	"\x05Queue\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
+	"\aaccount\x18\x04 \x01(\tR\aaccount\x12\x14\n" +
+	"\x05topic\x18\x05 \x01(\tR\x05topic\x12\x1b\n" +
+	"\toldest_at\x18\x06 \x01(\x03R\boldestAt\"?\n" +
+	"\x05Place\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\"\x9c\x01\n" +
 	"\x04Memo\x126\n" +
 	"\bresponse\x18\x01 \x01(\v2\x1a.meridian.request.ResponseR\bresponse\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12:\n" +
@@ -1950,7 +2089,7 @@ func file_internal_statemachine_registry_record_record_proto_rawDescGZIP() []byt
 	return file_internal_statemachine_registry_record_record_proto_rawDescData
 }
 
-var file_internal_statemachine_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_statemachine_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_statemachine_registry_record_record_proto_goTypes = []any{
 	(*State)(nil),                // 0: meridian.record.State
 	(*Slowdown)(nil),             // 1: meridian.record.Slowdown
@@ -1964,53 +2103,55 @@ var file_internal_statemachine_registry_record_record_proto_goTypes = []any{
 	(*Pending)(nil),              // 9: meridian.record.Pending
 	(*Asker)(nil),                // 10: meridian.record.Asker
 	(*Mark)(nil),                 // 11: meridian.record.Mark
-	(*MemoQueue)(nil),            // 12: meridian.record.MemoQueue
-	(*Memo)(nil),                 // 13: meridian.record.Memo
-	(*Autopilot)(nil),            // 14: meridian.record.Autopilot
-	(*Spending)(nil),             // 15: meridian.record.Spending
-	nil,                          // 16: meridian.record.Tenant.BytesEntry
-	(*v1.Replica)(nil),           // 17: meridian.v1.Replica
-	(*request.RolloutState)(nil), // 18: meridian.request.RolloutState
-	(*v1.BackupStatus)(nil),      // 19: meridian.v1.BackupStatus
-	(*v1.Audience)(nil),          // 20: meridian.v1.Audience
-	(*v1.Tenant)(nil),            // 21: meridian.v1.Tenant
-	(*v1.Move)(nil),              // 22: meridian.v1.Move
-	(*v1.Explanation)(nil),       // 23: meridian.v1.Explanation
-	(*v1.Refusal)(nil),           // 24: meridian.v1.Refusal
-	(*request.Command)(nil),      // 25: meridian.request.Command
-	(*request.Response)(nil),     // 26: meridian.request.Response
-	(*v1.Autopilot)(nil),         // 27: meridian.v1.Autopilot
+	(*Queue)(nil),                // 12: meridian.record.Queue
+	(*Place)(nil),                // 13: meridian.record.Place
+	(*Memo)(nil),                 // 14: meridian.record.Memo
+	(*Autopilot)(nil),            // 15: meridian.record.Autopilot
+	(*Spending)(nil),             // 16: meridian.record.Spending
+	nil,                          // 17: meridian.record.Tenant.BytesEntry
+	(*v1.Replica)(nil),           // 18: meridian.v1.Replica
+	(*request.RolloutState)(nil), // 19: meridian.request.RolloutState
+	(*v1.BackupStatus)(nil),      // 20: meridian.v1.BackupStatus
+	(*v1.Audience)(nil),          // 21: meridian.v1.Audience
+	(*v1.Tenant)(nil),            // 22: meridian.v1.Tenant
+	(*v1.Move)(nil),              // 23: meridian.v1.Move
+	(*v1.Explanation)(nil),       // 24: meridian.v1.Explanation
+	(*v1.Refusal)(nil),           // 25: meridian.v1.Refusal
+	(*request.Command)(nil),      // 26: meridian.request.Command
+	(*request.Response)(nil),     // 27: meridian.request.Response
+	(*v1.Autopilot)(nil),         // 28: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_record_record_proto_depIdxs = []int32{
 	2,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
-	17, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
-	14, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
-	18, // 3: meridian.record.State.rollout:type_name -> meridian.request.RolloutState
-	19, // 4: meridian.record.State.backups:type_name -> meridian.v1.BackupStatus
+	18, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
+	15, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
+	19, // 3: meridian.record.State.rollout:type_name -> meridian.request.RolloutState
+	20, // 4: meridian.record.State.backups:type_name -> meridian.v1.BackupStatus
 	1,  // 5: meridian.record.State.slowdowns:type_name -> meridian.record.Slowdown
-	12, // 6: meridian.record.State.request_memos:type_name -> meridian.record.MemoQueue
-	12, // 7: meridian.record.State.key_memos:type_name -> meridian.record.MemoQueue
-	3,  // 8: meridian.record.Group.modules:type_name -> meridian.record.Delivery
-	20, // 9: meridian.record.Service.audience:type_name -> meridian.v1.Audience
-	21, // 10: meridian.record.Tenant.view:type_name -> meridian.v1.Tenant
-	16, // 11: meridian.record.Tenant.bytes:type_name -> meridian.record.Tenant.BytesEntry
-	22, // 12: meridian.record.Move.view:type_name -> meridian.v1.Move
-	23, // 13: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
-	24, // 14: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
-	10, // 15: meridian.record.Pending.askers:type_name -> meridian.record.Asker
-	25, // 16: meridian.record.Pending.command:type_name -> meridian.request.Command
-	25, // 17: meridian.record.Pending.migration:type_name -> meridian.request.Command
-	26, // 18: meridian.record.Pending.response:type_name -> meridian.request.Response
-	11, // 19: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	26, // 20: meridian.record.Memo.response:type_name -> meridian.request.Response
-	9,  // 21: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
-	27, // 22: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	15, // 23: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	12, // 6: meridian.record.State.request_memos:type_name -> meridian.record.Queue
+	12, // 7: meridian.record.State.key_memos:type_name -> meridian.record.Queue
+	12, // 8: meridian.record.State.audit_records:type_name -> meridian.record.Queue
+	3,  // 9: meridian.record.Group.modules:type_name -> meridian.record.Delivery
+	21, // 10: meridian.record.Service.audience:type_name -> meridian.v1.Audience
+	22, // 11: meridian.record.Tenant.view:type_name -> meridian.v1.Tenant
+	17, // 12: meridian.record.Tenant.bytes:type_name -> meridian.record.Tenant.BytesEntry
+	23, // 13: meridian.record.Move.view:type_name -> meridian.v1.Move
+	24, // 14: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
+	25, // 15: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
+	10, // 16: meridian.record.Pending.askers:type_name -> meridian.record.Asker
+	26, // 17: meridian.record.Pending.command:type_name -> meridian.request.Command
+	26, // 18: meridian.record.Pending.migration:type_name -> meridian.request.Command
+	27, // 19: meridian.record.Pending.response:type_name -> meridian.request.Response
+	11, // 20: meridian.record.Pending.marks:type_name -> meridian.record.Mark
+	27, // 21: meridian.record.Memo.response:type_name -> meridian.request.Response
+	9,  // 22: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
+	28, // 23: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	16, // 24: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_record_record_proto_init() }
@@ -2024,7 +2165,7 @@ func file_internal_statemachine_registry_record_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_statemachine_registry_record_record_proto_rawDesc), len(file_internal_statemachine_registry_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,7 +28,7 @@ const (
 	PendingKeys                // number: record.Pending
 	MemoKeys                   // a request's id: record.Memo
 	CommandKeys                // a command's key, and whose it is: record.Memo
-	MemoQueueKeys              // MemoKeys or CommandKeys, number: the key of such a memo
+	PlaceKeys                  // the space of a Ring, number, account, topic: record.Place
 	AuditKeys                  // number: apiv1.AuditRecord
 	TokenKeys                  // id: apiv1.Token
 	RevokedKeys                // id: the same

@@ -62,3 +62,17 @@ func Decode(encoded []byte, body proto.Message) (*Response, error) {
 	}
 	return r, proto.Unmarshal(r.Body, body)
 }
+
+// Account names whose share of a pool a request takes: its tenant's or, if it has none, its subject's. It is empty for
+// operators and for the grid's own work, for whom every pool keeps room.
+func Account(operator bool, tenant, subject string) string {
+	if operator || tenant != "" {
+		return tenant
+	}
+	return "/" + subject // which is no tenant's name
+}
+
+// Account returns that of a command. One that shows no token is the grid's own.
+func (c *Command) Account() string {
+	return Account(c.Operator || c.Token == "" && c.Tenant == "", c.Tenant, c.Subject)
+}

@@ -1,0 +1,99 @@
+package registry
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/machine"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// begin gives a command, and returns its id and the migrations that groups are told to run.
+func (h *harness) begin(c *request.Command) (id uint64, orders []told) {
+	before, r := len(h.told), h.request(c)
+	h.apply(machine.Inputs(nil).Request(r))
+	h.compile(before)
+	h.acknowledge()
+	for _, m := range h.told[before:] {
+		if m.GetMigrate() != nil {
+			orders = append(orders, m)
+		}
+	}
+	return r.ID, orders
+}
+
+// migrated answers for a service's owner.
+func (h *harness) migrated(order told, failure []byte) {
+	m, before := order.GetMigrate(), len(h.told)
+	h.apply(h.slice(nil, order.to, &control.Message{Kind: &control.Message_Migrated{Migrated: &control.Migrated{Service: m.Service, Number: m.Number, Failure: failure}}}))
+	h.compile(before)
+	h.acknowledge()
+}
+
+func TestAnUpgradeThatIsGivenAgainMigratesOnce(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(1, 1)
+	for i, step := range []struct {
+		code, migration, again string
+		fails, runs            bool
+	}{
+		{code: "v2", migration: "cents", fails: true, runs: true},
+		{code: "v2", migration: "cents", runs: true},
+		{code: "v2", migration: "cents"},
+		{code: "v2", migration: "index", runs: true},
+		{code: "v2"},
+		{code: "v2", migration: "cents"},
+		{code: "v2", migration: "cents", again: "monday", runs: true},
+		{code: "v2", migration: "cents", again: "monday"},
+		{code: "v1", migration: "cents", runs: true},
+		{code: "v2", migration: "index", runs: true},
+	} {
+		c := upgradeOf(1, &apiv1.Module{Code: []byte(step.code)})
+		c.GetUpgrade().Migration, c.GetUpgrade().Again = step.migration, step.again
+		id, orders := h.begin(c)
+		if (len(orders) > 0) != step.runs {
+			t.Fatalf("step %d, %+v: %d migrations were ordered", i, step, len(orders))
+		}
+		if step.fails {
+			h.migrated(orders[0], []byte("no"))
+		} else if step.runs {
+			h.migrated(orders[0], nil)
+		}
+		answer := new(apiv1.UpgradeResponse)
+		if _, err := request.Decode(h.responses[id][0], answer); (err != nil) != step.fails || answer.MigratedBefore != (!step.runs && step.migration != "") {
+			t.Errorf("step %d, %+v: %v, %v", i, step, answer, err)
+		}
+	}
+}
+
+func TestTheModulesOfWaitingMigrationsCountAgainstTheBudget(t *testing.T) {
+	for tenant, fit := range map[string]int{"": 6, "acme": 2} {
+		h := newTenancy(t)
+		h.want("", fmt.Sprintf("set_module_budget{bytes:%d}", 7*grid.ModuleMemory(4)), "")
+		deploy := `deploy{module{code:"code"}`
+		for i := range 9 {
+			deploy += fmt.Sprintf(`services{address:"acme:%d" group:0}`, i)
+		}
+		h.want("acme", deploy+"}", "")
+		accepted := 0
+		for i := range 8 {
+			c := parse(t, fmt.Sprintf(`upgrade{address:"acme:%d" module{code:"new%[1]d"} migration:"m"}`, i), new(request.Command))
+			if tenant != "" {
+				c.Tenant, c.Subject = tenant, "bob"
+			}
+			id, orders := h.begin(c)
+			if accepted += len(orders); len(orders) == 0 {
+				if _, err := request.Decode(h.responses[id][0], nil); !strings.Contains(fmt.Sprint(err), "budget") {
+					t.Fatal(err)
+				}
+			}
+		}
+		if accepted != fit {
+			t.Errorf("%d migrations of %q were accepted, and %d fit", accepted, tenant, fit)
+		}
+	}
+}
