@@ -2,12 +2,16 @@ package sandbox
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"os"
 	"regexp"
 	"runtime"
 	"runtime/debug"
 	"strconv"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // cachedProbe returns a cache that holds testdata/probe, and its hash.
@@ -49,6 +53,30 @@ func TestMappedCodeTakesLittleMemoryAndOutlastsDamageToItsFile(t *testing.T) {
 	}
 	if got, want := runCall(p, "churn", "x"), runCall(probe(t), "churn", "x"); <-damaged != nil || got != want {
 		t.Errorf("code that had not run before the damage gave %+v, want %+v", got, want)
+	}
+}
+
+// L806. A writer that nobody yields to waits for 45 s, and then changes the code.
+func TestMappedCodeOutlastsDamageThoughTheThreadThatOpenedItHasEnded(t *testing.T) {
+	c, hash := cachedProbe(t)
+	var module *compiled
+	for thread := os.Getpid(); thread == os.Getpid(); { // the first thread never ends
+		opened := make(chan int)
+		go func() {
+			if runtime.LockOSThread(); unix.Gettid() != os.Getpid() {
+				module = c.open(hash)
+			}
+			opened <- unix.Gettid()
+		}()
+		for thread = <-opened; thread != os.Getpid() && exists(fmt.Sprint("/proc/self/task/", thread)); {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	if module.code.PrivateBytes() > 0 {
+		t.Skip("this file system gives no leases, or allows no execution")
+	}
+	if err := os.WriteFile(c.path(hash), make([]byte, 1<<20), 0o600); err != nil || module.code.PrivateBytes() == 0 {
+		t.Fatalf("the code was not copied before its file was written to (%v)", err)
 	}
 }
 

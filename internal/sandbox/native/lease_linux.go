@@ -28,7 +28,11 @@ var watchLeases = sync.OnceFunc(func() {
 func (c *Code) takeLease() bool {
 	watchLeases()
 	leased.Store(c, nil)
-	_, err := unix.FcntlInt(c.file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	// Without an owner the lease takes this thread for one, and nobody is told of a writer once the thread has ended.
+	_, err := unix.FcntlInt(c.file.Fd(), unix.F_SETOWN, os.Getpid())
+	if err == nil {
+		_, err = unix.FcntlInt(c.file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	}
 	return err == nil
 }
 
