@@ -84,12 +84,22 @@ func (r *capture) noteStack(err error) {
 	}
 }
 
+// LastWords is a trap that is told in the guest's own output. Only those who may read the service's log may be given its text.
+type LastWords struct {
+	Cause error // the trap, with nothing of that output
+	Line  string
+}
+
+func (e LastWords) Error() string { return fmt.Sprintf("%v: %s", ErrTrap, e.Line) }
+func (e LastWords) Unwrap() error { return e.Cause }
+
 // trap prefers a panic's words to the bare cause, and so the last line of a guest that has ended by its own choice.
 func (p *instance) trap(cause string, chosen bool) error {
+	err := fmt.Errorf("%w: %s", ErrTrap, cause)
 	if r := p.captured; r != nil && (r.panicking || chosen) {
 		if line, _, _ := bytes.Cut(bytes.TrimSpace(r.lastWords), []byte("\n")); len(line) > 0 {
-			cause = readable(line)
+			return LastWords{err, readable(line)}
 		}
 	}
-	return fmt.Errorf("%w: %s", ErrTrap, cause)
+	return err
 }

@@ -1,7 +1,9 @@
 package host
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -15,25 +17,30 @@ import (
 	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/host/tickets"
+	"meridian/internal/statemachine/host/timers"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
 
 // A handler is one message on its way through its shard's executor. It is also the executor.Rules of that run (rules.go).
 type handler struct {
-	service *service
-	message sandbox.Message
-	source  int            // see trials.go
-	asker   tickets.Asker  // of a call
-	avoid   grid.GroupSet  // of a client's call: see admit.go
-	attempt grid.AttemptID // of that call, if it avoids any: see grid.Answer.ShowsLead
-	heard   *row           // the service whose outcome it takes
-	serves  tickets.ID     // the deferred reply that waits for this timer or outcome, or 0
-	freed   int            // this timer's charge: the handler may always set timers of that size
+	service  *service
+	message  sandbox.Message
+	source   int            // see trials.go
+	asker    tickets.Asker  // of a call
+	operator bool           // has made that call
+	avoid    grid.GroupSet  // of a client's call: see admit.go
+	attempt  grid.AttemptID // of that call, if it avoids any: see grid.Answer.ShowsLead
+	heard    *row           // the service whose outcome it takes
+	serves   tickets.ID     // the deferred reply that waits for this timer or outcome, or 0
+	freed    int            // this timer's charge: the handler may always set timers of that size
+	fired    timers.Name    // this timer's name
+	firedAt  grid.Time      // and its time
 
-	timerBytes int              // that its timers add to the service's records
-	needs      mailbox.Capacity // for the reply at which it was stopped
-	output     *sandbox.Output  // or nil
+	timersAdded int              // less those that it has cancelled
+	timerBytes  int              // that they add to the service's records
+	needs       mailbox.Capacity // for the reply at which it was stopped
+	output      *sandbox.Output  // or nil
 }
 
 // prepare returns the shard's handler for a new message, to be filled in further and then run.
@@ -98,9 +105,19 @@ func (w *shard) run(t *handler) *executor.Effects {
 		w.commit(t, e)
 	} else if t.isCall() {
 		w.rejects++
-		w.conclude(s, &t.asker, grid.Rejected, []byte(e.Err.Error()))
+		w.conclude(s, &t.asker, grid.Rejected, []byte(t.reason(e.Err)))
 	}
 	return e
+}
+
+// reason is what a caller is told of its handler's failure. What a service prints stays within its tenant.
+func (t *handler) reason(err error) string {
+	var words sandbox.LastWords
+	own := bytes.HasPrefix(t.message.Identity, t.service.tenant.identity) || len(t.message.Identity) == 0 && t.service.tenant.name == ""
+	if !own && !t.operator && errors.As(err, &words) {
+		err = words.Cause
+	}
+	return err.Error()
 }
 
 func (w *shard) commit(t *handler, e *executor.Effects) {
@@ -116,7 +133,7 @@ func (w *shard) commit(t *handler, e *executor.Effects) {
 			serves = e.Ticket
 		}
 		w.commitCalls(s, e, serves)
-		w.commitTimers(s, e, serves)
+		w.commitTimers(t, e, serves)
 	}
 	if len(w.host.noticed) > 0 && (t.asker.Service != 0 || len(e.Replies) > 0) {
 		w.beyond = t.findBeyond()
@@ -175,14 +192,17 @@ func (w *shard) commitCalls(s *service, e *executor.Effects, serves tickets.ID) 
 	}
 }
 
-func (w *shard) commitTimers(s *service, e *executor.Effects, serves tickets.ID) {
+func (w *shard) commitTimers(by *handler, e *executor.Effects, serves tickets.ID) {
+	s := by.service
 	for _, t := range e.Timers {
 		w.stateHash = machine.Mix(w.stateHash, xxh3.HashSeed(t.Body, xxh3.HashSeed(t.Method, xxh3.HashStringSeed(t.Name.Text, uint64(t.At)))))
 		if t.Cancel {
 			s.timers.Take(t.Name)
 			continue
 		}
-		t.Serves = serves
+		if t.Serves = serves; by.source == fromTimers && t.Name == by.fired && t.At <= by.firedAt {
+			t.At = t.DueAt() // or it could stay ahead of all others for ever
+		}
 		s.timers.Set(t.Name, t.Timer)
 		w.ledger.Written += int64(len(t.Body))
 		s.ChargeWrite(len(t.Body))

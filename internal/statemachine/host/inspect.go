@@ -149,7 +149,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		}
 		if !s.deleted {
 			load.Services++
-			load.Bytes += s.data.Bytes
+			load.Bytes += s.heldBytes()
 			load.CallsPerSecond += s.meter.callsPerSecond
 			if q.All || q.Busiest > 0 {
 				listed = append(listed, s)
@@ -175,7 +175,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		load.Top = append(load.Top, &control.ServiceLoad{
 			Fuel: s.meter.pastFuel + s.meter.fuel, Calls: s.meter.pastCalls + s.meter.calls,
 			Service: uint32(s.id), Address: h.rows[s.id].Address, Busy: s.meter.demand, Module: moduleID(s.module),
-			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.data.Bytes, Waiting: s.waiting(),
+			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.heldBytes(), Waiting: s.waiting(),
 			WaitingBytes: int64(s.mail.Bytes()), RecordBytes: int64(s.account.Total()), WaitNanos: int64(s.expectedWait()),
 		})
 	}
@@ -187,7 +187,7 @@ func (s *service) measure(by control.LoadQuestion_Measure) float64 {
 	case control.LoadQuestion_CALLS:
 		return s.meter.callsPerSecond
 	case control.LoadQuestion_BYTES:
-		return float64(s.data.Bytes)
+		return float64(s.heldBytes())
 	case control.LoadQuestion_MEMORY:
 		return float64(s.mail.Bytes() + s.account.Total())
 	}

@@ -35,17 +35,22 @@ type lookup struct {
 	rerun    uint8  // a bit for the source whose handler was undone, until that has run again
 
 	covered bool // it speaks for the message that this step has taken
+	counted bool // that was one of first
 	begun   bool // in this step
 }
 
 // take notes that a message has left a mailbox. One that came after the question may lead to any of the service's later work.
 func (l *lookup) take(source int) {
-	if l.covered = l.first[source] > 0; l.covered {
+	if l.first[source] > 0 {
 		l.first[source]--
+		l.covered, l.counted = true, true
 	} else {
 		*l = lookup{}
 	}
 }
+
+// takeFromLine notes that a message of a line is tried. That has been through take, so a question which still stands speaks for it.
+func (l *lookup) takeFromLine() { l.covered = true }
 
 // trim precedes each new message, since some may have been taken from the back of a mailbox.
 func (l *lookup) trim(s *service) {
@@ -76,7 +81,7 @@ func (w *shard) endLookupStep(s *service) {
 	switch l := &s.lookup; {
 	case l.begun:
 		l.first = [2]int{s.mail.Services.Len(), s.mail.Clients.Len()}
-	case l.covered && w.verdict == executor.CutShort:
+	case l.counted && w.verdict == executor.CutShort:
 		l.first[w.handler.source]++
 	}
 	for source, seed := range s.drawn {
@@ -84,7 +89,7 @@ func (w *shard) endLookupStep(s *service) {
 			s.lookup.rerun &^= 1 << source
 		}
 	}
-	s.lookup.covered, s.lookup.begun = false, false
+	s.lookup.covered, s.lookup.counted, s.lookup.begun = false, false, false
 }
 
 func (s *service) waitsForLookup() bool {

@@ -118,6 +118,9 @@ func (w *shard) findLine(s *service, clock grid.Time) bool {
 
 // takeFromLine is takeMessage for the line that has been found.
 func (w *shard) takeFromLine(s *service) (used int64) {
+	if s.looksUp {
+		s.lookup.takeFromLine()
+	}
 	l, unspilled := s.mail.FirstLine(), len(w.unspilled)
 	l.Needs, l.Seed, s.drawn[fromMail] = mailbox.Capacity{}, s.drawn[fromMail], l.Seed
 	s.mail.TryFirstLine(w.env.Now, func(message []byte) bool {

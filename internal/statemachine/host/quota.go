@@ -137,12 +137,34 @@ func (t *handler) checkBytes() error {
 		return nil
 	}
 	over := s.share.grown + grown - q.bytesLeft()
-	if over <= 0 || t.source != fromClients && (over <= q.told.Bytes/8 || !s.shard.limits.QuotaGrace.Exceeded(over)) {
+	if over <= 0 || t.source != fromClients && !s.beyondGrace(over) {
 		return nil
 	}
 	s.shard.env.Note("over the quota of bytes")
 	return fmt.Errorf("%s: its services may store %d", grid.OverQuotaOf(s.tenant.name, "bytes"), q.told.Bytes)
 }
+
+// beyondGrace reports whether accepted work may not go so far over the tenant's quota of bytes.
+func (s *service) beyondGrace(over int64) bool {
+	return over > s.tenant.quota.told.Bytes/8 && s.shard.limits.QuotaGrace.Exceeded(over)
+}
+
+func (t *tenant) countKept() {
+	t.kept = 0
+	for i := range t.shares {
+		t.kept += t.shares[i].kept
+	}
+}
+
+// keepsTooMuch reports whether a service with outcomes that await a retry may ask for no more. Those have come, and can't be refused.
+// They hold back no handler's writes, for it takes those to end them.
+func (s *service) keepsTooMuch() bool {
+	q := &s.tenant.quota
+	return q.told.GetBytes() > 0 && s.beyondGrace(s.tenant.kept+s.share.grown-q.bytesLeft())
+}
+
+// heldBytes is what a service stores, with the outcomes that await a retry.
+func (s *service) heldBytes() int64 { return s.data.Bytes + s.retries.BodyBytes() }
 
 // withinCPU refuses a client's call if its tenant is over its quota. A resend or an acknowledgement runs no handler, and is let in.
 func (h *Host) withinCPU(s *service, message []byte) bool {

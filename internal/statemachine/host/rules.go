@@ -66,7 +66,7 @@ func (t *handler) storedBytes() int64 {
 	if t.message.Kind == sandbox.KindOutcome || t.service.account.Held(budgets.Retries) == 0 {
 		return t.service.data.Bytes
 	}
-	return t.service.data.Bytes + t.service.retries.BodyBytes()
+	return t.service.heldBytes()
 }
 
 func (t *handler) Call(address []byte, c *executor.Call) error {
@@ -108,7 +108,7 @@ func (w *shard) hasRoom(s *service, c *executor.Call, sent calls.Tally, replaces
 	}
 	if replaces {
 		part -= retries
-	} else if kind, part = kind+retries, part+retries; retries > 0 && w.limits.StoredBytes.Exceeded(s.retries.BodyBytes()) {
+	} else if kind, part = kind+retries, part+retries; retries > 0 && (w.limits.StoredBytes.Exceeded(s.retries.BodyBytes()) || s.keepsTooMuch()) {
 		return false
 	}
 	fits := false
@@ -245,23 +245,46 @@ func (t *handler) ReplyTo(id tickets.ID, body []byte) error {
 // SetTimer needs room for a timer or a timeout, in memory and on the disks.
 func (t *handler) SetTimer(name timers.Name, timer timers.Timer) error {
 	s, w := t.service, t.service.shard
-	old, more := s.timers.Find(name), timer.Charge(name)
-	if old != nil {
-		more -= old.Charge(name)
-	} else if name.Ticket == 0 && w.limits.MaxTimers.Reached(s.timers.Named()+len(t.staged().Timers)) {
+	old := t.timerCharge(name)
+	more, adds := timer.Charge(name)-old, old == 0 && name.Ticket == 0
+	if adds && w.limits.MaxTimers.Reached(s.timers.Named()+t.timersAdded) {
 		return errTimers
 	}
 	if w.limits.MaxTimerBytes.Exceeded(len(name.Text) + len(timer.Method) + len(timer.Body)) {
 		return errTimers
 	}
 	// The timers that this handler has set count as well, or one handler could take megabytes within the reserve.
-	if held := s.account.Held(budgets.Timers); more > 0 && t.timerBytes+more > t.freed && !s.account.Allows(held+t.timerBytes, held+2*t.timerBytes, more) {
+	if held := s.account.Held(budgets.Timers); more > 0 && t.timerBytes+more > t.freed && !s.account.Allows(held+t.timerBytes, held+t.timerBytes+max(0, t.timerBytes), more) {
 		w.countRefusal(s.id, control.Refused_NO_ROOM)
 		return errTimers
 	}
-	if old == nil && !w.ledger.DiskAllows(diskspace.Write) {
+	if s.timers.Find(name) == nil && !w.ledger.DiskAllows(diskspace.Write) {
 		return errReadOnly
 	}
-	t.timerBytes += max(0, more)
+	t.changeTimer(name, old, old+more)
 	return nil
+}
+
+// CancelTimer makes room for the timers that the handler sets afterwards.
+func (t *handler) CancelTimer(name timers.Name) { t.changeTimer(name, t.timerCharge(name), 0) }
+
+// timerCharge returns that of a timer as the handler has left it so far, or 0 if there is none.
+func (t *handler) timerCharge(name timers.Name) int {
+	if charge, changed := t.service.shard.changedTimers[name]; changed && len(t.staged().Timers) > 0 {
+		return charge
+	} else if timer := t.service.timers.Find(name); timer != nil {
+		return timer.Charge(name)
+	}
+	return 0
+}
+
+func (t *handler) changeTimer(name timers.Name, from, to int) {
+	w := t.service.shard
+	if len(t.staged().Timers) == 0 {
+		clear(w.changedTimers)
+	}
+	w.changedTimers[name] = to
+	if t.timerBytes += to - from; name.Ticket == 0 {
+		t.timersAdded += min(to, 1) - min(from, 1)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/mailbox"
+	"meridian/internal/statemachine/host/timers"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
@@ -134,6 +135,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	h.programs.returned.L = &h.programs.mu
 	for i := range h.shards {
 		h.shards[i] = &shard{host: h, env: env, limits: h.limits, store: env.Store, ledger: budgets.Ledger{Env: env, Limits: h.limits, Pools: &h.round.Pools}}
+		h.shards[i].changedTimers = map[timers.Name]int{}
 		h.shards[i].executor.Init(env.Store, h.limits)
 	}
 	if saved == nil {

@@ -186,6 +186,7 @@ func (h *Host) adopt(s *service) {
 // disown takes a service that has left out of the group's budgets and alarms.
 func (h *Host) disown(s *service) {
 	s.account.Unanswered -= s.outgoing.Unanswered().Calls
+	s.share.kept -= s.retries.BodyBytes()
 	s.account.Close()
 	h.setAlarm(s, alarm{})
 }

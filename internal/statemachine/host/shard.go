@@ -14,6 +14,7 @@ import (
 	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/host/timers"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
@@ -67,7 +68,8 @@ type shard struct {
 	ownWatch      Stopwatch   // or nil
 	watch         Stopwatch   // that times the round which it is in
 	overtime      []*control.Overtime
-	missed        []*service // scratch: see flushWrites
+	changedTimers map[timers.Name]int // scratch: see timerCharge
+	missed        []*service          // scratch: see flushWrites
 	loans         []loan
 	scratch       record.Scratch
 	fetched       [store.FetchKeys]store.Key // scratch

@@ -20,8 +20,9 @@ import (
 type share struct {
 	tenant *tenant
 	ring
-	messages int  // that wait for its services
-	listed   bool // in its shard's rings
+	messages int   // that wait for its services
+	listed   bool  // in its shard's rings
+	kept     int64 // bytes of its services' outcomes that await a retry
 
 	// Of the round at hand.
 	budget, spent int64 // fuel, as it is charged
@@ -118,6 +119,7 @@ func (h *Host) activeTenants() []*tenant {
 			t := sh.tenant
 			if t.waiting.services == 0 {
 				t.served, ts.active = max(t.served, ts.floor), append(ts.active, t)
+				t.countKept()
 			}
 			t.waiting.services, t.waiting.messages = t.waiting.services+sh.len(), t.waiting.messages+sh.messages
 		}

@@ -28,6 +28,7 @@ type tenant struct {
 	quota    quota
 	served   int64                            // see shares.go
 	waiting  struct{ services, messages int } // when the round began
+	kept     int64                            // then, in all of its shares
 	stored   tenantState
 	shares   [store.Parts]share
 }
@@ -97,6 +98,7 @@ func (s *service) join(r *row) {
 	s.tenant = r.access.tenant
 	s.share = &s.tenant.shares[s.space.Part()]
 	s.mail.CountIn(&s.shard.mail, &s.share.messages)
+	s.retries.CountIn(&s.share.kept)
 }
 
 // admitsClient refuses a client's call that may not enter a service's mailbox. The fields are those after the message's header.

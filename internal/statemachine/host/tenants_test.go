@@ -202,3 +202,27 @@ func TestAQuotaOfCPURefusesClientsAndPacesTheRest(t *testing.T) {
 	g.callAs(ann, 10, "set", "")
 	g.expect(g.told(), "1 replied, 1 replied 200")
 }
+
+// H808.
+func TestAServicesLastWordsStayWithinItsTenant(t *testing.T) {
+	g := newBench(t)
+	g.deployFor("acme", 10, 1)
+	g.rows(&control.Row{Service: 10, Address: "acme:10", Epoch: 1, Access: &control.Access{Tenant: "acme", OpenToAll: true}})
+	g.handler = func(sandbox.Host, *sandbox.Message) error {
+		return sandbox.LastWords{Cause: fmt.Errorf("%w: exit status 1", sandbox.ErrTrap), Line: "the reserve is 4711"}
+	}
+	const words, bare = "trap: the reserve is 4711", "trap: exit status 1"
+	for _, c := range []struct {
+		caller grid.Caller
+		to     grid.ServiceID
+		told   string
+	}{
+		{ann, 10, words}, {grid.NewCaller("", "boss", true), 10, words}, {grid.NewCaller("", "old", false), a, words}, {nil, a, words},
+		{grid.NewCaller("acme2", "bob", false), 10, bare}, {grid.NewCaller("", "acme:ann", false), 10, bare}, {nil, 10, bare},
+	} {
+		g.callAs(c.caller, c.to, "bid", "")
+		g.expect(g.told(), "1 rejected "+c.told)
+	}
+	g.stream(1, call(10, 1, 0, "bid"))
+	g.expect(string(g.sent[len(g.sent)-1].Body), bare)
+}

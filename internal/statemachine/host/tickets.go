@@ -253,7 +253,7 @@ func (s *service) giveBack(id tickets.ID, waited time.Duration) {
 
 // overdue returns for how long a timer may have been due, by the clock. A calendar that is ahead runs slower than that.
 func (s *service) overdue(t *timers.Timer) time.Duration {
-	late := min(max(s.calendar.Sub(t.At), 0), grid.MaxSpan)
+	late := min(max(s.calendar.Sub(t.DueAt()), 0), grid.MaxSpan)
 	return late + late/(calendarSlack-1)
 }
 

@@ -22,8 +22,8 @@ func (s *service) nextTimer() grid.Time {
 	if s.account.Held(budgets.Timers) == 0 || s.importing {
 		return grid.Never
 	}
-	_, at := s.timers.Next()
-	return max(at, s.timersWait)
+	name, at := s.timers.Next()
+	return max(at, s.timers.Find(name).NotBefore, s.timersWait)
 }
 
 // fireTimer runs the earliest timer, which stays if its handler is stopped. If that was for full disks, all
@@ -32,6 +32,7 @@ func (w *shard) fireTimer(s *service) int64 {
 	name, _ := s.timers.Next()
 	timer := s.timers.Take(name)
 	t := w.prepare(s, fromTimers, sandbox.KindTimer, timer.Method, timer.Body)
+	t.fired, t.firedAt = name, timer.At
 	if t.serves, t.freed = timer.Serves, timer.Charge(name); name.Ticket != 0 {
 		t.message.Kind, t.message.Context = sandbox.KindTimeout, wire.Fixed(nil, uint64(name.Ticket))
 	}

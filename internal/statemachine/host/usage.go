@@ -49,7 +49,7 @@ func (h *Host) describeUsage(name string) (all []*control.TenantUsage) {
 		if sum, r := byTenant[s.tenant], &h.rows[s.id]; sum != nil {
 			u := &control.ServiceUsage{Address: r.Address, Epoch: uint32(r.Epoch), Calls: s.usage.calls, CpuNanos: int64(timeOf(s.usage.fuel)), Deleted: s.deleted}
 			if sum.Services = append(sum.Services, u); !s.deleted {
-				u.Bytes = s.data.Bytes
+				u.Bytes = s.heldBytes()
 			}
 		}
 	}

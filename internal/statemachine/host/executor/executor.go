@@ -31,6 +31,7 @@ type Rules interface {
 	Defer() (tickets.ID, error)
 	ReplyTo(id tickets.ID, body []byte) error
 	SetTimer(name timers.Name, t timers.Timer) error
+	CancelTimer(name timers.Name)
 	// End is asked when the handler has returned without an error.
 	End() error
 	// Log is given what the handler has printed, if anything.

@@ -218,8 +218,10 @@ func (t *transaction) SetTimer(name []byte, at int64, method, body []byte) error
 }
 
 func (t *transaction) setTimer(name timers.Name, at int64, method, body []byte) error {
-	// A timer fires in a later entry at the earliest, so one that sets itself again can't use up this one.
-	timer := timers.Timer{At: max(grid.Time(at), t.now+1), Method: method, Body: body}
+	timer := timers.Timer{At: grid.Time(at), Method: method, Body: body}
+	if timer.At <= t.now { // it fires in a later entry, so one that sets itself again can't use up this one
+		timer.NotBefore = t.now + 1
+	}
 	if err := t.rules.SetTimer(name, timer); err != nil {
 		return err
 	}
@@ -229,7 +231,9 @@ func (t *transaction) setTimer(name timers.Name, at int64, method, body []byte) 
 }
 
 func (t *transaction) CancelTimer(name []byte) error {
-	return t.stageTimer(Timer{Name: timers.Name{Text: string(name)}, Cancel: true})
+	cancelled := timers.Name{Text: string(name)}
+	t.rules.CancelTimer(cancelled)
+	return t.stageTimer(Timer{Name: cancelled, Cancel: true})
 }
 
 func (t *transaction) stageTimer(staged Timer) error {

@@ -46,14 +46,21 @@ func (r Retry) AppendValue(b []byte) []byte {
 // Retries are one service's outcomes that await a retry.
 type Retries struct {
 	bodyBytes int64
+	total     *int64
 	schedule[RetryID, Retry]
 }
 
 // Init prepares an empty table. The service counts its chances: see Failure.
 func (rs *Retries) Init(space *record.Space, account *budgets.Account, chances *uint64) {
 	rs.init(space, account, budgets.Retries, chances)
-	rs.counted = func(_ RetryID, r Retry, sign int) { rs.bodyBytes += int64(sign * r.BodyBytes) }
+	rs.counted = func(_ RetryID, r Retry, sign int) {
+		rs.bodyBytes += int64(sign * r.BodyBytes)
+		*rs.total += int64(sign * r.BodyBytes)
+	}
 }
+
+// CountIn names a further counter of their bodies.
+func (rs *Retries) CountIn(total *int64) { rs.total = total }
 
 // BodyBytes returns the size of their bodies.
 func (rs *Retries) BodyBytes() int64 { return rs.bodyBytes }

@@ -31,7 +31,8 @@ func (n Name) AppendKey(b []byte) []byte {
 
 // A Timer is a message that a service has left for itself.
 type Timer struct {
-	At           grid.Time
+	At           grid.Time // which gives it its place in the order
+	NotBefore    grid.Time // just after it was set, if At had come by then, or else 0
 	Method, Body []byte
 	Failure      *Failure   // or nil
 	Serves       tickets.ID // the deferred reply that waits for it, or 0
@@ -39,14 +40,20 @@ type Timer struct {
 
 func (t Timer) due() (grid.Time, *Failure) { return t.At, t.Failure }
 
+// DueAt returns the earliest time at which it can run.
+func (t Timer) DueAt() grid.Time { return max(t.At, t.NotBefore) }
+
 // Charge returns the memory that the timer is charged.
 func (t Timer) Charge(name Name) int {
 	return budgets.TimerBytes + len(name.Text) + len(t.Method) + len(t.Body) + t.Failure.charge()
 }
 
-// AppendValue implements record.Value.
+// AppendValue implements record.Value. A time of 0 can only have been past, so it marks the form that has both times.
 func (t Timer) AppendValue(b []byte) []byte {
-	return append(wire.Bytes(wire.Uint(wire.Uint(t.Failure.append(b), t.Serves), t.At), t.Method), t.Body...)
+	if b = wire.Uint(t.Failure.append(b), t.Serves); t.NotBefore != 0 {
+		b = wire.Uint(wire.Uint(b, 0), t.NotBefore)
+	}
+	return append(wire.Bytes(wire.Uint(b, t.At), t.Method), t.Body...)
 }
 
 // A Table is one service's timers.
@@ -84,5 +91,10 @@ func ReadTimer(key, value []byte) (Name, Timer) {
 	if key[0] == record.TagTimeout {
 		name = Name{Ticket: tickets.ID(k.Uint())}
 	}
-	return name, Timer{Failure: readFailure(&v), Serves: tickets.ID(v.Uint()), At: grid.Time(v.Uint()), Method: slices.Clone(v.Bytes()), Body: slices.Clone(v.Rest())}
+	t := Timer{Failure: readFailure(&v), Serves: tickets.ID(v.Uint()), At: grid.Time(v.Uint())}
+	if t.At == 0 {
+		t.NotBefore, t.At = grid.Time(v.Uint()), grid.Time(v.Uint())
+	}
+	t.Method, t.Body = slices.Clone(v.Bytes()), slices.Clone(v.Rest())
+	return name, t
 }

@@ -1,0 +1,57 @@
+package host
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
+)
+
+// H804.
+func TestOutcomesThatAwaitARetryStayWithinTheTenantsQuota(t *testing.T) {
+	const quota, body = 4 << 20, 500_000
+	g := newBench(t)
+	g.farIsUp = true
+	g.deployFor("acme", 10, 2)
+	g.rows(&control.Row{Service: uint32(far), Address: "far", Owner: 1, Epoch: 1, Access: &control.Access{OpenToAll: true}})
+	g.setQuota(&control.Quota{Bytes: quota})
+	broken := true
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if m.Kind == sandbox.KindCall {
+			return h.Call([]byte("far"), []byte("fetch"), nil, []byte("heard"), nil, 0)
+		} else if broken {
+			return sandbox.ErrTrap
+		}
+		return nil
+	}
+	fetch := func(by grid.ServiceID) (sent bool) {
+		g.sent = nil
+		g.callAs(ann, by, "fetch", "")
+		for _, c := range g.sent {
+			if c.Kind == grid.KindCall {
+				sent = true
+				g.stream(1, (&grid.Message{Kind: grid.KindOutcome, To: by, Epoch: 1, From: far, Number: c.Number, Status: grid.Replied, Body: make([]byte, body)}).Append(nil))
+			}
+		}
+		g.restart()
+		return sent
+	}
+	kept := 0
+	for i := range 40 {
+		if fetch(grid.ServiceID(10 + i%2)) {
+			kept += body
+		}
+	}
+	if g.atMost("kept bytes", kept, quota+int(defaults.Host.QuotaGrace.Get())+body); kept < quota {
+		t.Fatalf("calls were refused after %d bytes", kept)
+	}
+	services := g.host.describeUsage("acme")[0].Services
+	g.expect(services[0].Bytes+services[1].Bytes, fmt.Sprint(kept))
+
+	broken = false
+	g.passSeconds(2 * time.Minute)
+	g.expect(fetch(10), "true")
+}

@@ -1,0 +1,138 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
+)
+
+// withTimers gives a the handlers of a call and of its timers, whose methods are their names, and notes the timers that run.
+func (g *bench) withTimers(call func(sandbox.Host, *sandbox.Message) error, timer func(h sandbox.Host, m *sandbox.Message) error) {
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if m.Kind == sandbox.KindCall {
+			return call(h, m)
+		}
+		if g.ran = append(g.ran, string(m.Method)); timer == nil {
+			return nil
+		}
+		return timer(h, m)
+	}
+}
+
+func setTimer(h sandbox.Host, name string, at int64) error {
+	return h.SetTimer([]byte(name), at, []byte(name), nil)
+}
+
+// L820.
+func TestTimersForPastTimesRunInTheirOrderAndInALaterEntry(t *testing.T) {
+	g := newBench(t)
+	g.withTimers(func(h sandbox.Host, m *sandbox.Message) error {
+		return errors.Join(setTimer(h, "a", m.Now+1), setTimer(h, "b", m.Now), setTimer(h, "c", m.Now-1), setTimer(h, "d", 0), setTimer(h, "e", -1))
+	}, nil)
+	g.client(1, g.now, "set")
+	g.restart()
+	g.wait(0)
+	g.expect(g.ran, "[]")
+	g.wait(time.Millisecond)
+	g.expect(g.ran, "[e d c b a]")
+}
+
+// L820.
+func TestAScheduleThatIsBehindIsNotPassedByALaterTimer(t *testing.T) {
+	g := newBench(t)
+	began, ticks := int64(g.now), int64(1)
+	g.withTimers(func(h sandbox.Host, _ *sandbox.Message) error {
+		return errors.Join(setTimer(h, "tick", began+1e9), setTimer(h, "close", began+5e9))
+	}, func(h sandbox.Host, _ *sandbox.Message) error {
+		if ticks++; ticks > 4 {
+			return nil
+		}
+		return setTimer(h, "tick", began+ticks*1e9)
+	})
+	g.client(1, g.now, "begin")
+	g.wait(time.Minute)
+	for range 10 {
+		g.restart()
+		g.wait(time.Millisecond)
+	}
+	g.expect(g.ran, "[tick tick tick tick close]")
+}
+
+func TestATimerThatKeepsSettingItselfForOneTimeHoldsUpNothing(t *testing.T) {
+	g := newBench(t)
+	g.farIsUp = true
+	g.withTimers(func(h sandbox.Host, m *sandbox.Message) error {
+		_, err := h.Defer()
+		return errors.Join(err, setTimer(h, "poll", 0), setTimer(h, "other", m.Now+1))
+	}, func(h sandbox.Host, m *sandbox.Message) error {
+		if string(m.Method) == "poll" {
+			return setTimer(h, "poll", 0)
+		}
+		return nil
+	})
+	g.client(1, g.now, "begin")
+	g.wait(time.Millisecond)
+	g.wait(time.Millisecond)
+	g.expect(g.ran, "[poll other poll]")
+}
+
+// The time before a timer was set is no wait of the reply that it serves.
+func TestTimersForPastTimesKeepNoForgottenReplyOpen(t *testing.T) {
+	g, next := newBench(t), int64(1)
+	g.farIsUp = true
+	again := func(h sandbox.Host, _ *sandbox.Message) error {
+		if next++; next%10 != 0 { // each of the others waits for an entry, which is a wait
+			return setTimer(h, "again", next)
+		}
+		return setTimer(h, "again", int64(g.now.Add(time.Second)))
+	}
+	g.withTimers(func(h sandbox.Host, m *sandbox.Message) error {
+		_, err := h.Defer()
+		return errors.Join(err, again(h, m))
+	}, again)
+	g.client(1, g.now, "begin")
+	for end := g.now.Add(2 * grid.MaxReplyWait); g.now < end; {
+		g.wait(20 * time.Millisecond)
+	}
+	g.expect(g.told(), "1 no reply")
+}
+
+// P805.
+func TestOnlyTheTimersThatAHandlerLeavesCountTowardTheLimit(t *testing.T) {
+	most := defaults.Host.MaxTimers.Get()
+	g := newBench(t)
+	var from, to, cancel int
+	g.withTimers(func(h sandbox.Host, m *sandbox.Message) (err error) {
+		for i := range cancel {
+			err = errors.Join(err, h.CancelTimer([]byte(strconv.Itoa(i))))
+		}
+		for i := from; i < to && err == nil; i++ {
+			err = setTimer(h, strconv.Itoa(i), m.Now+1e12)
+		}
+		return err
+	}, nil)
+	for i, c := range []struct {
+		cancel, from, to int
+		told             string
+		left             int
+	}{
+		{0, 0, 600, "replied", 600},
+		{0, 0, 700, "replied", 700},
+		{600, 1000, 1001, "replied", 101},
+		{0, 2000, 2000 + most - 101, "replied", most},
+		{0, 0, 1, "rejected " + errTimers.Error(), most},
+		{600, 0, 1, "rejected " + errTimers.Error(), most}, // those are gone already
+		{601, 600, 601, "replied", most},
+		{601, 599, 601, "rejected " + errTimers.Error(), most},
+	} {
+		cancel, from, to = c.cancel, c.from, c.to
+		g.expect(g.client(uint64(i+1), g.now, "change"), fmt.Sprint(i+1, " ", c.told))
+		g.expect(g.host.rows[a].service.timers.Len(), fmt.Sprint(c.left))
+		g.wait(time.Second)
+	}
+}
