@@ -18,6 +18,7 @@ import (
 	"meridian/internal/platform/admission"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 const (
@@ -214,7 +215,7 @@ func (g *Gateway) enter(r *http.Request, rule token.Rule, w weight) (*bearer, *d
 		d = &denial{outcome.Malformed, fmt.Sprintf("a request has at most %d headers, of %d bytes", maxHeaders, maxHeaderBytes)}
 	case !paid:
 		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may keep %d connections of HTTP/2 busy", maxBusyConnections))}
-	case b.rate != nil && !b.rate.Allow():
+	case b.rate != nil && r.URL.Path != pipeline.Path && !b.rate.Allow(): // a pipeline that is slowed leaves none of the rate to open another
 		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may make %d requests a second", b.Rate))}
 		if b.open.Add(int64(w)) <= maxOpen && r.ProtoMajor > 1 { // it is held meanwhile, so it counts as open
 			accountForBody(r)

@@ -44,6 +44,11 @@ func (e *ending) problem() outcome.Problem {
 
 // check finds what would keep a call from being sent. A call that has no session yet will be lent one.
 func check(b *bearer, c *pipeline.Call, identified bool) *denial {
+	if identified && c.IsAck() { // its address, session and number are checked as a call's are
+		as := *c
+		as.Method, as.Received = []byte("ack"), 0
+		return check(b, &as, true)
+	}
 	code, detail := pipeline.CheckTarget(c.Address, c.Method, len(c.Body))
 	if detail == "" && identified {
 		code, detail = c.CheckIdentity()
@@ -89,6 +94,9 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 		call.Eras = router.RoutersEra
 	}
 	g.cfg.Router.Call([]router.Call{call}, func(o router.Outcome) {
+		if lent {
+			g.acks.note(session.id, owedAck{address: address, caller: b.caller, number: session.number + 1}, &o)
+		}
 		if lent && o.Code.Ran() {
 			g.sessions.put(borrower{b.Tenant, b.Subject, address}, pooledSession{session.id, session.number + 1, began, session.name})
 		} else if lent && o.Code == outcome.Overloaded && session.number > 0 {
@@ -170,6 +178,7 @@ func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bea
 	}
 	c, identified, d := parseCall(r.URL.EscapedPath(), r.Header)
 	if d == nil {
+		takeForAck(&c, r.ContentLength == 0)
 		d = check(b, &c, identified)
 	}
 	if d == nil && r.ContentLength > grid.MaxBodyBytes {
@@ -234,11 +243,8 @@ func parseCall(escapedPath string, header http.Header) (c pipeline.Call, identif
 	if identified = len(identities) > 0; identified && (len(identities) > 1 || !parseIdentity(identities[0], &c)) {
 		return c, true, &denial{outcome.Malformed, "send one Meridian-Call header, as SESSION/NUMBER/FIRST_SENT_UNIX_MS or SESSION/NUMBER/FIRST_SENT_UNIX_MS/ERA"}
 	}
-	if !parseNumber(header.Get("Meridian-Received"), &c.Received) {
-		return c, identified, &denial{outcome.Malformed, "Meridian-Received is a call's number"}
-	}
-	if !parseNumber(header.Get("Meridian-Timeout"), &c.Timeout) {
-		return c, identified, &denial{outcome.Malformed, "Meridian-Timeout is a number of milliseconds"}
+	if d = parseRequestHeaders(header, &c); d != nil {
+		return c, identified, d
 	}
 	if !parseNumber(header.Get("Meridian-Deadline"), &c.Deadline) {
 		return c, identified, &denial{outcome.Malformed, "Meridian-Deadline is a time in milliseconds since 1970"}
@@ -246,10 +252,33 @@ func parseCall(escapedPath string, header http.Header) (c pipeline.Call, identif
 	return c, identified, keyWithoutIdentity(header, identified)
 }
 
-// keyWithoutIdentity refuses a call whose sender believes that it may resend. Go's own HTTP client does so by itself, if it sees this header.
+// parseRequestHeaders reads the headers that are about one request, and not about its call. The API has them too.
+func parseRequestHeaders(header http.Header, c *pipeline.Call) *denial {
+	if !parseNumber(header.Get("Meridian-Received"), &c.Received) {
+		return &denial{outcome.Malformed, "Meridian-Received is a call's number"}
+	}
+	if !parseNumber(header.Get("Meridian-Timeout"), &c.Timeout) {
+		return &denial{outcome.Malformed, "Meridian-Timeout is a number of milliseconds"}
+	}
+	return nil
+}
+
+// takeForAck drops the method of a request that is otherwise an acknowledgement alone, since a path can't be without one.
+func takeForAck(c *pipeline.Call, bodiless bool) {
+	if bodiless && c.Number != 0 && c.Received == c.Number && c.FirstSent == 0 {
+		c.Method = nil
+	}
+}
+
+// keyWithoutIdentity refuses a call that has no identity, if its sender may resend it unasked. Go's HTTP client does so if it sees
+// a key. A browser does so with any request, if a connection that it has used before breaks, and names an origin in every POST.
 func keyWithoutIdentity(header http.Header, identified bool) *denial {
-	if !identified && (header[apiv1.KeyHeader] != nil || header["X-"+apiv1.KeyHeader] != nil) {
+	switch {
+	case identified:
+	case header[apiv1.KeyHeader] != nil || header["X-"+apiv1.KeyHeader] != nil:
 		return &denial{outcome.Malformed, apiv1.KeyHeader + " doesn't make a call safe to resend: give it a session, a number and a time"}
+	case header["Origin"] != nil:
+		return &denial{outcome.Malformed, "a browser may send a request twice, so a page's call needs an identity: use the TypeScript client, or the header Meridian-Call"}
 	}
 	return nil
 }

@@ -79,15 +79,7 @@ func TestLentSessionsAreReusedButNeverAfterAFailure(t *testing.T) {
 	for i := 3; i < 10; i++ {
 		want(t, gateway.post("s/add", ada, ""), fmt.Sprint(i))
 	}
-	g.change(func() {
-		saved := 0
-		for _, session := range g.byAddress["s"].sessions {
-			saved += len(session.saved)
-		}
-		if saved != 2 {
-			t.Errorf("the service keeps %d outcomes, want one for each of two sessions", saved)
-		}
-	})
+	eventually(t, "the service keeps only the outcome of the session that is still lent", func() bool { return g.kept("s") == 1 })
 }
 
 func TestBadCallsAreRefusedAndHoldNoRoom(t *testing.T) {

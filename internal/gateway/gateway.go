@@ -89,6 +89,7 @@ type Gateway struct {
 	bearers   *bearers
 	tenants   tenants
 	sessions  sessionPool
+	acks      owedAcks
 	metrics   *metrics
 	room      atomic.Int64 // taken by all calls and requests in flight
 	unsent    atomic.Int64 // bytes that wait for all clients to read them
@@ -188,6 +189,10 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 	if err != nil {
 		err = g.server.Close()
 	}
+	select {
+	case <-g.acks.send(g.cfg.Router, time.Now()):
+	case <-time.After(farewellTimeout):
+	}
 	g.running.Wait()
 	return err
 }
@@ -255,6 +260,7 @@ func (g *Gateway) keepHouse() {
 		g.saveRevocations(time.After(saveTimeout))
 		g.bearers.sweep(g.cfg.Router.Now())
 		g.sessions.sweep(time.Now())
+		g.acks.send(g.cfg.Router, time.Now().Add(-ackDelay))
 		select {
 		case <-g.ctx.Done():
 			g.saveRevocations(nil)

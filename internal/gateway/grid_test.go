@@ -163,6 +163,11 @@ func (g *testGrid) deliver(group grid.GroupID, c grid.ClientCall, replies map[ui
 	switch {
 	case group != s.route.Owner:
 		a.Status, a.Attempt = grid.Moved, c.Attempt
+	case c.Received == c.Number:
+		for ; session.dropped < min(c.Received, session.ran); session.dropped++ {
+			delete(session.saved, session.dropped+1)
+		}
+		a.Status, a.Attempt = grid.Expired, c.Attempt
 	case c.Number <= session.dropped || string(c.Method) == "forgotten":
 		a.Status, a.Attempt = grid.Expired, c.Attempt
 	case c.Number <= session.ran:
@@ -292,4 +297,14 @@ func eventually(t testing.TB, what string, holds func() bool) {
 			t.Fatalf("still waiting until %s", what)
 		}
 	}
+}
+
+// kept counts the outcomes that a service keeps.
+func (g *testGrid) kept(address string) (outcomes int) {
+	g.change(func() {
+		for _, session := range g.byAddress[address].sessions {
+			outcomes += len(session.saved)
+		}
+	})
+	return outcomes
 }

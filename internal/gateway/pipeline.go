@@ -44,6 +44,7 @@ type pipe struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	sessions map[string]grid.SessionID // saves hashing a session's name for each call
+	refused  refusedRuns
 	wake     chan struct{}
 
 	mu     sync.Mutex
@@ -182,13 +183,13 @@ func (p *pipe) dispatch(scratch *[]router.Call, done func(router.Outcome)) {
 
 func (p *pipe) admit(calls []router.Call, c *pipeline.Call) []router.Call {
 	room := roomFor(len(c.Body))
-	checked, mark := *c, uint64(0)
-	if c.IsAck() { // its address, session and number are checked as a call's are
-		checked.Method, checked.Received, mark = []byte("ack"), 0, ackMark
+	mark := uint64(0)
+	if c.IsAck() {
+		mark = ackMark
 	}
-	d := check(p.bearer, &checked, true)
+	d := check(p.bearer, c, true)
 	if d == nil {
-		d = p.gateway.reserve(p.bearer, room)
+		d = p.reserve(c, room)
 	}
 	if d != nil {
 		p.gateway.metrics.count(d.code)
@@ -198,6 +199,16 @@ func (p *pipe) admit(calls []router.Call, c *pipeline.Call) []router.Call {
 	call := p.bearer.routed(c, p.session(c.Session))
 	call.Tag = c.Tag | uint64(room)<<pipeline.TagBits | mark // so the pipe needs no record of its own for each call
 	return append(calls, call)
+}
+
+// reserve takes room for a call, unless a lower number of its session has just found none.
+func (p *pipe) reserve(c *pipeline.Call, room int64) *denial {
+	d := p.refused.before(c)
+	if d == nil {
+		d = p.gateway.reserve(p.bearer, room)
+		p.refused.note(c, d)
+	}
+	return d
 }
 
 func (p *pipe) session(name []byte) grid.SessionID {
