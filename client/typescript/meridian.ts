@@ -11,7 +11,7 @@ export interface Options {
 /**
  * - `reject`: the call had its turn, and no effect.
  * - `refusal`: it was not accepted, and has not run.
- * - `outcome_unknown`: it may have run, or may yet run, even after later calls.
+ * - `outcome_unknown`: it may have run, or may yet run, though not twice and not after a later call.
  */
 export type Kind = "reject" | "refusal" | "outcome_unknown";
 
@@ -34,24 +34,47 @@ interface Problem {
 
 type Answer = { era?: string; gatewayTime?: number } & ({ reply: Uint8Array } | { problem: Problem });
 
+/** An Attempt is one request: a call, its withdrawal, or an acknowledgement. */
+interface Attempt {
+  path: string;
+  identity: string;
+  received: number;
+  body?: BodyInit;
+  withdrawn?: boolean; // it gets its number's outcome, or else uses that number up with a reject
+}
+
 /** A Flow is this client's calls to one service. */
 class Flow {
   session = "";
   used = 0; // the session's last number that has an outcome
+  inDoubt = false; // the number after that may yet run, though its caller has stopped waiting
+  owed = false; // the service keeps a large outcome for that number
   usedAt = -Infinity;
+  path = ""; // of the latest call
   era = "0";
   open = 0;
   last: Promise<unknown> = Promise.resolve();
-
-  restart() {
-    this.session = crypto.getRandomValues(new Uint32Array(4)).join("-");
-    this.used = 0;
-  }
+  idle?: ReturnType<typeof setTimeout>;
 }
 
 const idleMs = 4 * 60_000; // a service remembers a session for 10 minutes
-const firstAttemptMs = 2000; // each further attempt gets twice as long
+const doubtMs = 60 * 60_000; // by then a stray attempt is far too old to run
+const firstAttemptMs = 2000; // each further attempt gets twice as long,
+const longestAttemptMs = 64_000; // up to this
 const answerMs = 1000; // for the gateway's own timeout to arrive
+const owedBytes = 16 << 10; // a reply of this size is acknowledged even if no call follows,
+const ackDelayMs = 250; // after this long
+
+// If a connection that it has used before breaks, a browser sends the request again and shows only the second answer. Node's fetch doesn't.
+const versions = (globalThis as { process?: { versions?: Record<string, string> } }).process?.versions;
+const resendsUnseen = !versions?.node || ["electron", "nw", "bun", "deno"].some((other) => other in versions);
+
+// After any other refusal, an unseen request for the same call may have been accepted.
+const lasting = ["malformed", "too_large", "forbidden", "not_found", "wrong_method", "unknown_address", "gap", "unknown_session", "stale_era", "bad_stamp"];
+const shedding = ["overloaded", "rate_limited"];
+const sessionLost = ["gap", "unknown_session"];
+const needsStamp = ["stale_era", "bad_stamp"];
+const deadlinePassed = "the call's deadline had passed when its turn came";
 
 /** A Client sends each call until it has an outcome, and it runs at most once. Its calls to one service run one at a time, in order. */
 export class Client {
@@ -71,7 +94,10 @@ export class Client {
     const flow = this.flowTo(address), copy = typeof body === "string" ? body : new Uint8Array(body);
     const result = flow.last.then(() => this.send(flow, [address, method], copy));
     flow.open++;
-    flow.last = result.catch(() => {}).then(() => flow.open--);
+    clearTimeout(flow.idle);
+    flow.last = result.catch(() => {}).then(() => {
+      if (--flow.open === 0 && flow.owed) flow.idle = setTimeout(() => this.acknowledge(flow), ackDelayMs);
+    });
     return result;
   }
 
@@ -83,9 +109,9 @@ export class Client {
   private flowTo(address: string): Flow {
     const flow = this.flows.get(address) ?? new Flow();
     this.flows.delete(address);
-    for (const [other, { open, usedAt }] of this.flows) {
+    for (const [other, { open, inDoubt, usedAt }] of this.flows) {
       if (open > 0 || Date.now() - usedAt < idleMs) break;
-      this.flows.delete(other);
+      if (!inDoubt || Date.now() - usedAt > doubtMs) this.flows.delete(other);
     }
     this.flows.set(address, flow);
     return flow;
@@ -93,61 +119,130 @@ export class Client {
 
   private async send(flow: Flow, names: string[], body: BodyInit): Promise<Uint8Array> {
     if (names.some((name) => /^\.{0,2}$/.test(name))) throw new CallError("refusal", "malformed", "A URL can't hold this address or method.");
-    if (Date.now() - flow.usedAt > idleMs) flow.restart();
-    const path = names.map(encodeURIComponent).join("/"), end = performance.now() + (this.options.timeoutMs ?? 30_000);
+    const path = (flow.path = names.map(encodeURIComponent).join("/")), end = performance.now() + (this.options.timeoutMs ?? 30_000);
+    if (flow.inDoubt) await this.endDoubt(flow, end);
+    else if (Date.now() - flow.usedAt > idleMs) this.restart(flow);
     // Once an attempt is in doubt, the identity must not change, or the call could run twice.
-    let identity = "", inDoubt = false;
+    let identity = "", inDoubt = false, unseen = false, turnedAway = 0;
+    let refusal: Problem | undefined; // that is reported if a withdrawal shows it to be true
     for (let attempt = 0; ; attempt++) {
-      if (!inDoubt) identity = [flow.session, flow.used + 1, Date.now() + this.clockOffsetMs, flow.era].join("/");
-      const answer = await this.post(path, body, identity, flow.used, Math.min(firstAttemptMs * 2 ** attempt, end - performance.now()));
-      flow.era = answer.era ?? flow.era;
-      if ("reply" in answer || answer.problem.kind === "reject" || answer.problem.reason === "no_reply") {
-        flow.used++;
-        flow.usedAt = Date.now();
+      if (!inDoubt && !unseen) identity = this.identify(flow, flow.used + 1);
+      const answer = await this.post(flow, { path, identity, received: flow.used, body, withdrawn: !!refusal }, attempt, end);
+      if (hadTurn(answer)) {
+        Object.assign(flow, { used: flow.used + 1, usedAt: Date.now(), owed: isLarge(answer) });
         if ("reply" in answer) return answer.reply;
-        throw failure(answer.problem);
+        throw failure(refusal && answer.problem.detail === deadlinePassed ? refusal : answer.problem);
       }
-      const { problem } = answer;
+      const { problem } = answer as { problem: Problem };
       inDoubt ||= problem.kind === "outcome_unknown";
-      let again = problem.retryable && (inDoubt || !["overloaded", "rate_limited"].includes(problem.code));
-      if (!inDoubt && ["stale_era", "unknown_session", "gap", "bad_stamp"].includes(problem.code)) {
-        if (problem.code === "bad_stamp" && answer.gatewayTime) this.clockOffsetMs = answer.gatewayTime - Date.now();
-        flow.restart();
+      unseen ||= resendsUnseen && !lasting.includes(problem.code);
+      let again = problem.retryable || (problem.code === "unauthenticated" && ++turnedAway < this.gateways.length);
+      if (!inDoubt && shedding.includes(problem.code)) {
+        if ((again = unseen)) refusal ??= problem;
+      } else if (!inDoubt && !unseen && [...sessionLost, ...needsStamp].includes(problem.code)) {
+        // A new stamp keeps its number, so that only one of the two can run.
+        if (sessionLost.includes(problem.code)) this.restart(flow);
         again = true;
       }
-      const pauseMs = Math.min(10 * 2 ** attempt, 1000) * (0.5 + Math.random());
-      if (!again || performance.now() + pauseMs >= end) {
-        flow.restart(); // so that no later call can be given this one's outcome
-        throw failure({ ...problem, kind: inDoubt ? "outcome_unknown" : problem.kind });
+      if (again && (await pause(attempt, end))) continue;
+      if (problem.reason === "expired") {
+        this.restart(flow);
+      } else if (inDoubt || unseen) {
+        Object.assign(flow, { inDoubt: true, usedAt: Date.now() });
+      } else if (resendsUnseen) {
+        this.restart(flow); // so that no later call can be given the outcome of an unseen request that comes late
       }
-      await new Promise((wake) => setTimeout(wake, pauseMs));
+      throw failure({ ...problem, kind: inDoubt || unseen ? "outcome_unknown" : problem.kind });
     }
   }
 
-  private async post(path: string, body: BodyInit, identity: string, received: number, waitMs: number): Promise<Answer> {
-    const gateway = this.gateway, timeout = Math.max(1, Math.ceil(waitMs));
+  /**
+   * Makes sure that a call in doubt has begun or never will, so that it can't run after the next. Withdrawing its own number would wait for
+   * its reply, which may be put off. So that takes turns with withdrawing the next number, which has its turn once the call has begun.
+   */
+  private async endDoubt(flow: Flow, end: number): Promise<void> {
+    for (let attempt = 0, turnedAway = 0, own = false; ; attempt++) {
+      const number = flow.used + (own ? 1 : 2);
+      const answer = await this.post(flow, { path: flow.path, identity: this.identify(flow, number), received: number - 1, withdrawn: true }, attempt >> 1, end);
+      const problem = "problem" in answer ? answer.problem : undefined, lost = sessionLost.includes(problem?.code ?? "");
+      if (!problem || hadTurn(answer) || problem.reason === "expired" || (own && lost)) {
+        Object.assign(flow, { used: number, owed: own && isLarge(answer) });
+        return this.restart(flow);
+      }
+      if (lost || problem.kind === "outcome_unknown") own = !own;
+      const again = lost || needsStamp.includes(problem.code) || (problem.retryable && !shedding.includes(problem.code)) ||
+        (problem.code === "unauthenticated" && ++turnedAway < this.gateways.length);
+      if (again && (await pause(attempt, end))) continue;
+      const code = lost || problem.kind === "outcome_unknown" ? "unavailable" : problem.code;
+      throw new CallError("refusal", code, `The call was not sent, since the one before it may still run: ${failure(problem).message}`);
+    }
+  }
+
+  private identify(flow: Flow, number: number): string {
+    return [flow.session, number, Date.now() + this.clockOffsetMs, flow.era].join("/");
+  }
+
+  private restart(flow: Flow) {
+    this.acknowledge(flow);
+    Object.assign(flow, { session: crypto.getRandomValues(new Uint32Array(4)).join("-"), used: 0, inDoubt: false });
+  }
+
+  /** Lets the service drop a large outcome that no later call will acknowledge. A service that keeps too many takes no more calls. */
+  private async acknowledge(flow: Flow): Promise<void> {
+    if (!flow.owed) return;
+    flow.owed = false;
+    const request = { path: flow.path, identity: `${flow.session}/${flow.used}/0`, received: flow.used }, end = performance.now() + 2 * firstAttemptMs;
+    for (let attempt = 0; ; attempt++) {
+      const answer = await this.post(flow, request, 0, end);
+      if (("problem" in answer && !answer.problem.retryable) || !(await pause(attempt + 5, end))) return;
+    }
+  }
+
+  private async post(flow: Flow, request: Attempt, attempt: number, end: number): Promise<Answer> {
+    const gateway = this.gateway, timeout = Math.max(1, Math.ceil(Math.min(firstAttemptMs * 2 ** attempt, longestAttemptMs, end - performance.now())));
+    const abort = new AbortController(), timer = setTimeout(() => abort.abort(), timeout + answerMs);
+    const late = new Promise<never>((_, fail) => abort.signal.addEventListener("abort", () => fail(new Error("its answer broke off"))));
+    late.catch(() => {});
     let answer: Answer;
     try {
-      answer = await read(await fetch(`${this.gateways[gateway]}/v1/call/${path}`, {
+      const response = await fetch(`${this.gateways[gateway]}/v1/call/${request.path}`, {
         method: "POST",
-        body,
-        redirect: "error",
-        signal: (AbortSignal as unknown as { timeout(ms: number): AbortSignal }).timeout(timeout + answerMs),
+        body: request.withdrawn ? undefined : request.body,
+        redirect: "manual",
+        signal: abort.signal,
         headers: {
           Authorization: `Bearer ${this.options.token.trim()}`,
-          "Meridian-Call": identity,
-          "Meridian-Received": `${received}`,
+          "Meridian-Call": request.identity,
+          "Meridian-Received": `${request.received}`,
           "Meridian-Timeout": `${timeout}`,
+          ...(request.withdrawn && { "Meridian-Deadline": "1" }),
         },
-      }));
+      });
+      answer = await Promise.race([read(response), late]); // Node's fetch can lose its signal once it has returned
     } catch (error) {
       answer = { problem: { kind: "outcome_unknown", code: "timeout", detail: `No answer from ${this.gateways[gateway]}: ${error}`, retryable: true } };
+    } finally {
+      clearTimeout(timer);
     }
-    if ("problem" in answer && (answer.problem.kind === "outcome_unknown" || answer.problem.code === "unavailable")) {
-      this.gateway = (gateway + 1) % this.gateways.length;
-    }
+    flow.era = answer.era ?? flow.era;
+    if ("reply" in answer) return answer;
+    const { kind, code, retryable } = answer.problem;
+    if (code === "bad_stamp" && answer.gatewayTime) this.clockOffsetMs = answer.gatewayTime - Date.now();
+    // A gateway whose clock is ahead takes a good token for one that has expired.
+    if ((kind === "outcome_unknown" && retryable) || code === "unavailable" || code === "unauthenticated") this.gateway = (gateway + 1) % this.gateways.length;
     return answer;
   }
+}
+
+const hadTurn = (answer: Answer) => "reply" in answer || answer.problem.kind === "reject" || answer.problem.reason === "no_reply";
+const isLarge = (answer: Answer) => ("reply" in answer ? answer.reply.length : answer.problem.detail?.length ?? 0) >= owedBytes;
+
+/** Waits before another attempt, if there is time for one. */
+async function pause(attempt: number, end: number): Promise<boolean> {
+  const ms = Math.min(10 * 2 ** attempt, 1000) * (0.5 + Math.random());
+  if (performance.now() + ms >= end) return false;
+  await new Promise((wake) => setTimeout(wake, ms));
+  return true;
 }
 
 async function read(response: Response): Promise<Answer> {

@@ -1,0 +1,134 @@
+// Plays the gateways and one service to the TypeScript client, on a clock of its own. It prints what went wrong, if anything did.
+// As "browser" it may send any request twice, and show only the second answer.
+const [, , scenario, host] = process.argv, browser = host === "browser", exit = process.exit, print = console.log;
+if (browser) Object.defineProperty(process, "versions", { value: {} });
+const { Client } = await import("./meridian.js");
+
+let now = 0, timers = [], seed = 0;
+const random = () => (seed = (Math.imul(seed, 1664525) + 1013904223) >>> 0) / 2 ** 32, pick = (from) => from[Math.floor(random() * from.length)];
+Math.random = random;
+Object.defineProperty(globalThis, "performance", { value: { now: () => now } });
+Date.now = () => 1e12 + Math.floor(now);
+globalThis.setTimeout = (f, ms) => (ms < 2 ** 31 || fail(`a timer of ${ms} ms`), timers[timers.push({ f, at: now + ms }) - 1]);
+globalThis.clearTimeout = (timer) => (timers = timers.filter((other) => other !== timer));
+const fail = (what) => (print(what), exit(1));
+
+// finish moves the clock until a promise has settled, and no timer is left.
+async function finish(promise) {
+  let result;
+  promise.then((value) => (result = { value }), (error) => (result = { value: `${error.kind} ${error.code}` }));
+  for (;;) {
+    await new Promise(setImmediate);
+    const next = timers.sort((a, b) => a.at - b.at).shift();
+    if (!next) return result ? result.value : fail("a call never ends");
+    now = next.at;
+    next.f();
+  }
+}
+
+const respond = (answer) => ({
+  ok: "reply" in answer, headers: new Map("reply" in answer ? [["Meridian-Epoch", "1"]] : []),
+  arrayBuffer: async () => new TextEncoder().encode(answer.reply).buffer, json: async () => answer,
+});
+const refusal = (code) => ({ kind: "refusal", code, retryable: !["unknown_session", "unauthenticated"].includes(code) });
+const expired = { kind: "outcome_unknown", code: "outcome_unknown", reason: "expired", retryable: false };
+
+// A Service follows the host's Judge. A call's reply is its body, with spaces after it.
+class Service {
+  sessions = new Map();
+  ran = [];
+  padding = "";
+
+  serve({ headers, body }) {
+    const [name, number, stamp] = headers["Meridian-Call"].split("/").map((part, i) => (i ? +part : part)), received = +headers["Meridian-Received"];
+    const s = this.sessions.get(name) ?? { outcomes: [], dropped: 0 };
+    if (stamp === 0) s.dropped = Math.max(s.dropped, Math.min(received, s.outcomes.length));
+    if (stamp === 0 || number <= s.dropped) return expired;
+    if (number > s.outcomes.length + 1) return refusal(s.outcomes.length ? "gap" : "unknown_session");
+    if (number > s.outcomes.length) {
+      const withdrawn = headers["Meridian-Deadline"] === "1";
+      if (!withdrawn) this.ran.push(+body);
+      s.outcomes.push(withdrawn ? { kind: "reject", code: "rejected", detail: "the call's deadline had passed when its turn came" } : { reply: body + this.padding });
+      s.dropped = Math.max(s.dropped, received);
+      this.sessions.set(name, s);
+    }
+    return s.outcomes[number - 1];
+  }
+
+  kept = () => [...this.sessions.values()].flatMap((s) => s.outcomes.slice(s.dropped)).filter((o) => "reply" in o).length;
+}
+
+const connect = (timeoutMs) => new Client({ gateways: ["http://one", "http://two"], token: "t", timeoutMs });
+const want = (got, wanted) => `${got}` === wanted || fail(`got ${got}, want ${wanted}`);
+
+await {
+  // Requests are refused, lost, or come at any later time.
+  async faults() {
+    for (let run = 1; run <= 300; run++) {
+      seed = run;
+      const service = new Service(), client = connect(pick([30, 100, 1000])), told = [];
+      let strays = [], calm = false;
+      const pass = (request) => (!calm && random() < 0.3 ? refusal(pick(["rate_limited", "overloaded", "busy", "unavailable", "unauthenticated"])) : service.serve(request));
+      globalThis.fetch = async (_, request) => {
+        strays = strays.filter((stray) => random() < 0.8 || !service.serve(stray));
+        if (browser && !calm && random() < 0.3) random() < 0.5 ? service.serve(request) : strays.push(request);
+        if (calm || random() < 0.6) return respond(pass(request));
+        random() < 0.5 ? pass(request) : strays.push(request);
+        throw new TypeError("no connection");
+      };
+      for (let call = 0; call <= 20; call++) told.push(await finish(((calm = call === 20), client.text("s", "m", `${call}`))));
+      if (told[20] !== "20") told.push(await finish(client.text("s", "m", "21"))); // its time may have been too short to end a doubt
+      strays.forEach((stray) => service.serve(stray));
+      const wrong = (what) => fail(`with the seed ${run}, ${what}: ${service.ran} ran, and the callers were told ${told}`);
+      if (service.ran.some((call, i) => i > 0 && call <= service.ran[i - 1])) wrong("a call ran twice or out of order");
+      if (told.at(-1) !== `${told.length - 1}`) wrong("the client is stuck");
+      told.forEach((text, call) => {
+        const ran = service.ran.includes(call);
+        if (!text.startsWith("outcome_unknown") && (ran ? text !== `${call}` : !text.startsWith("refusal"))) wrong(`call ${call} was told something false`);
+      });
+    }
+  },
+
+  // Every other request is refused.
+  async acknowledgements() {
+    const service = Object.assign(new Service(), { padding: " ".repeat(1 << 16) }), client = connect();
+    let requests = 0;
+    globalThis.fetch = async (_, request) => respond(requests++ % 2 ? refusal("rate_limited") : service.serve(request));
+    await finish(Promise.allSettled(Array.from({ length: 10 }, (_, call) => client.text("s", "m", `${call}`))));
+    want(service.kept(), "0");
+  },
+
+  // A call in doubt whose reply is put off holds up no later one.
+  async poll() {
+    const service = new Service(), client = connect(5000);
+    globalThis.fetch = async (_, request) => {
+      const answer = service.serve(request);
+      if (answer.reply !== "1") return respond(answer);
+      await new Promise((wake) => setTimeout(wake, +request.headers["Meridian-Timeout"]));
+      return respond({ kind: "outcome_unknown", code: "outcome_unknown", reason: "timeout", retryable: true });
+    };
+    want([await finish(client.text("s", "m", "1")), await finish(client.text("s", "m", "2"))], "outcome_unknown timeout,2");
+  },
+
+  // The first gateway's reply breaks off, and fetch doesn't heed its signal.
+  async silence() {
+    const service = new Service();
+    globalThis.fetch = async (url, request) => ({ ...respond(service.serve(request)), ...(url.includes("//one") && { arrayBuffer: () => new Promise(() => {}) }) });
+    want(await finish(connect().text("s", "m", "1")), "1");
+  },
+
+  // The first gateway's clock is ahead.
+  async clock() {
+    const service = new Service();
+    globalThis.fetch = async (url, request) => respond(url.includes("//one") ? refusal("unauthenticated") : service.serve(request));
+    want(await finish(connect().text("s", "m", "1")), "1");
+  },
+
+  // The gateways are away for two minutes, and the call has no timeout.
+  async patience() {
+    const service = new Service();
+    globalThis.fetch = async (_, request) => (now < 120_000 ? Promise.reject(new TypeError("no connection")) : respond(service.serve(request)));
+    setTimeout(() => want(service.ran, "1"), 200_000);
+    want(await finish(connect(Infinity).text("s", "m", "1")), "1");
+  },
+}[scenario]();

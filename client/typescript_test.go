@@ -1,0 +1,40 @@
+package client_test
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+)
+
+// compileTypeScript returns a folder with the client, and with the scripts of testdata beside it.
+func compileTypeScript(t *testing.T) string {
+	if _, err := exec.LookPath("tsc"); err != nil {
+		t.Skip("tsc is not on PATH")
+	}
+	for _, input := range []string{"typescript/meridian.ts", "testdata/model.mjs"} {
+		_, err := os.Stat(input) // or go test would not see that a cached result is stale
+		must(t, err)
+	}
+	dir := t.TempDir()
+	build := `tsc -p typescript --outDir "$0" && cp typescript/package.json testdata/*.mjs "$0"`
+	if output, err := exec.Command("sh", "-c", build, dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return dir
+}
+
+// L810, L890, S806, S816, P813.
+func TestTheTypeScriptClientAgainstAModel(t *testing.T) {
+	dir := compileTypeScript(t)
+	for _, scenario := range []string{"faults", "acknowledgements", "poll", "silence", "clock", "patience"} {
+		for _, host := range []string{"node", "browser"} {
+			t.Run(scenario+" in "+host, func(t *testing.T) {
+				node := exec.CommandContext(t.Context(), "node", "model.mjs", scenario, host)
+				node.Dir = dir
+				if output, err := node.CombinedOutput(); err != nil {
+					t.Errorf("%v: %s", err, output)
+				}
+			})
+		}
+	}
+}
