@@ -15,6 +15,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -134,11 +135,15 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 // findGateway also spares the links, which have yet to start, a try of each gateway that it has found to fail.
 func (c *Client) findGateway(ctx context.Context, silence time.Duration) error {
 	var failures []error
+	var refusal error
 	for i, gateway := range c.gateways {
 		conn, err := c.connect(ctx, gateway, silence)
 		if err == nil {
 			conn.Close()
-		} else if e, ok := errors.AsType[*Error](err); !ok || e.Code != outcome.Forbidden.String() { // a token that may only view is valid all the same
+		} else if hasCode(err, outcome.Unauthenticated) { // see tokenVerdict
+			refusal = err
+			continue
+		} else if !hasCode(err, outcome.Forbidden) { // a token that may only view is valid all the same
 			if failures = append(failures, err); isFinal(err) {
 				break
 			}
@@ -150,7 +155,7 @@ func (c *Client) findGateway(ctx context.Context, silence time.Duration) error {
 		}
 		return nil
 	}
-	return errors.Join(failures...)
+	return cmp.Or(refusal, errors.Join(failures...))
 }
 
 func parseGateway(s string) (*url.URL, error) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -154,6 +155,7 @@ func (f *failover) close() {
 // Do implements connect.HTTPClient.
 func (f *failover) Do(request *http.Request) (response *http.Response, err error) {
 	gateways, first := f.client.gateways, f.preferred.Load()
+	var refusal *http.Response
 	for turn := range int64(len(gateways)) {
 		i := (first + turn) % int64(len(gateways))
 		var connected atomic.Bool
@@ -167,9 +169,17 @@ func (f *failover) Do(request *http.Request) (response *http.Response, err error
 			}
 		}
 		if response, err = f.routes[i].roundTrip(attempt); err == nil {
-			if response, err = checkAuthor(response); err == nil {
-				return response, nil
+			response, err = checkAuthor(response)
+		}
+		if err == nil && !turnsTokenAway(response) {
+			return response, nil
+		}
+		if err == nil {
+			f.preferred.Store(i + 1)
+			if refusal = buffered(response); request.GetBody == nil {
+				break
 			}
+			continue
 		}
 		f.preferred.Store(i + 1)
 		// Without TLS, a gateway that hangs seems to take a connection. These two only read, and commands begin with them.
@@ -178,10 +188,26 @@ func (f *failover) Do(request *http.Request) (response *http.Response, err error
 		proxy, proxied := errors.AsType[*ProxyError](err)
 		unsent := !connected.Load() || ok && failure.Op == "dial" || proxied && proxy.Refused()
 		if !unsent && !reads || request.GetBody == nil || request.Context().Err() != nil {
-			break
+			return nil, err
 		}
 	}
+	if refusal != nil {
+		return refusal, nil
+	}
 	return nil, err
+}
+
+// turnsTokenAway reports whether a gateway has refused the token before it read the request. Another may accept it: see tokenVerdict.
+func turnsTokenAway(response *http.Response) bool {
+	return response.StatusCode == http.StatusUnauthorized && response.Header.Get("Meridian-Code") == outcome.Unauthenticated.String()
+}
+
+// buffered frees the connection of a short response.
+func buffered(response *http.Response) *http.Response {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	response.Body.Close()
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response
 }
 
 // inDoubt keeps the codes that mean "nothing was changed" for a gateway's own refusals. Connect has one for each way

@@ -31,6 +31,6 @@ func (l *link) renew(c *call, era grid.Era) {
 	if c.refusal = outcome.Unavailable; era == c.era {
 		l.tryAgain(c)
 	} else {
-		l.unnumber(c)
+		l.giveUpNumber(c)
 	}
 }

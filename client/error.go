@@ -64,3 +64,8 @@ func isFinal(err error) bool {
 	e, ok := errors.AsType[*Error](err)
 	return ok && !e.Retryable
 }
+
+func hasCode(err error, code outcome.Code) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Code == code.String()
+}

@@ -20,14 +20,11 @@ import (
 //   - A call that may have run is never dropped, even when its caller has stopped waiting. It is resent until
 //     it has an outcome, or the grid says that it is too old to run. Otherwise a stray attempt could run after a
 //     later call. The client's own clock is no judge of that, but it is a witness: see withdraws.
-//   - A call whose every attempt was refused can be dropped. Nothing behind that hole has run or ever will,
-//     so those calls lose their numbers.
+//   - A call whose every attempt was refused can be dropped, and leaves a hole. Nothing behind that has run, or will while it
+//     stands. holes.go says how a flow goes on from there.
 //   - So can one in doubt, if the service lacks the number before it after that call has expired.
-//   - After a hole the flow is closed: it gives out no numbers until the calls before the hole have ended.
-//     Then it begins again from 1, under a name that has never been used.
-//   - An overloaded service leaves holes all the time, so those are filled instead. The gateway refuses the numbers
-//     behind such a hole too. Once none of them can run, the flow takes them back, and gives them to its next calls.
-//     If one of them is in doubt, the flow is closed as above.
+//   - A flow that is closed gives out no numbers until its numbered calls have ended. Then it begins again from 1, under a name
+//     that has never been used.
 //
 // All of this runs under the link's lock.
 type flow struct {
@@ -45,12 +42,18 @@ type flow struct {
 
 	first, last *call
 	held        *call // the first with no number
-	hole        *call // the first that was refused as overloaded and still has its number
 	timely      *call // the first that is not overdue
 	overdue     int   // calls that have outlasted the timeout
 	listed      bool  // in link.busy
 	idleSince   time.Duration
 	ranAt       time.Duration // when the last call that has run was stamped
+
+	hole      *call         // the first that is to lose its number, and still has it
+	holeAt    time.Duration // since when there has been one
+	holeKnown bool          // the gateway has left it, and refuses the numbers behind it too
+
+	limited bool // some of the retries were refused for the token's limits
+	ran     int  // calls that have run since the last of those were sent
 
 	retries []*call       // those to be sent again, and some that have since left or lost their numbers
 	retryAt time.Duration // when; 0 if there are none
@@ -112,6 +115,9 @@ const (
 	// that may not be dropped. Calls whose replies are put off look the same, and a later call may be the one to bring those.
 	maxOverdue = 16
 
+	// leastRetries is how many calls a flow at its token's limit sends again at a time, if none has run.
+	leastRetries = 64
+
 	shortestPause = 20 * time.Millisecond
 	longestPause  = time.Second
 )
@@ -143,9 +149,6 @@ func (f *flow) push(c *call) {
 		f.timely = c
 	}
 }
-
-// behindHole reports whether a numbered call is the hole or comes after it.
-func (f *flow) behindHole(c *call) bool { return f.hole != nil && c.number >= f.hole.number }
 
 // remove takes a call out of its flow for good.
 func (l *link) remove(c *call) {
@@ -187,7 +190,7 @@ func (l *link) heldBack(f *flow) bool { return f.overdue >= maxOverdue && l.clie
 // advance numbers and sends the held calls, if it may.
 func (l *link) advance(f *flow) {
 	l.takeBack(f)
-	if f.held == nil || f.hole != nil || l.conn == nil || l.heldBack(f) {
+	if f.held == nil || f.hole != nil || f.limited || l.conn == nil || l.heldBack(f) {
 		return
 	}
 	// The service may have forgotten a flow whose calls have long not reached it. It would hold the next number, and leave that in doubt.
@@ -210,34 +213,12 @@ func (l *link) advance(f *flow) {
 	}
 }
 
-// takeBack takes back the numbers from a hole on, from the highest down, as far as their calls can't run.
-func (l *link) takeBack(f *flow) {
-	for f.hole != nil {
-		c := f.last
-		if f.held != nil {
-			c = f.held.prev
-		}
-		if c.doubted {
-			l.unnumber(f.hole)
-		}
-		if f.hole == nil || c.tag != 0 {
-			return
-		}
-		if c == f.hole {
-			f.hole = nil
-		}
-		if f.held, f.number, c.number = c, c.number-1, 0; c.done == nil {
-			l.remove(c)
-		}
-	}
-}
-
 // resend sends, in order, the numbered calls that have no attempt in flight.
 func (l *link) resend(f *flow) {
-	f.retries, f.retryAt = nil, 0
+	f.retries, f.retryAt, f.limited = nil, 0, false
 	for c := f.first; c != f.held && c != f.hole; c = c.next {
 		if l.needsFreshStamp(c) {
-			l.unnumber(c)
+			l.giveUpNumber(c)
 			break
 		}
 		if c.tag == 0 {
@@ -248,14 +229,22 @@ func (l *link) resend(f *flow) {
 }
 
 // resendRefused is resend for a connection that has not changed. It doesn't look at the calls that are only waiting.
+// At its token's limit a flow sends about twice as many as have lately run, and no new ones. The rest would only be refused again.
 func (l *link) resendRefused(f *flow) {
-	slices.SortFunc(f.retries, func(a, b *call) int { return cmp.Compare(a.number, b.number) })
-	for _, c := range f.retries {
-		if l.conn != nil && c.flow != nil && c.number != 0 && c.tag == 0 && !f.behindHole(c) {
+	due := slices.DeleteFunc(f.retries, func(c *call) bool {
+		return l.conn == nil || c.flow == nil || c.number == 0 || c.tag != 0 || f.behindHole(c)
+	})
+	slices.SortFunc(due, func(a, b *call) int { return cmp.Compare(a.number, b.number) })
+	f.retries, f.retryAt = nil, 0
+	if most := max(leastRetries, 2*f.ran); f.limited && len(due) > most {
+		due, f.retries, f.retryAt = due[:most], due[most:], l.now+max(f.pause, shortestPause)
+	}
+	f.limited, f.ran = f.retries != nil, 0
+	for _, c := range due {
+		if c.tag == 0 {
 			l.send(c)
 		}
 	}
-	f.retries, f.retryAt = nil, 0
 	l.advance(f)
 }
 
@@ -278,7 +267,7 @@ func (l *link) send(c *call) {
 	}
 	beginBy := c.beginBy
 	if l.withdraws(c) {
-		beginBy = uint64(grid.Withdrawn / grid.Time(time.Millisecond))
+		beginBy = withdrawn
 	}
 	l.write(&pipeline.Call{
 		Tag: c.tag, Address: f.address, Method: c.payload[:c.methodLen], Body: c.payload[c.methodLen:],
@@ -309,17 +298,18 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 			f.expired = max(f.expired, c.number)
 		}
 		if code.Ran() {
-			f.ranAt = max(f.ranAt, c.stampedAt)
+			f.ranAt, f.ran = max(f.ranAt, c.stampedAt), f.ran+1
 		}
 		f.owe(c, o)
 		l.report(c, o)
 		l.remove(c)
 	case code == outcome.Overloaded && !c.doubted:
-		if l.report(c, o); !f.behindHole(c) {
-			f.hole = c
-		}
+		l.report(c, o)
+		l.leaveHole(c, true)
 	case f.behindHole(c) && (code.Retryable() || isGap(code) || refusedForEra(o)):
-		c.refusal = outcome.Overloaded // it will have another number
+		if c.refusal = code; f.holeKnown { // it will have another number
+			c.refusal = outcome.Overloaded
+		}
 	case c.doubted && !(c.orphaned && isGap(code)) || c.prev != nil && isGap(code):
 		if c.refusal = code; code == outcome.Overloaded {
 			f.pause = min(f.pause, shortestPause) // it competes with new calls, which don't pause, and its session waits for it
@@ -338,7 +328,7 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 		l.refuse(c, o)
 	}
 	if c.flow != nil && c.overdue && !c.mayRun() && !f.behindHole(c) {
-		l.unnumber(c) // nobody waits for it, and now it can be dropped
+		l.giveUpNumber(c) // nobody waits for it, and now it can be dropped
 	}
 	l.advance(f)
 }
@@ -357,26 +347,9 @@ func (l *link) refuse(c *call, o *pipeline.Outcome) {
 		l.report(c, o)
 		refused = append(refused, c)
 	}
-	l.unnumber(refused[0])
+	l.unnumber(refused[0]) // some behind it may be in doubt, and were refused all the same: this hole must never be filled
 	for _, c := range refused {
 		if c.flow != nil {
-			l.remove(c)
-		}
-	}
-}
-
-// unnumber leaves a hole at a call that has never been accepted. It and all behind it are held again, but
-// for those that nobody waits for.
-func (l *link) unnumber(hole *call) {
-	f, end := hole.flow, hole.flow.held
-	if f.hole != nil && f.hole.number >= hole.number {
-		f.hole = nil
-	}
-	f.closed, f.held = true, hole
-	for c, next := hole, (*call)(nil); c != end; c = next {
-		next = c.next
-		l.forgetAttempt(c)
-		if c.number, c.doubted = 0, false; c.done == nil {
 			l.remove(c)
 		}
 	}
@@ -388,14 +361,14 @@ func (l *link) tryAgain(c *call) {
 	switch f := c.flow; {
 	case f.behindHole(c):
 	case l.needsFreshStamp(c):
-		l.unnumber(c)
+		l.giveUpNumber(c)
 	case f.retryAt != 0:
-		f.retries = append(f.retries, c)
+		f.retries, f.limited = append(f.retries, c), f.limited || c.refusal == outcome.RateLimited
 	case l.now-c.sentAt >= longestPause && c.deadline > l.now+longestPause:
 		l.send(c)
 	default:
 		f.pause = min(max(2*f.pause, shortestPause), longestPause)
-		f.retries, f.retryAt = append(f.retries, c), l.now+f.pause
+		f.retries, f.retryAt, f.limited = append(f.retries, c), l.now+f.pause, c.refusal == outcome.RateLimited
 		l.retrying = append(l.retrying, f)
 	}
 }
@@ -414,7 +387,7 @@ func (l *link) abandon(c *call, cause error) {
 	}
 	l.fail(c, l.explain(c, code, cause))
 	if c.number != 0 {
-		l.unnumber(c)
+		l.giveUpNumber(c)
 	} else {
 		l.remove(c)
 	}

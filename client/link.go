@@ -241,7 +241,7 @@ func (l *link) retry() {
 			return false
 		}
 		l.resendRefused(f)
-		return true
+		return f.retryAt == 0
 	})
 }
 
@@ -249,9 +249,10 @@ func (l *link) retry() {
 func (l *link) run() {
 	c := l.client
 	silence, refusals := shortestSilence, 0
+	var verdict tokenVerdict
 	for pause := shortestRedial; ; l.gateway++ {
 		conn, err := c.connect(c.ctx, c.gateways[l.gateway%len(c.gateways)], silence)
-		if err == nil {
+		if err = verdict.take(err, len(c.gateways)); err == nil {
 			err = l.serve(conn)
 			if silence = conn.silenceLimit(time.Now()); time.Since(conn.began) > longestRedial {
 				pause = shortestRedial
@@ -273,6 +274,30 @@ func (l *link) run() {
 			pause = min(2*pause, longestRedial)
 		}
 	}
+}
+
+// A tokenVerdict keeps one gateway's refusal of the token from being final. If its clock is ahead, it takes a good token for one that has expired.
+type tokenVerdict struct {
+	refusal error
+	tries   int // since the first refusal, with no connection
+}
+
+// take is given the end of each try to connect. It returns a refusal of the token only once every gateway has been tried.
+func (v *tokenVerdict) take(err error, gateways int) error {
+	switch {
+	case err == nil:
+		*v = tokenVerdict{}
+	case hasCode(err, outcome.Unauthenticated):
+		v.refusal = err
+	}
+	if v.refusal == nil {
+		return err
+	}
+	if v.tries++; v.tries < gateways {
+		return errors.New(err.Error())
+	}
+	err, *v = v.refusal, tokenVerdict{}
+	return err
 }
 
 func (l *link) disconnected(err error) {

@@ -50,7 +50,7 @@ type modelAttempt struct {
 }
 
 type modelSession struct {
-	bodies  [][]byte // of the calls that have run
+	bodies  [][]byte // of the calls that have had their turn; nil for one that was withdrawn
 	dropped uint64
 	newest  int
 	era     grid.Era // the highest of those calls
@@ -101,6 +101,9 @@ func (m *model) serve(a modelAttempt) pipeline.Outcome {
 		return pipeline.Outcome{Code: outcome.StaleEra, Era: era}
 	case a.Number > ran+1:
 		return pipeline.Outcome{Code: outcome.Gap}
+	case a.Number > ran && a.Deadline == withdrawn:
+		s.bodies, s.newest, s.era = append(s.bodies, nil), max(s.newest, a.stamp), max(s.era, a.Era)
+		s.dropped = max(s.dropped, min(a.Received, ran))
 	case a.Number > ran:
 		call, _ := strconv.Atoi(string(a.Body))
 		if len(m.ran) > 0 && call <= m.ran[len(m.ran)-1] {
@@ -108,6 +111,9 @@ func (m *model) serve(a modelAttempt) pipeline.Outcome {
 		}
 		m.ran, s.era = append(m.ran, call), max(s.era, a.Era)
 		s.bodies, s.newest, s.dropped = append(s.bodies, a.Body), max(s.newest, a.stamp), max(s.dropped, min(a.Received, ran))
+	}
+	if s.bodies[a.Number-1] == nil {
+		return pipeline.Outcome{Code: outcome.Rejected, Era: era}
 	}
 	return pipeline.Outcome{Code: outcome.Replied, Era: era, Body: append(bytes.Repeat([]byte(" "), m.IntN(2)*ackIdleBytes), s.bodies[a.Number-1]...)}
 }
@@ -261,7 +267,7 @@ func searchModel(t *testing.T, wasAhead bool) {
 			t.Errorf("the session is stuck: %d of %d calls have ended, the last with %v", len(m.told), calls+1, m.told[calls+1])
 		}
 		for number, err := range m.told {
-			if ran := slices.Contains(m.ran, number); ran && errors.Is(err, ErrRefused) || !ran && err == nil {
+			if ran := slices.Contains(m.ran, number); ran && errors.Is(err, ErrRefused) || errors.Is(err, ErrRejected) || !ran && err == nil {
 				t.Errorf("call %d has run: %t, and was told: %v", number, ran, err)
 			}
 		}
