@@ -121,7 +121,8 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 		if c.Body = *e.Returned; lent && e.Era != 0 {
 			c.UsesEras, c.Era = true, e.Era
 		}
-		e.Outcome = g.resend(ctx, b, c, began.Add(b.routed(c, session.id).Timeout), !e.TurnedAway)
+		// The successor cuts the time for a call that is not deferred.
+		e.Outcome = g.resend(ctx, b, c, began.Add(max(call.Timeout, call.DeferredTimeout)), !e.TurnedAway)
 	}
 	if len(e.Body) <= maxCopiedBytes {
 		e.Body = bytes.Clone(e.Body) // so that a client that doesn't read it pins no frame of answers

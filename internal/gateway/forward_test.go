@@ -2,14 +2,21 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/identity/token"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/protocol/wire"
 )
 
 // forwardWhileOpen makes a call that has no identity, and has its gateway forward to another while the call is open.
@@ -77,4 +84,63 @@ func TestABusyConnectionsNextCallIsForwarded(t *testing.T) {
 	if !call("4") {
 		t.Error("the client is not told to connect again")
 	}
+}
+
+// forwardOpenCalls has a gateway forward once so many calls are open at it.
+func forwardOpenCalls(t *testing.T, g *testGrid, calls int, successor string, call func(old *testGateway, i int)) {
+	old := g.open(0, Config{})
+	g.change(func() { g.deaf = old.cfg.Router })
+	var running sync.WaitGroup
+	for i := range calls {
+		running.Go(func() { call(old, i) })
+	}
+	eventually(t, "the calls have run", func() (ran bool) {
+		g.change(func() { ran = len(g.services) > 0 && g.services[0].runs == calls })
+		return ran
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		running.Wait()
+		cancel()
+	}()
+	address, _ := net.ResolveTCPAddr("tcp", strings.TrimPrefix(successor, "http://"))
+	old.Forward(ctx, address)
+	running.Wait()
+}
+
+func TestATenantsOpenCallsAreForwardedHoweverManyTokensItHas(t *testing.T) {
+	g := newTestGrid(t)
+	g.tenants = []*apiv1.Tenant{{Name: "shop"}}
+	successor := g.open(1, Config{HasPredecessor: func() bool { return true }})
+	forwardOpenCalls(t, g, maxOpen/int(pipelineWeight)+20, successor.url, func(old *testGateway, i int) {
+		secret := g.token(token.Claims{Role: token.Call, Tenant: "shop", Subject: fmt.Sprint("shop:", i)})
+		if response, body := old.do("POST", "/v1/call/shop:s/add", secret, ""); response.StatusCode != http.StatusOK {
+			t.Errorf("got %v %s", response.Status, body)
+		}
+	})
+}
+
+func TestAForwardedCallKeepsTheTimeThatItHasForADeferredReply(t *testing.T) {
+	const timeout = 3 * pipeline.MaxTimeout
+	successor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn, in, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", pipeline.Protocol)
+		frame, _ := pipeline.ReadFrame(in.Reader)
+		var c pipeline.Call
+		var batch pipeline.Batch
+		c.Read(new(wire.Read(frame)))
+		batch.AddOutcome(&pipeline.Outcome{Tag: c.Tag, Code: outcome.Replied, Body: []byte(c.DeferredTimeout().String())})
+		batch.Flush(conn)
+		conn.(*net.TCPConn).CloseWrite()
+		io.Copy(io.Discard, conn)
+	}))
+	defer successor.Close()
+	g := newTestGrid(t)
+	forwardOpenCalls(t, g, 1, successor.URL, func(old *testGateway, _ int) {
+		_, body := old.do("POST", "/v1/call/s/add", g.token(token.Claims{Role: token.Call}), "", "Meridian-Timeout", fmt.Sprint(timeout.Milliseconds()))
+		if left, _ := time.ParseDuration(body); left <= pipeline.MaxTimeout || left > timeout {
+			t.Errorf("the successor was given %q", body)
+		}
+	})
 }

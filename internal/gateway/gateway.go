@@ -57,6 +57,8 @@ type Config struct {
 
 	// Dir keeps the list of revoked tokens, so that it holds after a restart while the registry is down. It is admin.Config's too.
 	Dir string
+	// HasPredecessor reports whether an earlier process of this gateway still passes calls to this one: see Forward.
+	HasPredecessor func() bool
 	// TLS holds the certificate. Without it the gateway serves only on loopback.
 	TLS *tls.Config
 	// Console is served, to anyone, at every path that is not the gateway's own.
@@ -202,7 +204,7 @@ func (g *Gateway) routes() http.Handler {
 	open := g.strangers.open
 	mux.Handle("/healthz", open(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }))
 	mux.Handle("/readyz", open(g.serveReady))
-	mux.Handle(pipeline.Path, g.guard(token.Call, pipelineWeight, g.servePipeline))
+	mux.Handle(pipeline.Path, g.guardPipelines())
 	mux.Handle("/metrics", g.guardPlain(token.View, g.serveMetrics))
 	mux.Handle("/debug/pprof/", g.guardPlain(token.Operate, pprof.Index))
 	mux.Handle("/debug/pprof/profile", g.guardPlain(token.Operate, pprof.Profile))

@@ -147,6 +147,9 @@ func (g *testGrid) report(body []byte) *control.Report {
 			g.services, g.byAddress[address] = append(g.services, s), s
 		}
 		row := &control.Row{Service: uint32(s.id), Address: address, Owner: uint32(s.route.Owner), Epoch: uint32(s.route.Epoch)}
+		if tenant, _, has := strings.Cut(address, ":"); has {
+			row.Access = &control.Access{Tenant: tenant}
+		}
 		report.Rows.Rows = append(report.Rows.Rows, row)
 	}
 	return report

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"meridian/internal/gateway/router"
+	"meridian/internal/identity/token"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
@@ -40,6 +43,27 @@ type uplink struct {
 	broken   chan struct{}
 	tags     atomic.Uint64
 	outcomes sync.Map // tag → chan pipeline.Outcome
+}
+
+// uplinkWeight is about that of the requests for which an uplink stands. As a client's pipelines, a tenant's would soon take all its share.
+const uplinkWeight = 2 * plainWeight
+
+// guardPipelines takes those that come from this machine for uplinks, while there is a predecessor. A released build's have no other sign.
+func (g *Gateway) guardPipelines() http.Handler {
+	ofClient, ofPredecessor := g.guard(token.Call, pipelineWeight, g.servePipeline), g.guard(token.Call, uplinkWeight, g.servePipeline)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if g.cfg.HasPredecessor != nil && g.cfg.HasPredecessor() && isFromThisMachine(r) {
+			ofPredecessor.ServeHTTP(w, r)
+		} else {
+			ofClient.ServeHTTP(w, r)
+		}
+	})
+}
+
+func isFromThisMachine(r *http.Request) bool {
+	theirs, err := netip.ParseAddrPort(r.RemoteAddr)
+	ours, isTCP := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return err == nil && isTCP && (theirs.Addr().IsLoopback() || theirs.Addr().Unmap() == ours.AddrPort().Addr().Unmap())
 }
 
 func (g *Gateway) uplinkOf(b *bearer) *uplink {
@@ -83,6 +107,9 @@ func (u *uplink) call(ctx context.Context, c *pipeline.Call) pipeline.Outcome {
 		case o := <-ended:
 			return o
 		case <-u.broken:
+			if len(ended) > 0 { // its outcome came just before
+				return <-ended
+			}
 		case <-ctx.Done():
 		}
 		return pipeline.Outcome{Code: outcome.Timeout}

@@ -41,6 +41,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	}
 	config.Retire, config.Known = n.follower.retired, n.knownGroups
 	config.Upgrader = n.surveyor
+	config.HasPredecessor = func() bool { return n.standsIn() || n.standInLingers.Load() }
 	listener, err := n.listenOrInherit(program.FileClients, n.config.Public)
 	if err != nil {
 		return err
