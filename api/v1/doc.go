@@ -13,6 +13,9 @@ const KeyHeader = "Idempotency-Key"
 // AsOfHeader holds a sequence that keeps a change from undoing a later one: see grid.proto.
 const AsOfHeader = "Meridian-As-Of"
 
+// FormatsHeader is on every response of the API, and holds the formats of the gateway's build. Those before 26 send none.
+const FormatsHeader = "Meridian-Formats"
+
 // Ended reports whether a move in this phase will change no more, but for the freeze in its receipt.
 func (p Phase) Ended() bool { return p == Phase_PHASE_DONE || p == Phase_PHASE_ABORTED }
 

@@ -30,13 +30,15 @@ const resendPause = 250 * time.Millisecond
 
 // A remote is a grid, as one command sees it.
 type remote struct {
-	cmd     *cobra.Command
-	client  *client.Client
-	api     apiv1connect.GridClient
-	asOf    func(context.Context) (string, error) // if set, it reads the registry's sequence
-	config  client.Config
-	dir     string      // of a local grid, or empty
-	reached atomic.Bool // a gateway has answered, so one that now doesn't is worth waiting for
+	cmd      *cobra.Command
+	client   *client.Client
+	api      apiv1connect.GridClient
+	asOf     func(context.Context) (string, error) // if set, it reads the registry's sequence
+	check    func(context.Context) error           // if set, it refuses a grid that is too old for a change
+	upToDate atomic.Bool                           // the grid is not older than this program
+	config   client.Config
+	dir      string      // of a local grid, or empty
+	reached  atomic.Bool // a gateway has answered, so one that now doesn't is worth waiting for
 
 	json        bool
 	out, errOut io.Writer
@@ -83,7 +85,7 @@ func dial(cmd *cobra.Command) (r *remote, err error) {
 	if r.client, err = client.New(r.config); err != nil {
 		return nil, err
 	}
-	r.api, r.asOf = r.client.Grid(), r.readSequence
+	r.api, r.asOf, r.check = r.client.Grid(), r.readSequence, r.checkBuild
 	return r, nil
 }
 
@@ -147,7 +149,14 @@ type procedure[Q, A any] func(context.Context, *connect.Request[Q]) (*connect.Re
 
 // askOnce makes one attempt at a request.
 func askOnce[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request *Q) (*A, error) {
-	response, err := call(ctx, connect.NewRequest(request))
+	var response *connect.Response[A]
+	var err error
+	if r.check != nil && !suitsOlderGrids(request) {
+		err = r.check(ctx)
+	}
+	if err == nil {
+		response, err = call(ctx, connect.NewRequest(request))
+	}
 	if !unreachable(err) {
 		r.reached.Store(true)
 	}

@@ -17,6 +17,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
+	"meridian/internal/replica/formats"
 )
 
 const (
@@ -38,8 +39,9 @@ func (g *Gateway) api() (string, http.Handler) {
 	options := connect.WithHandlerOptions(codecs(), compressLarge, connect.WithInterceptors(accounting{}))
 	path, small := apiv1connect.NewGridHandler(service, connect.WithReadMaxBytes(smallRequestBytes), options)
 	_, large := apiv1connect.NewGridHandler(service, connect.WithReadMaxBytes(admin.MaxRequestBytes), options)
-	errorWriter := connect.NewErrorWriter()
+	errorWriter, build := connect.NewErrorWriter(), formats.Current.String()
 	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(apiv1.FormatsHeader, build)
 		needed, known := admin.RuleFor(r.URL.Path)
 		if !known {
 			g.strangers.open(http.NotFound)(w, r)
