@@ -20,6 +20,7 @@ import (
 	"meridian/internal/identity/topology"
 	"meridian/internal/node"
 	"meridian/internal/node/provision"
+	"meridian/internal/node/rollout"
 	"meridian/internal/protocol/grid"
 )
 
@@ -332,6 +333,11 @@ confirmed calls can be lost.`,
 				m, err := c.replace(ctx, id, host)
 				if err != nil {
 					return adviseOnZones(err)
+				}
+				if c.api != nil {
+					if err := rollout.MarkReplacement(ctx, c.api, id, c.plan.Folder(id)); err != nil {
+						return advise(fmt.Errorf("the old machine has been ended, and the new folder is not whole: %w", apiError{err}), "Run the command again.")
+					}
 				}
 				return handOut(cmd, c.plan, []topology.Member{m}, "It needs no --init: it catches up from its group.")
 			}, id)

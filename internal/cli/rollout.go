@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -20,6 +21,9 @@ import (
 const buildTheBridge = `Such nodes must first run the bridge, a build with their formats that can switch. In a clone of Meridian's repository:
   git clone . ../bridge && git -C ../bridge checkout $(cat deploy/bridge-commit)
   CGO_ENABLED=0 go build -C ../bridge -o "$PWD/meridian-bridge" ./cmd/meridian`
+
+// abortedMovesFile is in the grid's folder while a rollout has yet to order again the moves that it has aborted.
+const abortedMovesFile = "aborted-moves.json"
 
 type rolloutFlags struct {
 	via                string
@@ -65,7 +69,7 @@ func rollOut(ctx context.Context, cmd *cobra.Command, flags rolloutFlags) (err e
 	if err != nil {
 		return err
 	}
-	r := &rollout.Rollout{Sign: plan.Sign, Note: func(format string, args ...any) {
+	r := &rollout.Rollout{Sign: plan.Sign, Vouch: plan.SignUnsigned, DebtFile: filepath.Join(gridDir(cmd), abortedMovesFile), Note: func(format string, args ...any) {
 		fmt.Fprintln(cmd.ErrOrStderr(), printable(fmt.Sprintf(format, args...)))
 	}}
 	if flags.withdraw {

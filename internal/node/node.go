@@ -206,6 +206,11 @@ func (n *node) checkDisk() error {
 		}
 	}
 	if n.inherited.Files[program.FileLock] != nil || n.standsIn() { // the choice has been made
+		if refusal == nil && slices.Equal(data, formats.Current) {
+			if err := n.programs.Adopt(); err != nil {
+				n.log.Warn("can't keep a copy of this program, which the data needs", "error", err)
+			}
+		}
 		return refusal
 	}
 	path, err := n.programs.Choose(data)

@@ -73,6 +73,7 @@ type Agent struct {
 	cfg    Config
 	lane   world.Lane
 	latest atomic.Pointer[Rollout]
+	orders atomic.Pointer[[]*Order]
 	view   atomic.Pointer[View]
 	watch  atomic.Pointer[func()]
 
@@ -162,3 +163,6 @@ func (a *Agent) Drained() {
 
 // Latest returns what is known of the last order, or nil if there has been none. The caller must not change it.
 func (a *Agent) Latest() *Rollout { return a.latest.Load() }
+
+// Orders returns those that are remembered, the oldest first. The caller must not change them.
+func (a *Agent) Orders() []*Order { return *a.orders.Load() }

@@ -74,8 +74,9 @@ func (a *Agent) Release(order uint64) {
 // publish makes what the agent knows readable from other lanes.
 func (a *Agent) publish() {
 	v, own := new(View), a.cfg.Self.Group
+	var orders []*Order
 	for _, r := range a.rollouts {
-		if !a.hasPassed(r) {
+		if orders = append(orders, r.Order); !a.hasPassed(r) {
 			continue
 		}
 		if v.Since = max(v.Since, r.Halt(own).GetIndex()); r.Stage(a.cfg.Self) < Stage_SERVING {
@@ -90,6 +91,7 @@ func (a *Agent) publish() {
 	if r := a.last(); r != nil {
 		a.latest.Store(proto.CloneOf(r.Rollout))
 	}
+	a.orders.Store(&orders)
 	before := a.view.Swap(v)
 	if changed := a.watch.Load(); changed != nil && !v.equal(before) {
 		(*changed)()

@@ -377,6 +377,15 @@ func (s *Server) ask(ctx context.Context, group grid.GroupID, q *control.Questio
 }
 
 func (s *Server) askNode(ctx context.Context, node grid.NodeID, q *control.Question, timeout time.Duration) (*control.Report, error) {
+	if s.cfg.Upgrader != nil {
+		began := time.Now()
+		asking, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if report := s.cfg.Upgrader.AskEarlierBuild(asking, node, q); report != nil {
+			return report, nil
+		}
+		timeout = max(timeout-time.Since(began), time.Millisecond)
+	}
 	return await(ctx, func(done func(*control.Report, error)) { s.cfg.Router.AskNode(node, q, within(ctx, timeout), done) })
 }
 

@@ -148,6 +148,11 @@ func (s *Server) checkSpared(ctx context.Context, replica *apiv1.Replica, listed
 	if err != nil || !live && group != grid.Registry {
 		return nil // a gateway keeps nothing, and of the rest the registry says why
 	}
+	if slices.ContainsFunc(listed.Replicas, func(known *apiv1.Replica) bool {
+		return known.Group == replica.Group && known.Index == replica.Index && known.Generation == replica.Generation && known.Address == replica.Address
+	}) {
+		return nil // only its signature is new, so no machine ends
+	}
 	// A machine that has been replaced says that it is ready until it hears of that.
 	if err := s.learn(listed); err != nil {
 		return err

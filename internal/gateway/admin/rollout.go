@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -25,6 +26,9 @@ type Upgrader interface {
 	Fenced() bool
 	// Verify checks an order's signature.
 	Verify(*upgrade.Order) error
+	// AskEarlierBuild asks a replica that has yet to switch for its health, or gives it the operator's word on its disk. It
+	// returns nil for any other node or question, and if there is no answer.
+	AskEarlierBuild(context.Context, grid.NodeID, *control.Question) *control.Report
 	Agent() *upgrade.Agent
 	Members() []grid.NodeID
 }
@@ -38,7 +42,7 @@ func (s *Server) Rollout(ctx context.Context, r *connect.Request[apiv1.RolloutRe
 		state := s.rolloutState(ctx)
 		return connect.NewResponse(&apiv1.RolloutResponse{Registry: orderOf(state), Nodes: s.cfg.Upgrader.Survey(ctx, r.Msg.GetStage())}), nil
 	}
-	step, err := s.rolloutStep(r.Msg)
+	step, err := s.rolloutStep(ctx, r.Msg)
 	if err != nil {
 		return nil, err
 	}
@@ -58,8 +62,9 @@ func (s *Server) Rollout(ctx context.Context, r *connect.Request[apiv1.RolloutRe
 }
 
 // rolloutStep checks what the registry can't.
-func (s *Server) rolloutStep(r *apiv1.RolloutRequest) (*request.RolloutStep, error) {
-	if !s.cfg.Upgrader.Fenced() {
+func (s *Server) rolloutStep(ctx context.Context, r *apiv1.RolloutRequest) (*request.RolloutStep, error) {
+	// A gateway that was down when the others were fenced may be the only one through which the rollout can be withdrawn.
+	if !s.cfg.Upgrader.Fenced() && (r.GetWithdraw() == 0 || !s.rolloutState(ctx).GetHoldsMoves()) {
 		return nil, errorf(connect.CodeFailedPrecondition, "this gateway has not been told of a rollout: run meridian rollout")
 	}
 	step, order := &request.RolloutStep{AbortMoves: r.AbortMoves}, new(upgrade.Order)
@@ -110,8 +115,10 @@ func (s *Server) describeRollout(ctx context.Context) string {
 		return ""
 	}
 	var behind []string
+	groups, _ := s.knownGroups(ctx) // a group whose number was only reserved may never run
 	for _, node := range s.cfg.Upgrader.Members() {
-		if latest.Stage(node) < upgrade.Stage_SWITCHED {
+		joined := node.Group >= grid.Registry || slices.ContainsFunc(groups, func(g *apiv1.Group) bool { return g.Group == uint32(node.Group) })
+		if joined && latest.Stage(node) < upgrade.Stage_SWITCHED {
 			behind = append(behind, node.String())
 		}
 	}

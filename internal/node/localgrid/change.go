@@ -187,7 +187,7 @@ func (g *Grid) checkOthers(ctx context.Context, id grid.NodeID) error {
 }
 
 func (g *Grid) join(ctx context.Context, members []topology.Member) error {
-	if err := g.load(members); err != nil {
+	if err := errors.Join(g.followNodes(), g.load(members)); err != nil {
 		return err
 	}
 	var nodes []*Node

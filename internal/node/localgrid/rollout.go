@@ -111,14 +111,14 @@ func (r *Rollout) Revive() {
 	}
 }
 
-// End lets other programs change the grid again. If it has switched, new nodes are started with this program from now on.
-func (r *Rollout) End(switched bool) error {
+// End lets other programs change the grid again. If the rollout has finished, new nodes are started with this program from now on.
+// Otherwise the nodes may yet switch, so the program stays where a new one looks for it.
+func (r *Rollout) End(finished bool) error {
 	defer r.release()
-	defer os.Remove(r.staged())
-	if !switched {
+	if !finished {
 		return nil
 	}
-	return errors.Join(program.Link(r.staged(), r.grid.binary()), r.grid.writeManifest())
+	return errors.Join(program.Link(r.staged(), r.grid.binary()), r.grid.writeManifest(), os.Remove(r.staged()))
 }
 
 // Formats returns the newest that any disk has, or nil.

@@ -61,7 +61,7 @@ func Inherit() Handover {
 	if h.ToChild {
 		from = os.Getppid()
 	}
-	if err != nil || h.From != from { // someone has copied another process's environment
+	if err != nil || h.From != from && !h.isOrphans() { // someone has copied another process's environment
 		h = encodedHandover{}
 	}
 	own.Lock()
@@ -73,6 +73,18 @@ func Inherit() Handover {
 		h.Files[name] = os.NewFile(uintptr(fd), name)
 	}
 	return h.Handover
+}
+
+// isOrphans reports whether the handover is to this process, though its parent has died since. It has then been handed sockets, whose
+// ports it could not listen on afresh. A stand-in finds the one to its owner closed, and ends.
+func (h encodedHandover) isOrphans() bool {
+	for _, fd := range h.Descriptors {
+		var file syscall.Stat_t
+		if syscall.Fstat(fd, &file) != nil || file.Mode&syscall.S_IFMT != syscall.S_IFSOCK {
+			return false
+		}
+	}
+	return h.ToChild && len(h.Descriptors) > 0
 }
 
 // Exec runs another program in this process, with the same arguments. It returns only if that fails.

@@ -54,10 +54,38 @@ func (s *Store) SetMark(mark Mark) error {
 			mark.From = old.From
 		}
 	}
-	if old.Program == "" {
+	return s.replaceMark(mark)
+}
+
+func (s *Store) replaceMark(mark Mark) error {
+	old, err := s.Mark()
+	if err != nil {
+		return err
+	} else if old.Program == "" {
 		return s.write(mark.name(), nil)
 	}
 	return topology.Rename(s.path(old.name()), s.path(mark.name()))
+}
+
+// Begin names the program for a node that has joined since the last rollout, and so has obeyed no order.
+func (s *Store) Begin(sum Sum, set versions.Set) error {
+	return s.replaceMark(Mark{sum, set, set})
+}
+
+// Adopt is for a program that an earlier one has started only because the data has its formats. It keeps itself, and becomes the node's.
+// The node would else fall back to the earlier build with an empty disk, and could not start once the operator had replaced the file.
+func (s *Store) Adopt() error {
+	if mark, err := s.Mark(); err != nil || slices.Compare(mark.To, formats.Current) >= 0 {
+		return err
+	}
+	running, err := OwnSum()
+	if err == nil {
+		err = s.Obtain(running)
+	}
+	if err != nil {
+		return err
+	}
+	return s.Begin(running, formats.Current)
 }
 
 // Reinstate lets a program run again that a rollout has replaced with one of the same formats.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"meridian/internal/identity/topology"
@@ -66,5 +67,38 @@ func TestNewerDataStartsTheProgramBesideThisOne(t *testing.T) {
 	}
 	if path, err := s.Choose(newer); path != next {
 		t.Errorf("chose %q: %v", path, err)
+	}
+}
+
+// A gateway's owner may be killed before its stand-in has read the handover.
+func TestAnOrphanKeepsTheSocketsThatItWasHanded(t *testing.T) {
+	pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	syscall.Close(pair[0])
+	inherit := func() *os.File {
+		_, text, _ := strings.Cut(Handover{}.encode(map[string]int{FileOwner: pair[1]}, true), "=") // from one that is not our parent
+		t.Setenv(handoverVariable, text)
+		return Inherit().Files[FileOwner]
+	}
+	owner := inherit()
+	if owner == nil {
+		t.Fatal("it would start as a whole node")
+	}
+	if owner.Close(); inherit() != nil {
+		t.Error("it has taken a handover whose socket it doesn't have")
+	}
+}
+
+func TestAProgramThatOnlyTheDataHasChosenBecomesTheNodes(t *testing.T) {
+	s := OpenStore(topology.Folder(t.TempDir()))
+	if err := s.Adopt(); err != nil {
+		t.Fatal(err)
+	}
+	running, _ := OwnSum()
+	kept, _ := Hash(s.Path(running))
+	if mark, _ := s.Mark(); mark.Program != running || kept != running || mark.To.String() != formats.Current.String() {
+		t.Errorf("the mark is %v, and the copy %q", mark, kept)
 	}
 }

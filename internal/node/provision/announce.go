@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"strconv"
 
 	"connectrpc.com/connect"
@@ -45,13 +46,34 @@ func (p *Plan) AnnounceGroup(ctx context.Context, api apiv1connect.GridClient, g
 // can't spare the old one, or if the directory is no longer of the given version, unless that is 0.
 // Unless its credentials have been issued, it is also refused if the gateway has met a machine of that generation.
 func (p *Plan) AnnounceReplacement(ctx context.Context, api apiv1connect.GridClient, m topology.Member, version uint64, issued bool) error {
-	m, err := p.authority.Vouch(m)
-	if err != nil {
-		return err
+	replica, err := p.vouch(m)
+	if err == nil {
+		_, err = api.SetReplica(ctx, connect.NewRequest(&apiv1.SetReplicaRequest{Replica: replica, DirectoryVersion: version, Issued: issued}))
 	}
-	replica := &apiv1.Replica{Group: m.Node.Group.String(), Index: uint32(m.Node.Index), Address: m.Address, Generation: m.Generation, Signature: []byte(m.Signature)}
-	_, err = api.SetReplica(ctx, connect.NewRequest(&apiv1.SetReplicaRequest{Replica: replica, DirectoryVersion: version, Issued: issued}))
 	return err
+}
+
+func (p *Plan) vouch(m topology.Member) (*apiv1.Replica, error) {
+	m, err := p.authority.Vouch(m)
+	return &apiv1.Replica{Group: m.Node.Group.String(), Index: uint32(m.Node.Index), Address: m.Address, Generation: m.Generation, Signature: []byte(m.Signature)}, err
+}
+
+// SignUnsigned signs the replacements that d62a20c has told the registry of, which no node believes as they are. The plan and the
+// registry must agree on one: a stale plan could else readmit a machine that has ended, and the registry's word alone is worth nothing.
+func (p *Plan) SignUnsigned(listed *apiv1.DirectoryResponse) (signed []*apiv1.Replica, err error) {
+	for _, m := range Listed(listed) {
+		own, _ := p.Grid.Find(m.ID())
+		retired := slices.ContainsFunc(listed.Groups, func(g *apiv1.Group) bool { return g.Retired && grid.GroupID(g.Group) == m.Node.Group })
+		if m.Generation == 1 || m.Signature != "" || retired || own.Generation != m.Generation || own.Address != m.Address {
+			continue
+		}
+		replica, err := p.vouch(m)
+		if err != nil {
+			return nil, err
+		}
+		signed = append(signed, replica)
+	}
+	return signed, nil
 }
 
 // MissingGroups returns the groups of a topology that the registry has never had.

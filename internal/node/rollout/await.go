@@ -4,16 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/process"
-	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/versions"
 	"meridian/internal/upgrade"
 )
 
@@ -57,7 +57,8 @@ func identityLag(n *apiv1.NodeRollout) lag {
 	return lag{}
 }
 
-func stagingLag(n *apiv1.NodeRollout) lag {
+// stagingLag takes the grid's formats.
+func stagingLag(n *apiv1.NodeRollout, from versions.Set) lag {
 	switch {
 	case !answered(n):
 		return silent
@@ -65,6 +66,9 @@ func stagingLag(n *apiv1.NodeRollout) lag {
 		return lag{n.Detail, noTimeout}
 	case n.State != apiv1.NodeRollout_STATE_REHEARSED:
 		return lag{n.Detail, 0}
+	case isStray(n, from) && groupOf(n) == gateways: // it serves as soon as the groups have switched
+	case isStray(n, from):
+		return lag{"it has been started with a build of the formats " + n.Formats + ", and takes no part in its group until that has switched", 0}
 	case !n.Ready:
 		return unready
 	}
@@ -89,19 +93,30 @@ func switchLag(n *apiv1.NodeRollout, order *upgrade.Order) lag {
 	return lag{}
 }
 
-// awaitStaging gives the nodes an instruction until they have carried it out. If they have been waited for before, it doesn't wait
-// again for those that it may do without.
-func (r *Rollout) awaitStaging(ctx context.Context, signed *apiv1.SignedStaging, waited bool) error {
-	request := &apiv1.RolloutRequest{Step: &apiv1.RolloutRequest_Stage{Stage: signed}}
-	_, err := r.await(ctx, request, stagingLag, func(c census) (bool, error) {
-		failed := slices.DeleteFunc(slices.Clone(c.laggards), func(l laggard) bool { return l.State != apiv1.NodeRollout_STATE_FAILED })
+// machineFaults are errors that say nothing against the program. A node reports only words, and one of an earlier build can't be taught more.
+var machineFaults = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, syscall.EIO, syscall.EACCES, syscall.EPERM, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE}
+
+// refusesProgram reports whether a node has failed in a way that may be the program's fault. The others might then fail too, after the halt.
+func refusesProgram(l laggard) bool {
+	return l.State == apiv1.NodeRollout_STATE_FAILED && !slices.ContainsFunc(machineFaults, func(e syscall.Errno) bool { return strings.Contains(l.Detail, e.Error()) })
+}
+
+// awaitStaging gives the nodes an instruction until they have carried it out. Those that it may do without get patience, from when
+// all the others have: one whose disk hangs never says so.
+func (r *Rollout) awaitStaging(ctx context.Context, signed *apiv1.SignedStaging, from versions.Set, patience time.Duration) error {
+	request, lastShort := &apiv1.RolloutRequest{Step: &apiv1.RolloutRequest_Stage{Stage: signed}}, time.Now()
+	_, err := r.await(ctx, request, func(n *apiv1.NodeRollout) lag { return stagingLag(n, from) }, func(c census) (bool, error) {
+		if len(c.short) > 0 {
+			lastShort = time.Now()
+		}
+		failed := slices.DeleteFunc(slices.Clone(c.laggards), func(l laggard) bool { return !refusesProgram(l) })
 		switch {
 		case len(failed) > 0:
 			return true, fmt.Errorf("some nodes refuse the new program:%s", indent(describe(failed)))
 		case !c.timedOut:
-			return waited && r.Tolerance > Nobody && len(c.short) == 0, nil
+			return r.Tolerance > Nobody && len(c.short) == 0 && time.Since(lastShort) >= patience, nil
 		case len(c.short) > 0:
-			return true, fmt.Errorf("no majority is ready in these groups: %s%s", strings.Join(c.short, ", "), indent(describe(c.laggards)))
+			return true, c.shortfall("is ready")
 		case len(c.laggards) > 0 && r.Tolerance == Nobody:
 			return true, fmt.Errorf("%w:%s", ErrNotAll, indent(describe(c.laggards)))
 		}
@@ -110,26 +125,20 @@ func (r *Rollout) awaitStaging(ctx context.Context, signed *apiv1.SignedStaging,
 	return err
 }
 
-// awaitSwitch returns when a majority of each group serves with the order's program, and the others have had their time. It
-// describes those. One that has died meanwhile is no failure, since it follows by itself.
+// awaitSwitch returns when a majority of each group serves with the order's program, as do the gateways that run, and the others have
+// had their time. It describes those. One that has died meanwhile is no failure, since it follows by itself.
 func (r *Rollout) awaitSwitch(ctx context.Context, order *upgrade.Order) ([]string, error) {
 	lagOf := func(n *apiv1.NodeRollout) lag { return switchLag(n, order) }
 	behind, err := r.await(ctx, new(apiv1.RolloutRequest), lagOf, func(c census) (bool, error) {
-		hopeless := !slices.ContainsFunc(c.laggards, func(l laggard) bool { return l.timeout > missingTimeout })
+		hopeless := !slices.ContainsFunc(c.laggards, func(l laggard) bool {
+			return l.timeout > missingTimeout && slices.Contains(c.short, groupOf(l.NodeRollout))
+		})
 		if c.timedOut && len(c.short) > 0 && hopeless {
-			return true, fmt.Errorf("no majority can switch in these groups: %s%s", strings.Join(c.short, ", "), indent(describe(c.laggards)))
+			return true, c.shortfall("can switch")
 		}
 		return c.timedOut && len(c.short) == 0, nil
 	})
 	return describe(slices.DeleteFunc(behind, func(l laggard) bool { return l.lag == standingIn })), err
-}
-
-// A census is one look at the nodes.
-type census struct {
-	nodes    []*apiv1.NodeRollout
-	laggards []laggard
-	timedOut bool     // all of them have had their time
-	short    []string // the groups that have no majority without them
 }
 
 // await repeats a request until judge says that the wait is over.
@@ -174,32 +183,6 @@ func findLaggards(nodes []*apiv1.NodeRollout, lagOf func(*apiv1.NodeRollout) lag
 		}
 	}
 	return laggards
-}
-
-func groupOf(n *apiv1.NodeRollout) string {
-	group, _, _ := strings.Cut(n.Node, "/")
-	return group
-}
-
-func (r *Rollout) shortGroups(nodes []*apiv1.NodeRollout, laggards []laggard) (short []string) {
-	if r.alive == nil {
-		r.alive = map[string]bool{}
-	}
-	sizes, lagging := map[string]int{}, map[string]int{}
-	for _, n := range nodes {
-		sizes[groupOf(n)]++
-		r.alive[groupOf(n)] = r.alive[groupOf(n)] || answered(n)
-	}
-	for _, l := range laggards {
-		lagging[groupOf(l.NodeRollout)]++
-	}
-	for _, group := range slices.Sorted(maps.Keys(lagging)) {
-		excused := group == grid.Gateways.String() || !r.alive[group] && r.Tolerance == MinoritiesAndDeadGroups
-		if lagging[group] > grid.Minority(sizes[group]) && !excused {
-			short = append(short, group)
-		}
-	}
-	return short
 }
 
 // describe returns a line for each cause, with the nodes that have it and their hosts.

@@ -102,3 +102,16 @@ func TestANodeFromABackupFollowsByWayOfTheEarlierBuild(t *testing.T) {
 	l.run("", l.next, "rollout", "--via", l.old)
 	l.allRun(l.next)
 }
+
+func TestNodesThatAreAddedAfterAnInterruptedRolloutRunTheNewProgram(t *testing.T) {
+	l := startLocal(t, 1)
+	rollout := l.command(l.next, "rollout")
+	l.must(rollout.Start())
+	l.eventually("the order has been given", func() bool { return hasTaken(l.grid.Group(0)[0], "ordered") })
+	rollout.Process.Signal(os.Interrupt)
+	rollout.Wait()
+	l.allRun(l.next)
+	l.run("has caught up", l.next, "replace", "0/1")
+	l.run("", l.next, "add-group")
+	l.run("", l.next, "move", "latch", "--to", "1")
+}

@@ -3,12 +3,14 @@ package rollout
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
-	"slices"
+	"io/fs"
 	"strings"
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/identity/topology"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/control"
 	"meridian/internal/upgrade"
@@ -17,12 +19,46 @@ import (
 // movesTimeout is how long moves get to finish, before those that are not committed are aborted.
 const movesTimeout = 20 * time.Second
 
+// A debt says that a rollout may have aborted moves, and owes them a new order. It is in the Rollout's DebtFile before the registry is
+// asked to abort any, and stays until all have been ordered again, by whichever run. The registry can't keep it: it runs the earlier build.
+type debt struct {
+	Since  uint64          `json:"since"`  // the registry's sequence
+	Paused map[uint64]bool `json:"paused"` // a move that has ended no longer says so
+}
+
+func (r *Rollout) readDebt() (*debt, error) {
+	d := &debt{Paused: map[uint64]bool{}}
+	if err := topology.ReadJSON(r.DebtFile, d); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("reading which moves an earlier rollout has aborted (to do without that, delete the file): %w", err)
+	}
+	return d, nil
+}
+
+// incurDebt comes before each request that may abort moves.
+func (r *Rollout) incurDebt(ctx context.Context) error {
+	active, err := retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{Active: true})
+	if err != nil {
+		return fmt.Errorf("listing the moves: %w", err)
+	}
+	d, err := r.readDebt()
+	if err != nil {
+		return err
+	} else if d == nil {
+		d = &debt{Since: active.Sequence, Paused: map[uint64]bool{}}
+	}
+	for _, m := range active.Moves {
+		d.Paused[m.Id] = m.Paused
+	}
+	return topology.WriteJSON(r.DebtFile, d)
+}
+
 // prepare returns the order with its id and its signature, once no move is under way.
 func (r *Rollout) prepare(ctx context.Context, order *upgrade.Order) (*upgrade.Order, error) {
 	request := &apiv1.RolloutRequest{Step: &apiv1.RolloutRequest_Prepare{Prepare: control.Append(nil, order)}}
-	before, err := retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{Active: true}) // staged moves are aborted at once
-	if err != nil {
-		return nil, fmt.Errorf("listing the moves: %w", err)
+	if err := r.incurDebt(ctx); err != nil { // staged moves are aborted at once
+		return nil, err
 	}
 	for began, first := time.Now(), true; ; first = false {
 		view, err := r.ask(ctx, request)
@@ -30,8 +66,8 @@ func (r *Rollout) prepare(ctx context.Context, order *upgrade.Order) (*upgrade.O
 		case err != nil:
 			return nil, fmt.Errorf("waiting until no move is under way: %w", err)
 		case moves == 0:
-			if request.AbortMoves || slices.ContainsFunc(before.Moves, (*apiv1.Move).GetStaged) {
-				r.requeue(ctx, before)
+			if err := r.settleDebt(ctx); err != nil { // the registry holds the new moves until the switch
+				return nil, err
 			}
 			order = orderIn(view)
 			order.Signature, err = r.Sign(order.Signed())
@@ -39,49 +75,50 @@ func (r *Rollout) prepare(ctx context.Context, order *upgrade.Order) (*upgrade.O
 		case first:
 			r.Note("Moves under way: %d. They get %v to finish.", moves, movesTimeout)
 		case !request.AbortMoves && time.Since(began) > movesTimeout:
-			now, err := retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{Active: true})
-			if err != nil {
+			if err := r.incurDebt(ctx); err != nil {
 				return nil, err
 			}
-			before.Moves, request.AbortMoves = append(before.Moves, now.Moves...), true
+			request.AbortMoves = true
 		}
 		process.Sleep(ctx, poll)
 	}
 }
 
-// requeue orders again the moves that the rollout has aborted since a listing, unless they were paused. The registry holds them
-// until the switch, so they are not lost with this command. It only reports a failure, which is no reason to keep the old program.
-func (r *Rollout) requeue(ctx context.Context, before *apiv1.ListMovesResponse) {
-	changed, err := retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{ChangedSince: &before.Sequence})
+// settleDebt orders again each move that a rollout has aborted, unless it was paused, or its service has a later one. So it may be repeated.
+func (r *Rollout) settleDebt(ctx context.Context) error {
+	d, err := r.readDebt()
+	if d == nil {
+		return err
+	}
+	changed, err := retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{ChangedSince: &d.Since})
 	if err != nil {
-		r.Note(`Some moves were aborted, and are not ordered again (%v): "meridian moves" lists them.`, err)
+		return fmt.Errorf("listing the moves that were aborted: %w", err)
 	}
-	paused := map[uint64]bool{} // a move that has ended no longer says so
-	for _, m := range before.Moves {
-		paused[m.Id] = m.Paused
+	latest := map[string]uint64{}
+	for _, m := range changed.Moves {
+		latest[m.Address] = max(latest[m.Address], m.Id)
 	}
-	for _, m := range changed.GetMoves() {
-		if !strings.Contains(m.AbortReason, "switch to another build") || m.Staged && m.ByAutopilot {
+	for _, m := range changed.Moves {
+		if !strings.Contains(m.AbortReason, "switch to another build") || m.Staged && m.ByAutopilot || m.Id < latest[m.Address] {
 			continue
 		}
 		fate := "it was paused, so order it again when you want it"
-		if !paused[m.Id] {
-			fate = r.orderAgain(ctx, m)
+		if !d.Paused[m.Id] {
+			again, err := retry(ctx, r, r.API.Order, &apiv1.OrderRequest{
+				Key: rand.Text(), Moves: []*apiv1.Placement{{Address: m.Address, Group: m.Destination}}, BytesPerSecond: m.RateLimit, Stage: m.Staged,
+			})
+			switch {
+			case mayHaveHappened(err) || err != nil && ctx.Err() != nil:
+				return fmt.Errorf("ordering move %d of %s again: %w", m.Id, m.Address, err)
+			case err != nil:
+				fate = fmt.Sprintf("it could not be ordered again (%v)", err)
+			case len(again.Refusals) == 0:
+				fate = fmt.Sprintf("it starts afresh, as order %d", again.Order)
+			default:
+				fate = fmt.Sprintf("it could not be ordered again (%s)", again.Refusals[0].Reason)
+			}
 		}
 		r.Note("Move %d of %s to group %d was aborted: %s.", m.Id, m.Address, m.Destination, fate)
 	}
-}
-
-// orderAgain returns what has come of that, in words.
-func (r *Rollout) orderAgain(ctx context.Context, m *apiv1.Move) string {
-	again, err := retry(ctx, r, r.API.Order, &apiv1.OrderRequest{
-		Key: rand.Text(), Moves: []*apiv1.Placement{{Address: m.Address, Group: m.Destination}}, BytesPerSecond: m.RateLimit, Stage: m.Staged,
-	})
-	switch {
-	case err != nil:
-		return fmt.Sprintf("it could not be ordered again (%v)", err)
-	case len(again.Refusals) > 0:
-		return fmt.Sprintf("it could not be ordered again (%s)", again.Refusals[0].Reason)
-	}
-	return fmt.Sprintf("it starts afresh after the switch, as order %d", again.Order)
+	return topology.RemoveFile(r.DebtFile)
 }

@@ -179,3 +179,28 @@ func TestNodesRunOnlyWhatTheAuthorityHasSignedAndWhatHasRehearsed(t *testing.T) 
 	s.run("is withdrawn", s.next, "rollout", "--withdraw")
 	s.run("No rollout", s.next, "rollout", "--withdraw")
 }
+
+// The hosts still start the old program, and the group has no halt at which that would leave.
+func TestEmptyDisksCatchUpInAGroupThatWasAddedAfterARollout(t *testing.T) {
+	slow.Only(t)
+	s, emptied, replaced := startSite(t), grid.NodeID{Group: 1, Index: 1}, grid.NodeID{Group: 1, Index: 2}
+	s.install(s.next, s.launcher+".next")
+	s.run("The grid is ready", s.next, "rollout")
+	s.run("", s.next, "add-group", "--hosts", provision.Host(s.plan.Grid.Members[0]))
+	s.plan = must(provision.Open(s.dir))
+	for _, m := range s.plan.Grid.Group(1) {
+		s.start(m.ID())
+	}
+	s.eventually("the group has joined", func() bool { return s.command(s.next, "add-group", "--join", "1").Run() == nil })
+	s.allRunNext()
+
+	s.kill(emptied)
+	s.must(os.RemoveAll(s.plan.Folder(emptied).Path("data")))
+	s.start(emptied)
+	s.allRunNext()
+
+	s.kill(replaced)
+	s.run("", s.next, "replace", replaced.String())
+	s.start(replaced)
+	s.allRunNext()
+}

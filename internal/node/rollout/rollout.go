@@ -1,7 +1,8 @@
 // Package rollout is the plan that `meridian rollout` follows to put a running grid on this build.
 //
 // It is always the newer build, and the grid's nodes can't be mended once they are released. So every decision is made
-// here, and they only take single steps and report. It keeps no state: each run begins by asking how far the last one got.
+// here, and they only take single steps and report. Each run begins by asking how far the last one got. It keeps only what
+// the grid can't tell it: see debt.
 package rollout
 
 import (
@@ -31,6 +32,7 @@ import (
 const (
 	poll           = 100 * time.Millisecond
 	requestTimeout = 5 * time.Second
+	undoTimeout    = 15 * time.Second // for withdrawing a rollout that has failed, or been interrupted
 	// outageTimeout is how long the gateways, or the registry, may give no answer.
 	outageTimeout = time.Minute
 )
@@ -52,17 +54,23 @@ var ErrNotAll = errors.New("not every node is ready")
 
 // A Rollout is one run.
 type Rollout struct {
-	API       apiv1connect.GridClient
-	Client    client.Config                        // from which API was made
-	Sign      func(message []byte) ([]byte, error) // with the authority's key
-	Program   program.Sum                          // of this build
+	API    apiv1connect.GridClient
+	Client client.Config                        // from which API was made
+	Sign   func(message []byte) ([]byte, error) // with the authority's key
+	// Vouch returns, with that key's signature, those of the registry's replacements that have none.
+	Vouch     func(*apiv1.DirectoryResponse) ([]*apiv1.Replica, error)
+	Program   program.Sum // of this build
 	Tolerance Tolerance
+	DebtFile  string                           // outlasts the run: see debt
 	Note      func(format string, args ...any) // tells the operator of progress
 	// Tend, if set, is called before each look at the nodes, and may restart those that have died.
 	Tend func()
 
-	reached bool            // some gateway has answered
-	alive   map[string]bool // the groups of which some node has
+	running context.Context          // ends with Run or Withdraw
+	listed  *apiv1.DirectoryResponse // as of the last look
+	choosy  bool                     // API uses only some of the gateways
+	reached bool                     // some gateway has answered
+	alive   map[string]bool          // the groups of which some node has
 }
 
 // A Result describes a rollout that has succeeded.
@@ -71,8 +79,15 @@ type Result struct {
 	Behind  []string // a line for each node that has yet to serve with it
 }
 
-// Run returns when the grid serves with the program.
+// begin returns what ends a run.
+func (r *Rollout) begin() (end func()) {
+	r.running, end = context.WithCancel(context.Background())
+	return end
+}
+
+// Run returns when the grid serves with the program, and nothing is left of any earlier run.
 func (r *Rollout) Run(ctx context.Context) (result Result, err error) {
+	defer r.begin()()
 	view, err := r.look(ctx)
 	if err != nil {
 		return result, err
@@ -96,32 +111,47 @@ func (r *Rollout) Run(ctx context.Context) (result Result, err error) {
 			return result, err
 		}
 	}
-	var from versions.Set
-	for _, n := range view.Nodes {
-		from = slices.MaxFunc([]versions.Set{from, versions.Parse(n.Formats)}, slices.Compare)
-	}
+	from := gridFormats(view.Nodes)
 	order := upgrade.NewOrder(r.Program.Bytes(), from, formats.Current)
 	if slices.Compare(from, formats.Current) > 0 {
 		return result, Older(from)
 	} else if !needed {
-		result.Behind, err = r.awaitSwitch(ctx, order)
+		if result.Behind, err = r.awaitSwitch(ctx, order); err == nil {
+			_, err = r.withdraw(ctx) // the nodes may have got the program in another way, since a run was killed
+		}
+		if err == nil {
+			err = r.signReplacements(ctx)
+		}
 		return result, err
 	}
-	if err := r.stage(ctx); err != nil {
+	if err := r.stage(ctx, from); err != nil {
 		return result, fmt.Errorf("the grid keeps its program: %w", err)
 	}
 	if order, err = r.prepare(ctx, order); err != nil {
-		undo, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+		undo, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoTimeout)
 		defer cancel()
-		if _, failure := r.Withdraw(undo); failure != nil {
-			return result, fmt.Errorf(`%w. Moves may be held until you run the command again, or "meridian rollout --withdraw"`, err)
+		if _, failure := r.withdraw(undo); failure != nil {
+			return result, fmt.Errorf(`%w. Moves may be held, or stay aborted, until you run the command again, or "meridian rollout --withdraw"`, err)
 		}
 		return result, fmt.Errorf("the grid keeps its program: %w", err)
 	}
 	r.Note("Switching.")
 	result.Changed = true
-	result.Behind, err = r.carryOut(ctx, order)
+	if result.Behind, err = r.carryOut(ctx, order); err == nil {
+		err = r.signReplacements(ctx)
+	}
 	return result, err
+}
+
+// signReplacements comes last, since the registry of d62a20c and of the bridge keeps no signature.
+func (r *Rollout) signReplacements(ctx context.Context) error {
+	signed, err := r.Vouch(r.listed)
+	for _, replica := range signed {
+		if _, err := retry(ctx, r, r.API.SetReplica, &apiv1.SetReplicaRequest{Replica: replica, Issued: true}); err != nil {
+			return fmt.Errorf("the grid has switched, but run the command again: signing the replacement of %s/%d: %w", replica.Group, replica.Index, err)
+		}
+	}
+	return err
 }
 
 // isNeeded reports whether some node runs another program, and has no order yet.
@@ -136,23 +166,32 @@ func Older(grid versions.Set) error {
 	return fmt.Errorf("nothing was changed: this build (formats %v) is older than the grid (formats %v), and data is not converted back", formats.Current, grid)
 }
 
-// Withdraw gives up a rollout that has been prepared, and reports whether there was one.
+// Withdraw gives up a rollout that has been prepared, and reports whether there was one. The moves that it has aborted start afresh.
 func (r *Rollout) Withdraw(ctx context.Context) (bool, error) {
-	view, err := r.look(ctx)
-	switch {
-	case err != nil:
+	defer r.begin()()
+	if view, err := r.look(ctx); err != nil {
 		return false, err
-	case isUnderWay(view):
+	} else if isUnderWay(view) {
 		return false, errors.New(`the rollout has been ordered, and can no longer be withdrawn: "meridian rollout" finishes it`)
-	case !view.Registry.HoldsMoves:
-		return false, nil
 	}
-	_, err = r.ask(ctx, &apiv1.RolloutRequest{Step: &apiv1.RolloutRequest_Withdraw{Withdraw: orderIn(view).Id}})
-	return true, err
+	return r.withdraw(ctx)
+}
+
+func (r *Rollout) withdraw(ctx context.Context) (prepared bool, err error) {
+	view, err := r.look(ctx)
+	if err != nil {
+		return false, err
+	}
+	if prepared = view.Registry.HoldsMoves && !view.Registry.Ordered; prepared {
+		if _, err := r.ask(ctx, &apiv1.RolloutRequest{Step: &apiv1.RolloutRequest_Withdraw{Withdraw: orderIn(view).Id}}); err != nil {
+			return prepared, err
+		}
+	}
+	return prepared, r.settleDebt(ctx)
 }
 
 // stage has every node rehearse with the program. Only when that has worked are they fenced, which can't be undone.
-func (r *Rollout) stage(ctx context.Context) error {
+func (r *Rollout) stage(ctx context.Context, from versions.Set) error {
 	if err := r.checkNoneTooOld(ctx); err != nil {
 		return err
 	}
@@ -164,7 +203,11 @@ func (r *Rollout) stage(ctx context.Context) error {
 		if signed.Signature, err = r.Sign(signed.Signed()); err != nil {
 			return err
 		}
-		if err := r.awaitStaging(ctx, signed, staging.Fence); err != nil {
+		patience := unreadyTimeout
+		if staging.Fence { // they have been waited for before
+			patience = 0
+		}
+		if err := r.awaitStaging(ctx, signed, from, patience); err != nil {
 			return err
 		}
 	}
@@ -201,14 +244,8 @@ func (r *Rollout) checkNoneTooOld(ctx context.Context) error {
 }
 
 func (r *Rollout) gatewayIsTooOld(ctx context.Context, url string) bool {
-	config := r.Client
-	config.Gateways = []string{url}
-	gateway, err := client.New(config)
-	if err == nil {
-		defer gateway.Close()
-		// One that knows the procedure refuses this at once.
-		_, err = askOnce(ctx, gateway.Grid().Rollout, &apiv1.RolloutRequest{Step: new(apiv1.RolloutRequest_Prepare)})
-	}
+	// One that knows the procedure refuses this at once.
+	err := askGateway(ctx, r, url, apiv1connect.GridClient.Rollout, &apiv1.RolloutRequest{Step: new(apiv1.RolloutRequest_Prepare)})
 	return connect.CodeOf(err) == connect.CodeUnimplemented
 }
 
@@ -241,15 +278,24 @@ func obeyed(n *apiv1.NodeRollout, order *upgrade.Order) bool {
 	return bytes.Equal(n.Program, order.Program) || order.ChangesFormats() && order.IsTo(versions.Parse(n.Formats))
 }
 
-// look returns a view in which the registry has answered, and some node.
+// look returns a view in which the registry serves, and reads its directory.
 func (r *Rollout) look(ctx context.Context) (*apiv1.RolloutResponse, error) {
 	for began := time.Now(); ; process.Sleep(ctx, poll) {
-		view, err := r.ask(ctx, new(apiv1.RolloutRequest))
-		if err != nil || view.Registry != nil && slices.ContainsFunc(view.Nodes, answered) {
+		view, err := retry(ctx, r, r.API.Rollout, new(apiv1.RolloutRequest))
+		if err != nil {
+			return nil, tooOld(err)
+		}
+		from := gridFormats(view.Nodes)
+		if slices.ContainsFunc(view.Nodes, func(n *apiv1.NodeRollout) bool { return groupOf(n) == gateways && isStray(n, from) }) && from != nil {
+			r.avoidStrayGateways(ctx)
+		}
+		if view.Registry != nil && from != nil {
+			r.listed, err = retry(ctx, r, r.API.Directory, new(apiv1.DirectoryRequest))
+			view.Nodes = members(view.Nodes, r.listed)
 			return view, err
 		}
 		if time.Since(began) > outageTimeout {
-			stuck := slices.DeleteFunc(findLaggards(view.Nodes, stagingLag), func(l laggard) bool { return l.Order == 0 })
+			stuck := slices.DeleteFunc(findLaggards(view.Nodes, func(n *apiv1.NodeRollout) lag { return stagingLag(n, from) }), func(l laggard) bool { return l.Order == 0 })
 			return nil, fmt.Errorf(`the registry doesn't answer: see "meridian status", and "A stuck rollout" in docs/runbook.md%s`, indent(describe(stuck)))
 		}
 	}
@@ -257,42 +303,16 @@ func (r *Rollout) look(ctx context.Context) (*apiv1.RolloutResponse, error) {
 
 func (r *Rollout) ask(ctx context.Context, request *apiv1.RolloutRequest) (*apiv1.RolloutResponse, error) {
 	view, err := retry(ctx, r, r.API.Rollout, request)
+	if err != nil {
+		return nil, tooOld(err)
+	}
+	view.Nodes = members(view.Nodes, r.listed)
+	return view, nil
+}
+
+func tooOld(err error) error {
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, fmt.Errorf("the grid's gateway is %w", ErrTooOld)
+		return fmt.Errorf("the grid's gateway is %w", ErrTooOld)
 	}
-	return view, err
-}
-
-type procedure[Q, A any] func(context.Context, *connect.Request[Q]) (*connect.Response[A], error)
-
-// retry rides out the switch of the gateways and the registry. Every step may be repeated.
-func retry[Q, A any](ctx context.Context, r *Rollout, call procedure[Q, A], request *Q) (*A, error) {
-	for began := time.Now(); ; process.Sleep(ctx, poll) {
-		if r.Tend != nil {
-			r.Tend()
-		}
-		answer, err := askOnce(ctx, call, request)
-		waitLimit := requestTimeout
-		if r.reached = r.reached || err == nil; r.reached {
-			waitLimit = outageTimeout
-		}
-		unknown := slices.Contains([]connect.Code{connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeCanceled}, connect.CodeOf(err))
-		if !unknown || ctx.Err() != nil {
-			return answer, err
-		} else if time.Since(began) > waitLimit {
-			return nil, fmt.Errorf("the grid has not answered for %v: %w", waitLimit, err)
-		}
-	}
-}
-
-func askOnce[Q, A any](ctx context.Context, call procedure[Q, A], request *Q) (*A, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	response, err := call(ctx, connect.NewRequest(request))
-	if err != nil && strings.HasSuffix(err.Error(), "404 Not Found") { // the client calls any answer that isn't the API's a doubt
-		return nil, connect.NewError(connect.CodeUnimplemented, err)
-	} else if err != nil {
-		return nil, err
-	}
-	return response.Msg, nil
+	return err
 }

@@ -25,6 +25,8 @@ type link struct {
 	conn   *conn // nil if there is none
 	queue  []packet
 	queued int // bytes
+	// foreign says that the last connection was to a build with other formats.
+	foreign bool
 
 	dialling bool
 	greeted  bool // our dial has sent its hello, so the peer may have taken it
@@ -115,6 +117,7 @@ func (l *link) attach(c *conn) bool {
 		l.detach()
 	}
 	l.conn, l.backoff, l.nextDial = c, 0, time.Time{}
+	l.foreign = c.protocol == upgradeProtocol
 	c.attached, c.writing = time.Now(), true
 	c.decoder.bulk = l.channel == grid.Bulk
 	c.begin()

@@ -18,6 +18,8 @@ const (
 	// upgradeProtocol is spoken by every build, whatever its formats. It carries only the frames for which
 	// grid.FrameKind.CrossesFormats holds. Its handshake and its packets are frozen.
 	upgradeProtocol = "meridian-upgrade/1"
+	// nodePrefix begins the protocol of builds with the same formats.
+	nodePrefix = "meridian-node/"
 	// legacyPrefix begins the only protocol of a build that can't switch to another.
 	legacyPrefix = "meridian/"
 )
@@ -30,7 +32,7 @@ func (t *Transport) spoken() versions.Set {
 // protocols has the best first.
 func (t *Transport) protocols() []string {
 	spoken := t.spoken().String()
-	return []string{"meridian-node/" + spoken, legacyPrefix + spoken, upgradeProtocol}
+	return []string{nodePrefix + spoken, legacyPrefix + spoken, upgradeProtocol}
 }
 
 var errLegacy = errors.New("the peer's build can't take part in an upgrade, and one has begun: restart it with the bridge")
