@@ -11,8 +11,10 @@ import (
 const (
 	// MaxListed bounds every list in a request.
 	MaxListed = 50_000
-	// maxTextBytes bounds every address, name, key and hash.
+	// maxTextBytes bounds every address, name, request's key and hash.
 	maxTextBytes = 256
+	// maxStoredKeyBytes has room for any key of a group's store, of which a service's key is only the end.
+	maxStoredKeyBytes = 16 * sandbox.MaxKey
 	// maxCommandBytes has room for a module, and is far from the most that a frame can carry to a follower.
 	maxCommandBytes = sandbox.MaxModule + 64<<10
 )
@@ -28,16 +30,18 @@ func Vet(request proto.Message) (values int, err error) {
 
 func vetMessage(m protoreflect.Message) (values int, err error) {
 	vet := func(field protoreflect.FieldDescriptor, v protoreflect.Value) {
-		size, inner := 0, 0
+		size, inner, most := 0, 0, maxTextBytes
 		switch name := field.Name(); {
 		case field.Message() != nil:
 			inner, err = vetMessage(v.Message())
 		case field.Kind() == protoreflect.StringKind:
 			size = len(v.String())
+		case field.Kind() == protoreflect.BytesKind && (name == "from" || name == "end" || name == "prefix"):
+			size, most = len(v.Bytes()), maxStoredKeyBytes
 		case field.Kind() == protoreflect.BytesKind && name != "code" && name != "page": // their procedures bound those
 			size = len(v.Bytes())
 		}
-		if values += 1 + inner; size > maxTextBytes {
+		if values += 1 + inner; size > most {
 			err = invalid("%s is too long: it has %d bytes", field.Name(), size)
 		}
 	}
