@@ -18,6 +18,7 @@ the sender's acknowledged ≤ the receiver's received ≤ the sender's sent.
 
 A number that is too high on a frame is harmless: the receiver only cuts sooner. So a leader sends the highest that it has *heard of*, and needn't wait for its own log.
 The command still checks the inequality for every pair. The mutant `frames-carry-no-cut` takes the rule out.
+That left out [what clients carry from group to group](a-cut-for-clients.md).
 
 Only two named followers checkpoint at the cut, and one in a group of three. The catch-up's shared image would pause all six.
 They are first asked for an ordinary checkpoint, so that none is being written when the cut comes.

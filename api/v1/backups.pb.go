@@ -26,13 +26,15 @@ const (
 type SnapshotRequest_Step int32
 
 const (
-	SnapshotRequest_STEP_UNSPECIFIED SnapshotRequest_Step = 0 // only says whether the replica leads
+	SnapshotRequest_STEP_UNSPECIFIED SnapshotRequest_Step = 0 // only says whether the replica leads, and is ready
 	SnapshotRequest_STEP_PREPARE     SnapshotRequest_Step = 1 // the replica is to pin its state when it reaches the cut. A repeat renews its lease
 	SnapshotRequest_STEP_CUT         SnapshotRequest_Step = 2 // the group's leader, whichever replica that is, is to log the cut
 	SnapshotRequest_STEP_DESCRIBE    SnapshotRequest_Step = 3
 	SnapshotRequest_STEP_READ        SnapshotRequest_Step = 4
 	SnapshotRequest_STEP_RELEASE     SnapshotRequest_Step = 5   // a replica also does this when it has not been asked for a minute
 	SnapshotRequest_STEP_WAITS       SnapshotRequest_Step = 700 // the group's leader is to say whether its callers have been delayed since it was last asked
+	SnapshotRequest_STEP_HOLD        SnapshotRequest_Step = 800 // the group's leader is to hold back its answers to clients from when it hears of the cut
+	SnapshotRequest_STEP_RESUME      SnapshotRequest_Step = 801 // all groups have logged the cut, so it is to send them
 )
 
 // Enum value maps for SnapshotRequest_Step.
@@ -45,6 +47,8 @@ var (
 		4:   "STEP_READ",
 		5:   "STEP_RELEASE",
 		700: "STEP_WAITS",
+		800: "STEP_HOLD",
+		801: "STEP_RESUME",
 	}
 	SnapshotRequest_Step_value = map[string]int32{
 		"STEP_UNSPECIFIED": 0,
@@ -54,6 +58,8 @@ var (
 		"STEP_READ":        4,
 		"STEP_RELEASE":     5,
 		"STEP_WAITS":       700,
+		"STEP_HOLD":        800,
+		"STEP_RESUME":      801,
 	}
 )
 
@@ -235,6 +241,7 @@ type BackupResponse struct {
 	Retired       []uint32               `protobuf:"varint,4,rep,packed,name=retired,proto3" json:"retired,omitempty"`
 	Replicas      uint32                 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"` // in every group
 	Formats       string                 `protobuf:"bytes,6,opt,name=formats,proto3" json:"formats,omitempty"`
+	HoldsAnswers  bool                   `protobuf:"varint,800,opt,name=holds_answers,json=holdsAnswers,proto3" json:"holds_answers,omitempty"` // the grid knows STEP_HOLD and STEP_RESUME
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +316,13 @@ func (x *BackupResponse) GetFormats() string {
 		return x.Formats
 	}
 	return ""
+}
+
+func (x *BackupResponse) GetHoldsAnswers() bool {
+	if x != nil {
+		return x.HoldsAnswers
+	}
+	return false
 }
 
 type BackupStatus struct {
@@ -403,6 +417,7 @@ type SnapshotRequest struct {
 	Cut     uint64                 `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
 	Step    SnapshotRequest_Step   `protobuf:"varint,4,opt,name=step,proto3,enum=meridian.v1.SnapshotRequest_Step" json:"step,omitempty"`
 	Slowest bool                   `protobuf:"varint,700,opt,name=slowest,proto3" json:"slowest,omitempty"` // for STEP_WAITS: the backup can't slow down any more
+	Hold    *durationpb.Duration   `protobuf:"bytes,800,opt,name=hold,proto3" json:"hold,omitempty"`        // for STEP_HOLD: the longest that an answer may wait. A STEP_CUT that has it is only for a leader that holds
 	// For STEP_READ:
 	From     []byte `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	End      []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"` // empty for none
@@ -479,6 +494,13 @@ func (x *SnapshotRequest) GetSlowest() bool {
 	return false
 }
 
+func (x *SnapshotRequest) GetHold() *durationpb.Duration {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
 func (x *SnapshotRequest) GetFrom() []byte {
 	if x != nil {
 		return x.From
@@ -520,6 +542,8 @@ type SnapshotResponse struct {
 	Busy     bool                   `protobuf:"varint,7,opt,name=busy,proto3" json:"busy,omitempty"`         // for STEP_PREPARE: a cut would now have to wait for a checkpoint
 	Snapshot *GroupSnapshot         `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`  // for STEP_DESCRIBE; unset while the replica is on its way to the cut
 	Delayed  bool                   `protobuf:"varint,700,opt,name=delayed,proto3" json:"delayed,omitempty"` // for STEP_WAITS
+	Holds    bool                   `protobuf:"varint,800,opt,name=holds,proto3" json:"holds,omitempty"`     // for STEP_HOLD, STEP_CUT and STEP_RESUME: no answer from after the cut has left before it might
+	Unready  bool                   `protobuf:"varint,801,opt,name=unready,proto3" json:"unready,omitempty"` // for STEP_UNSPECIFIED: it may not reach the cut
 	// For STEP_READ:
 	Unchanged     bool   `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	Pairs         []byte `protobuf:"bytes,4,opt,name=pairs,proto3" json:"pairs,omitempty"`
@@ -583,6 +607,20 @@ func (x *SnapshotResponse) GetSnapshot() *GroupSnapshot {
 func (x *SnapshotResponse) GetDelayed() bool {
 	if x != nil {
 		return x.Delayed
+	}
+	return false
+}
+
+func (x *SnapshotResponse) GetHolds() bool {
+	if x != nil {
+		return x.Holds
+	}
+	return false
+}
+
+func (x *SnapshotResponse) GetUnready() bool {
+	if x != nil {
+		return x.Unready
 	}
 	return false
 }
@@ -866,33 +904,35 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\x04step\"R\n" +
 	"\x0eFinishedBackup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
-	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\xd9\x01\n" +
+	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\xff\x01\n" +
 	"\x0eBackupResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.meridian.v1.BackupStatusR\x06status\x12,\n" +
 	"\x03now\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x18\n" +
 	"\aretired\x18\x04 \x03(\rR\aretired\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12\x18\n" +
-	"\aformats\x18\x06 \x01(\tR\aformats\"\xfd\x01\n" +
+	"\aformats\x18\x06 \x01(\tR\aformats\x12$\n" +
+	"\rholds_answers\x18\xa0\x06 \x01(\bR\fholdsAnswers\"\xfd\x01\n" +
 	"\fBackupStatus\x12\x12\n" +
 	"\x04grid\x18\x01 \x01(\tR\x04grid\x12\x19\n" +
 	"\blast_cut\x18\x02 \x01(\x04R\alastCut\x12/\n" +
 	"\x04last\x18\x03 \x01(\v2\x1b.meridian.v1.FinishedBackupR\x04last\x122\n" +
 	"\amax_age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12?\n" +
 	"\rwatched_since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\fwatchedSince\x12\x18\n" +
-	"\aoverdue\x18\x06 \x01(\bR\aoverdue\"\xb0\x03\n" +
+	"\aoverdue\x18\x06 \x01(\bR\aoverdue\"\x82\x04\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x10\n" +
 	"\x03cut\x18\x03 \x01(\x04R\x03cut\x125\n" +
 	"\x04step\x18\x04 \x01(\x0e2!.meridian.v1.SnapshotRequest.StepR\x04step\x12\x19\n" +
-	"\aslowest\x18\xbc\x05 \x01(\bR\aslowest\x12\x12\n" +
+	"\aslowest\x18\xbc\x05 \x01(\bR\aslowest\x12.\n" +
+	"\x04hold\x18\xa0\x06 \x01(\v2\x19.google.protobuf.DurationR\x04hold\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\fR\x03end\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18\b \x01(\fR\tknownHash\x12#\n" +
-	"\rknown_version\x18\t \x01(\fR\fknownVersion\"\x81\x01\n" +
+	"\rknown_version\x18\t \x01(\fR\fknownVersion\"\xa3\x01\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTEP_PREPARE\x10\x01\x12\f\n" +
@@ -901,12 +941,16 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\tSTEP_READ\x10\x04\x12\x10\n" +
 	"\fSTEP_RELEASE\x10\x05\x12\x0f\n" +
 	"\n" +
-	"STEP_WAITS\x10\xbc\x05\"\xf1\x01\n" +
+	"STEP_WAITS\x10\xbc\x05\x12\x0e\n" +
+	"\tSTEP_HOLD\x10\xa0\x06\x12\x10\n" +
+	"\vSTEP_RESUME\x10\xa1\x06\"\xa3\x02\n" +
 	"\x10SnapshotResponse\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x12\n" +
 	"\x04busy\x18\a \x01(\bR\x04busy\x126\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1a.meridian.v1.GroupSnapshotR\bsnapshot\x12\x19\n" +
-	"\adelayed\x18\xbc\x05 \x01(\bR\adelayed\x12\x1c\n" +
+	"\adelayed\x18\xbc\x05 \x01(\bR\adelayed\x12\x15\n" +
+	"\x05holds\x18\xa0\x06 \x01(\bR\x05holds\x12\x19\n" +
+	"\aunready\x18\xa1\x06 \x01(\bR\aunready\x12\x1c\n" +
 	"\tunchanged\x18\x03 \x01(\bR\tunchanged\x12\x14\n" +
 	"\x05pairs\x18\x04 \x01(\fR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x18\n" +
@@ -969,14 +1013,15 @@ var file_api_v1_backups_proto_depIdxs = []int32{
 	10, // 6: meridian.v1.BackupStatus.max_age:type_name -> google.protobuf.Duration
 	11, // 7: meridian.v1.BackupStatus.watched_since:type_name -> google.protobuf.Timestamp
 	0,  // 8: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
-	7,  // 9: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
-	8,  // 10: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
-	9,  // 11: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 9: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
+	7,  // 10: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
+	8,  // 11: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
+	9,  // 12: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_backups_proto_init() }

@@ -68,8 +68,8 @@ func TestPatchesDoNotPileUp(t *testing.T) {
 		must(Prune(t.Context(), p, 1, time.Now()))
 		g.checkIn(t, p, m)
 		var held int64
-		for _, bytes := range must(takeStock(t.Context(), p)) {
-			held += bytes
+		for _, o := range must(takeStock(t.Context(), p)) {
+			held += o.Bytes
 		}
 		if held > 2*m.Total().Bytes {
 			t.Fatalf("backup %s holds %d bytes for %d", m.ID, held, m.Total().Bytes)

@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
@@ -18,11 +21,17 @@ const (
 	preparePolls = 200
 	// describePolls bounds the wait for a snapshot. A follower may be far behind, and have much to write.
 	describePolls = 4800
+	// sparePolls is for how long the usual replica is waited for, though the spare may have its snapshot.
+	sparePolls    = 200
 	renewInterval = 5 * time.Second
 	// cleanupTimeout bounds what a backup does after it has been interrupted.
 	cleanupTimeout = 3 * time.Second
 	// groupsAtOnce is how many groups are asked at once, while nothing large is read.
 	groupsAtOnce = 32
+	// hurriedAtOnce takes its place while clients' answers are being held.
+	hurriedAtOnce = 128
+	// firstHold is the longest that they are held for a backup's first cut. It doubles after each that wasn't made in its time.
+	firstHold = time.Second
 )
 
 // A cut is the snapshots that replicas hold for one backup.
@@ -32,7 +41,15 @@ type cut struct {
 	replicas int
 	workers  int
 	paced    bool
+	holds    bool // the grid can hold answers
+	lessons  *lessons
 	groups   []*cutGroup // the registry last
+}
+
+// lessons are what a backup's failed cuts tell its next.
+type lessons struct {
+	hold    time.Duration
+	laggard sync.Map // has as keys the replicas that have not reached a cut in time
 }
 
 type cutGroup struct {
@@ -43,9 +60,9 @@ type cutGroup struct {
 	holders []uint32 // the replicas that have a snapshot, or are to have one. The first is read, and the other is a spare
 }
 
-func newCut(g Grid, begun *apiv1.BackupResponse, o Options) *cut {
+func newCut(g Grid, begun *apiv1.BackupResponse, o Options, learned *lessons) *cut {
 	c := &cut{grid: g, number: begun.Status.LastCut, replicas: int(begun.Replicas), workers: groupsAtOnce, paced: o.BytesPerSecond > 0}
-	if o.Workers == 1 {
+	if c.holds, c.lessons = begun.HoldsAnswers, learned; o.Workers == 1 {
 		c.workers = 1
 	}
 	for _, id := range append(begun.Groups, uint32(grid.Registry)) {
@@ -72,32 +89,59 @@ func (c *cut) ask(ctx context.Context, g *cutGroup, replica uint32, step apiv1.S
 
 // make returns when each group has a snapshot. No group may hear of the cut until all have their holders, since it tells the others.
 func (c *cut) make(ctx context.Context) error {
-	for _, step := range []func(context.Context, *cutGroup) error{c.prepare, c.log, c.describe} {
-		if err := each(ctx, c.workers, len(c.groups), func(ctx context.Context, i int) error { return step(ctx, c.groups[i]) }); err != nil {
-			return setback{err}
-		}
+	err := c.eachGroup(ctx, c.workers, c.prepare)
+	if err == nil {
+		err = c.log(ctx)
+	}
+	if err == nil {
+		err = c.eachGroup(ctx, c.workers, c.describe)
+	}
+	if err != nil {
+		return setback{err}
 	}
 	return c.check()
 }
 
+func (c *cut) eachGroup(ctx context.Context, workers int, step func(context.Context, *cutGroup) error) error {
+	return each(ctx, workers, len(c.groups), func(ctx context.Context, i int) error { return step(ctx, c.groups[i]) })
+}
+
+func (g *cutGroup) node(replica uint32) grid.NodeID {
+	return grid.NodeID{Group: g.id, Index: uint16(replica)}
+}
+
 // prepare names two followers, but no more than the group can do without. They are the same each time if possible, since
 // only a replica that has been read before can tell what is unchanged without reading it.
+// If no follower will do it names the leader, and only then a replica that may not reach the cut.
 func (c *cut) prepare(ctx context.Context, g *cutGroup) (err error) {
 	if c.paced {
 		c.delays(ctx, g, false) // so that its leader doesn't take the waits during the cut for the usual
 	}
-	wanted := min(2, max(1, grid.Minority(c.replicas)))
-	for turn := 0; turn < 2*c.replicas && len(g.holding()) < wanted; turn++ {
-		replica, lastResort := uint32((int(g.id)+2*c.replicas-1-turn)%c.replicas), turn >= c.replicas
-		if lastResort && len(g.holding()) > 0 {
-			break
-		}
-		var role *apiv1.SnapshotResponse
-		if role, err = c.ask(ctx, g, replica, apiv1.SnapshotRequest_STEP_UNSPECIFIED); err != nil || role.Leads && !lastResort {
-			continue
-		}
+	enlist := func(replica uint32) {
 		if _, err = c.ask(ctx, g, replica, apiv1.SnapshotRequest_STEP_PREPARE); err == nil {
 			g.setHolders(append(g.holding(), replica))
+		}
+	}
+	var leaders, doubtful []uint32
+	wanted := min(2, max(1, grid.Minority(c.replicas)))
+	for turn := 0; turn < c.replicas && len(g.holding()) < wanted; turn++ {
+		replica := uint32((int(g.id) + c.replicas - 1 - turn) % c.replicas)
+		_, lagged := c.lessons.laggard.Load(g.node(replica))
+		var role *apiv1.SnapshotResponse
+		switch role, err = c.ask(ctx, g, replica, apiv1.SnapshotRequest_STEP_UNSPECIFIED); {
+		case err != nil || role.Unready || lagged:
+			doubtful = append(doubtful, replica)
+		case role.Leads:
+			leaders = append(leaders, replica)
+		default:
+			enlist(replica)
+		}
+	}
+	for _, replica := range append(leaders, doubtful...) {
+		if len(g.holding()) > 0 {
+			break
+		} else if _, err = c.ask(ctx, g, replica, apiv1.SnapshotRequest_STEP_UNSPECIFIED); err == nil { // which gives up sooner on one that is dead
+			enlist(replica)
 		}
 	}
 	if len(g.holding()) == 0 {
@@ -115,18 +159,61 @@ func (c *cut) prepare(ctx context.Context, g *cutGroup) (err error) {
 	return nil
 }
 
-func (c *cut) log(ctx context.Context, g *cutGroup) error {
-	_, err := c.ask(ctx, g, 0, apiv1.SnapshotRequest_STEP_CUT)
+// log has all groups log the cut while no client hears from one that has: see replica/backuphold.go.
+func (c *cut) log(ctx context.Context) error {
+	if !c.holds {
+		return c.eachGroup(ctx, c.workers, func(ctx context.Context, g *cutGroup) error {
+			_, err := c.ask(ctx, g, 0, apiv1.SnapshotRequest_STEP_CUT)
+			return err
+		})
+	}
+	hold, hurried := c.lessons.hold, hurriedAtOnce
+	if c.workers == 1 {
+		hurried = 1
+	}
+	step := func(step apiv1.SnapshotRequest_Step) func(context.Context, *cutGroup) error {
+		return func(ctx context.Context, g *cutGroup) error {
+			state, err := c.grid.Snapshot(ctx, &apiv1.SnapshotRequest{Group: uint32(g.id), Cut: c.number, Step: step, Hold: durationpb.New(hold)})
+			if err == nil && !state.Holds {
+				err = fmt.Errorf("group %v %w: that took over %v, or its leader has changed, or another backup has begun", g.id, errNotHeld, hold)
+			}
+			return err
+		}
+	}
+	err := c.eachGroup(ctx, c.workers, step(apiv1.SnapshotRequest_STEP_HOLD))
+	if err != nil {
+		return err // no answer waits for a cut that isn't logged
+	}
+	if err = c.eachGroup(ctx, hurried, step(apiv1.SnapshotRequest_STEP_CUT)); err != nil {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+	}
+	failures := make([]error, len(c.groups)) // one group's mustn't keep the others' clients waiting
+	interrupted := each(ctx, hurried, len(c.groups), func(ctx context.Context, i int) error {
+		failures[i] = step(apiv1.SnapshotRequest_STEP_RESUME)(ctx, c.groups[i])
+		return nil
+	})
+	if err = cmp.Or(err, cmp.Or(failures...), interrupted); errors.Is(err, errNotHeld) {
+		c.lessons.hold *= 2
+	}
 	return err
 }
 
-// describe waits until the group's first holder has its snapshot, and drops those that fail.
+var errNotHeld = errors.New("has not held its clients' answers until all groups had cut")
+
+// describe waits until the group's first holder has its snapshot. It drops one that fails, or that is far behind the spare.
 func (c *cut) describe(ctx context.Context, g *cutGroup) error {
-	for range describePolls {
-		state, err := c.ask(ctx, g, g.holding()[0], apiv1.SnapshotRequest_STEP_DESCRIBE)
+	for polls := range describePolls {
+		holders := g.holding()
+		state, err := c.ask(ctx, g, holders[0], apiv1.SnapshotRequest_STEP_DESCRIBE)
 		switch {
 		case err != nil && !c.dropHolder(ctx, g):
 			return err
+		case err == nil && state.Snapshot == nil && polls >= sparePolls && len(holders) > 1:
+			if spare, _ := c.ask(ctx, g, holders[1], apiv1.SnapshotRequest_STEP_DESCRIBE); spare.GetSnapshot() != nil {
+				c.dropHolder(ctx, g)
+			}
 		case state.GetSnapshot() == nil:
 		case g.snapshot != nil && g.snapshot.Index != state.Snapshot.Index:
 			return fmt.Errorf("the replicas of group %v have cut at the indices %d and %d", g.id, g.snapshot.Index, state.Snapshot.Index)
@@ -138,7 +225,10 @@ func (c *cut) describe(ctx context.Context, g *cutGroup) error {
 			return err
 		}
 	}
-	return fmt.Errorf("group %v has not reached the cut in %v", g.id, describePolls*pollInterval)
+	for _, replica := range g.holding() {
+		c.lessons.laggard.Store(g.node(replica), nil)
+	}
+	return fmt.Errorf("replica %v has not reached the cut in %v", g.node(g.holding()[0]), describePolls*pollInterval)
 }
 
 // dropHolder releases a group's first holder, and reports whether there is another.

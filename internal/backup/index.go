@@ -72,29 +72,35 @@ func (o object) read(ctx context.Context, p place.Place) ([]byte, error) {
 	return data, nil
 }
 
-func (o object) damage(what string) error {
-	return fmt.Errorf("the backup is %w: %s %s", ErrDamaged, o.Name, what)
-}
+// A damage is an ErrDamaged of one object.
+type damage struct{ name, what string }
 
-// A stock has the size of each object in a place's data folder, by name.
-type stock map[string]int64
+func (o object) damage(what string) error { return damage{o.Name, what} }
+
+func (d damage) Error() string {
+	return fmt.Sprintf("the backup is %v: %s %s", ErrDamaged, d.name, d.what)
+}
+func (damage) Unwrap() error { return ErrDamaged }
+
+// A stock has the objects in a place's data folder, by name.
+type stock map[string]place.Object
 
 func takeStock(ctx context.Context, p place.Place) (stock, error) {
 	objects, err := p.List(ctx, dataFolder)
 	s := make(stock, len(objects))
 	for _, o := range objects {
-		s[o.Name] = o.Bytes
+		s[o.Name] = o
 	}
 	return s, err
 }
 
 // check finds what can be found without reading the object.
 func (s stock) check(o object) error {
-	bytes, there := s[o.Name]
+	found, there := s[o.Name]
 	switch _, marked := s[o.Name+damagedSuffix]; {
 	case !there:
 		return o.damage("is missing")
-	case marked || bytes != o.Bytes:
+	case marked || found.Bytes != o.Bytes:
 		return o.damage("doesn't match its checksum")
 	}
 	return nil
@@ -156,25 +162,20 @@ func readIndex(ctx context.Context, p place.Place, g Group) (*index, error) {
 	return x, json.Unmarshal(text, x)
 }
 
-// eachObject visits all that a backup needs.
-func eachObject(ctx context.Context, p place.Place, m *Manifest, visit func(object) error) error {
+// eachObject visits all that a backup needs, as far as its indices can be read. It goes on after errors, and returns the worst.
+func eachObject(ctx context.Context, p place.Place, m *Manifest, visit func(object) error) (fault error) {
 	for _, g := range m.Groups {
-		if err := visit(g.Index); err != nil {
-			return err
-		}
 		x, err := readIndex(ctx, p, g)
-		if err != nil {
-			return err
+		if fault = worse(fault, worse(visit(g.Index), err)); err != nil {
+			continue
 		}
 		for _, c := range x.Chunks {
 			for _, o := range c.objects() {
-				if err := visit(o); err != nil {
-					return err
-				}
+				fault = worse(fault, visit(o))
 			}
 		}
 	}
-	return nil
+	return fault
 }
 
 const defaultWorkers = 4

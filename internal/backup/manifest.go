@@ -4,9 +4,10 @@
 // A place holds:
 //
 //	backups/ID.json        a Manifest. It is written last, so a backup that has one was finished
-//	running/ID.json        the mark of a backup that is being taken: see prune.go
+//	running/ID.json        the mark of a backup that is being taken: see marks.go
+//	running/ID_NAME.json   the mark of one that is being read
 //	data/ID/HASH           an object that this backup has written: a chunk of a group's pairs, a patch to one, or the index of those
-//	data/ID/HASH.damaged   says that Verify has found the object damaged, so that no later backup builds on it
+//	data/ID/HASH.damaged   says that the object was found damaged when it was read
 //
 // Every manifest names all that its backup needs. It shares what has not changed with the backup before it.
 package backup
@@ -43,6 +44,8 @@ const (
 
 // ErrDamaged means that part of a backup is missing, or is not what was written.
 var ErrDamaged = errors.New("damaged")
+
+var errNewerFormat = errors.New("use a newer build")
 
 // A Manifest describes one backup.
 type Manifest struct {
@@ -121,7 +124,7 @@ func readManifest(ctx context.Context, p place.Place, folder, id string) (*Manif
 	m := new(Manifest)
 	switch err := json.Unmarshal(text, &e); {
 	case err == nil && e.Format > format:
-		return nil, fmt.Errorf("backup %s has format %d, and this build reads up to %d: use a newer build", id, e.Format, format)
+		return nil, fmt.Errorf("backup %s has format %d, and this build reads up to %d: %w", id, e.Format, format, errNewerFormat)
 	case err != nil || e.Format < 1 || json.Compact(&body, e.Manifest) != nil || hashOf(body.Bytes()) != e.SHA256 || json.Unmarshal(e.Manifest, m) != nil:
 		return nil, fmt.Errorf("%s is %w: it doesn't match its checksum", manifestName(folder, id), ErrDamaged)
 	case m.ID != id:
@@ -143,14 +146,22 @@ func listIDs(ctx context.Context, p place.Place, folder string) (ids []place.Obj
 	return ids, err
 }
 
-// An Entry is a finished backup. Its Manifest is nil if that is damaged.
+// An Entry is a finished backup. Its Manifest is nil if that is damaged, or can't be read.
 type Entry struct {
 	ID       string    `json:"id"`
 	Manifest *Manifest `json:"manifest,omitempty"`
 	Damage   string    `json:"damage,omitempty"`
+	// Unreadable says that the Damage is only a failure to read, which may pass.
+	Unreadable bool `json:"unreadable,omitempty"`
 }
 
-// List returns a place's backups, oldest first. It finds objects that are missing or cut short, and those that Verify has found damaged.
+func (e *Entry) setFault(err error) {
+	if e.Damage, e.Unreadable = "", err != nil && !errors.Is(err, ErrDamaged); err != nil {
+		e.Damage = err.Error()
+	}
+}
+
+// List returns a place's backups, oldest first. It finds objects that are missing or cut short, and those that are marked as damaged.
 func List(ctx context.Context, p place.Place) ([]Entry, error) {
 	ids, err := listIDs(ctx, p, manifestFolder)
 	if err != nil {
@@ -166,10 +177,10 @@ func List(ctx context.Context, p place.Place) ([]Entry, error) {
 		if err == nil {
 			err = eachObject(ctx, p, m, stored.check)
 		}
-		if entries[i] = (Entry{ID: ids[i].Name, Manifest: m}); !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		if entries[i] = (Entry{ID: ids[i].Name, Manifest: m}); err == nil || errors.Is(err, errNewerFormat) {
 			return err
 		}
-		if entries[i].Damage = err.Error(); gone(ctx, p, manifestName(manifestFolder, ids[i].Name)) {
+		if entries[i].setFault(err); gone(ctx, p, manifestName(manifestFolder, ids[i].Name)) {
 			entries[i] = Entry{}
 		}
 		return nil
@@ -178,6 +189,11 @@ func List(ctx context.Context, p place.Place) ([]Entry, error) {
 		return List(ctx, p)
 	}
 	return entries, err
+}
+
+func gone(ctx context.Context, p place.Place, name string) bool {
+	_, err := p.Get(ctx, name)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // Find returns the backup with an ID or a number, or for "" the newest. It never takes an older one in place of one that is damaged.
@@ -190,6 +206,9 @@ func Find(ctx context.Context, p place.Place, id string) (*Manifest, error) {
 		if Matches(o.Name, id) {
 			return readManifest(ctx, p, manifestFolder, o.Name)
 		}
+	}
+	if m, err := findInUse(ctx, p, id); m != nil || err != nil {
+		return m, err
 	}
 	return nil, NotFound(p, id)
 }

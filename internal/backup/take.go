@@ -36,13 +36,13 @@ type Options struct {
 	Workers int
 	// Nonce is random text, which tells this backup from any other.
 	Nonce string
-	// Note is told of each setback.
-	Note func(error)
+	// Note is told of each setback, and Warn of what the operator should know though the backup goes on.
+	Note, Warn func(error)
 }
 
 const (
 	defaultChunkBytes = 1 << 20
-	maxCuts           = 4
+	maxCuts           = 6
 )
 
 // A setback is an error after which another cut may succeed.
@@ -52,21 +52,32 @@ type setback struct{ error }
 func Take(ctx context.Context, g Grid, p place.Place, o Options) (*Manifest, error) {
 	o.ChunkBytes, o.Workers = cmp.Or(o.ChunkBytes, defaultChunkBytes), cmp.Or(o.Workers, defaultWorkers)
 	o.Nonce = cmp.Or(o.Nonce, strings.ToLower(rand.Text()))
+	if o.Note == nil {
+		o.Note = func(error) {}
+	}
+	if o.Warn == nil {
+		o.Warn = func(error) {}
+	}
+	learned := &lessons{hold: firstHold}
 	for cuts := 1; ; cuts++ {
-		m, err := take(ctx, g, p, o, fmt.Sprint(cuts, o.Nonce))
+		m, err := take(ctx, g, p, o, fmt.Sprint(cuts, o.Nonce), learned)
 		if _, again := errors.AsType[setback](err); !again || cuts == maxCuts || ctx.Err() != nil {
 			return m, err
-		} else if o.Note != nil {
-			o.Note(err)
 		}
+		o.Note(err)
 		if err := g.Sleep(ctx, time.Duration(cuts)*time.Second/4); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string) (*Manifest, error) {
-	last, parent, err := findParent(ctx, p)
+func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string, learned *lessons) (*Manifest, error) {
+	// This gives the grid the greatest age of its backups, also if the place has never worked.
+	before, err := g.Backup(ctx, new(apiv1.BackupRequest))
+	if err != nil {
+		return nil, err
+	}
+	last, parent, err := findParent(ctx, p, before.Status.GetLast().GetId())
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +89,9 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string) (
 	} else if o.Full || parent.Formats != begun.Formats { // its digests may be of another kind
 		parent = new(Manifest)
 	}
+	if !begun.HoldsAnswers {
+		o.Warn(errors.New("the grid runs an earlier release, whose backup may have a client's call and lack one that it made just before, to another group"))
+	}
 	m := &Manifest{
 		ID: newID(last+1, begun.Now.AsTime(), nonce), Grid: begun.Status.Grid, Began: begun.Now.AsTime(),
 		Formats: begun.Formats, Replicas: int(begun.Replicas), Retired: begun.Retired,
@@ -86,27 +100,10 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string) (
 	if err := mark(ctx, p, m.ID, parent); err != nil {
 		return nil, err
 	}
-	stored, err := takeStock(ctx, p)
-	if err != nil {
+	if err := fill(ctx, newCut(g, begun, o, learned), p, m, parent, o); err != nil {
+		discard(ctx, p, m.ID)
 		return nil, err
 	}
-
-	c := newCut(g, begun, o)
-	defer c.hold(ctx)()
-	if err := c.make(ctx); err != nil {
-		return nil, err
-	}
-	m.Groups = make([]Group, len(c.groups))
-	if err := each(ctx, o.Workers, len(c.groups), func(ctx context.Context, i int) (err error) {
-		u := &upload{cut: c, group: c.groups[i], place: p, id: m.ID, options: o}
-		if err = u.buildOn(ctx, parent, stored); err == nil {
-			m.Groups[i], err = u.run(ctx)
-		}
-		return err
-	}); err != nil {
-		return nil, err
-	}
-
 	if err := finish(ctx, p, m); err != nil {
 		return nil, err
 	}
@@ -117,14 +114,54 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string) (
 	return m, nil
 }
 
-// findParent returns the highest number of any backup, and the newest manifest that can be read, or an empty one.
-func findParent(ctx context.Context, p place.Place) (last int, parent *Manifest, err error) {
+// fill makes a cut, and stores all of a backup but its manifest.
+func fill(ctx context.Context, c *cut, p place.Place, m, parent *Manifest, o Options) error {
+	stored, err := takeStock(ctx, p)
+	if err != nil {
+		return err
+	}
+	defer c.hold(ctx)()
+	if err := c.make(ctx); err != nil {
+		return err
+	}
+	m.Groups = make([]Group, len(c.groups))
+	if err := each(ctx, o.Workers, len(c.groups), func(ctx context.Context, i int) (err error) {
+		u := &upload{cut: c, group: c.groups[i], place: p, id: m.ID, options: o}
+		u.buildOn(ctx, parent, stored)
+		m.Groups[i], err = u.run(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	// A file may have gone meanwhile, or have been written under a mount that was away.
+	if stored, err = takeStock(ctx, p); err == nil {
+		err = eachObject(ctx, p, m, stored.check)
+	}
+	if errors.Is(err, ErrDamaged) {
+		return setback{err}
+	}
+	return err
+}
+
+// findParent returns the highest number of any backup, and the newest manifest that can be read, or an empty one. A manifest says
+// whose place it is. So if errors keep all from being read, the place must have the grid's last backup, whose ID is own.
+func findParent(ctx context.Context, p place.Place, own string) (last int, parent *Manifest, err error) {
 	ids, err := listIDs(ctx, p, manifestFolder)
+	if err != nil {
+		return 0, nil, err
+	}
+	var unreadable error
 	for _, o := range slices.Backward(ids) {
 		last = max(last, numberOf(o.Name))
-		if parent, err := readManifest(ctx, p, manifestFolder, o.Name); !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		switch parent, err := readManifest(ctx, p, manifestFolder, o.Name); {
+		case err == nil || errors.Is(err, errNewerFormat):
 			return last, parent, err
+		case !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist):
+			unreadable = err
 		}
 	}
-	return last, new(Manifest), err
+	if slices.ContainsFunc(ids, func(o place.Object) bool { return o.Name == own }) {
+		unreadable = nil
+	}
+	return last, new(Manifest), unreadable
 }

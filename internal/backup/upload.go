@@ -21,7 +21,8 @@ import (
 // An upload copies one group's snapshot to the place.
 //
 // It asks for the ranges of the chunks that the last backup had, so a change to one range leaves all others as they were. The replica
-// sends only those that have changed. A range may grow to twice the size of a new chunk, and what lies beyond that becomes new chunks.
+// sends only those that have changed. The others are read from the place, since a file may go bad at any time, and every later
+// backup would share it. A range may grow to twice the size of a new chunk, and what lies beyond that becomes new chunks.
 type upload struct {
 	cut     *cut
 	group   *cutGroup
@@ -29,6 +30,7 @@ type upload struct {
 	id      string // of the backup
 	options Options
 	pace    *pace
+	warned  sync.Once
 
 	known []chunk // in order. One without an object only marks where a range begins
 
@@ -40,20 +42,19 @@ type upload struct {
 // A span is the keys from one up to another, or for nil to the end.
 type span struct{ from, end []byte }
 
-// A pageWriter has a page stored in the place of a chunk, and may return before it is.
-type pageWriter func(known chunk, page *apiv1.SnapshotResponse) error
+// A pageWriter has the first page of a span stored in the place of a chunk, and may return before it is.
+type pageWriter func(s span, known chunk, page *apiv1.SnapshotResponse) error
 
-// buildOn takes the chunks of an earlier backup that are still sound. Small neighbors are joined, or they would pile up.
-func (u *upload) buildOn(ctx context.Context, parent *Manifest, stored stock) error {
+// buildOn takes the chunks of an earlier backup that may still be sound. Small neighbors are joined, or they would pile up.
+func (u *upload) buildOn(ctx context.Context, parent *Manifest, stored stock) {
 	i := slices.IndexFunc(parent.Groups, func(g Group) bool { return g.Group == u.group.id })
 	if i < 0 {
-		return nil
+		return
 	}
 	x, err := readIndex(ctx, u.place, parent.Groups[i])
-	if errors.Is(err, ErrDamaged) {
-		return nil
-	} else if err != nil {
-		return err
+	if err != nil {
+		u.distrust(ctx, err)
+		return
 	}
 	for _, c := range x.Chunks {
 		if n := len(u.known); n > 0 && u.known[n-1].Bytes+c.Bytes < u.options.ChunkBytes/2 {
@@ -64,7 +65,16 @@ func (u *upload) buildOn(ctx context.Context, parent *Manifest, stored stock) er
 			u.known = append(u.known, c)
 		}
 	}
-	return nil
+}
+
+// distrust takes the error with which part of an earlier backup was read.
+func (u *upload) distrust(ctx context.Context, err error) {
+	markDamage(ctx, u.place, err)
+	if ctx.Err() == nil {
+		u.warned.Do(func() {
+			u.options.Warn(fmt.Errorf("part of group %v is stored again, since an earlier backup's copy is of no use: %w", u.group.id, err))
+		})
+	}
 }
 
 // run reads all from one replica, since part of a state is each replica's own. If that one fails, what it has sent spares the next most of the work.
@@ -79,9 +89,8 @@ func (u *upload) run(ctx context.Context) (Group, error) {
 			return u.finish(ctx, x)
 		} else if _, again := errors.AsType[setback](err); !again || !u.cut.dropHolder(ctx, u.group) {
 			return Group{}, err
-		} else if u.options.Note != nil {
-			u.options.Note(err)
 		}
+		u.options.Note(err)
 		if err := u.cut.describe(ctx, u.group); err != nil {
 			return Group{}, setback{err}
 		}
@@ -101,11 +110,11 @@ func (u *upload) readAll(ctx context.Context) (*index, error) {
 	}
 	writers, writing := errgroup.WithContext(ctx)
 	writers.SetLimit(u.place.Writers())
-	err := u.readSpans(writing, func(known chunk, page *apiv1.SnapshotResponse) error {
+	err := u.readSpans(writing, func(s span, known chunk, page *apiv1.SnapshotResponse) error {
 		if u.options.Workers == 1 {
-			return u.store(writing, known, page)
+			return u.store(writing, s, known, page)
 		}
-		writers.Go(func() error { return u.store(writing, known, page) })
+		writers.Go(func() error { return u.store(writing, s, known, page) })
 		return nil
 	})
 	if err := cmp.Or(writers.Wait(), err); err != nil { // a writer that fails also ends the reading
@@ -163,14 +172,9 @@ func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int, wr
 	}
 	readBytes := len(page.Pairs)
 	if page.Unchanged {
-		if !bytes.Equal(page.Version, known.Version) {
-			readBytes, known.Version = known.Bytes, page.Version
-		}
-		u.add(known, 0)
-	} else {
-		err = write(known, page)
+		readBytes = known.Bytes
 	}
-	if err == nil {
+	if err = write(s, known, page); err == nil {
 		err = u.pace.wait(ctx, readBytes)
 	}
 	if err != nil {
@@ -179,7 +183,27 @@ func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int, wr
 	return page.Next, nil
 }
 
-func (u *upload) store(ctx context.Context, known chunk, page *apiv1.SnapshotResponse) error {
+// share takes over an unchanged chunk if it can be read. Otherwise it stores the chunk's span again.
+func (u *upload) share(ctx context.Context, s span, known chunk) error {
+	_, err := known.read(ctx, u.place)
+	if err == nil {
+		u.add(known, 0)
+		return nil
+	}
+	u.distrust(ctx, err)
+	write := func(s span, known chunk, page *apiv1.SnapshotResponse) error { return u.store(ctx, s, known, page) }
+	for {
+		if s.from, err = u.read(ctx, s, chunk{From: s.from}, 2*u.options.ChunkBytes, write); len(s.from) == 0 {
+			return err
+		}
+	}
+}
+
+func (u *upload) store(ctx context.Context, s span, known chunk, page *apiv1.SnapshotResponse) error {
+	if page.Unchanged {
+		known.Version = page.Version
+		return u.share(ctx, s, known)
+	}
 	sums, claims, err := store.SumPage(page.Pairs)
 	if err != nil || len(page.Pairs) == 0 {
 		return err

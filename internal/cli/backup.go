@@ -66,8 +66,8 @@ not encrypted. docs/backups.md has the rest.`,
 	f.DurationVar(&job.every, "every", 0, "keep running, and take a backup this often")
 	f.IntVar(&job.keep, "keep", 0, "after each backup, prune all but so many")
 	f.DurationVar(&job.maxAge, "max-age", 0, "have status warn when the last backup is older; 0 ends that (default with --every: twice that, and 10m)")
-	// Gains a backup that no damage to earlier ones can reach. Off, since it stores everything again. Turn it on now and then if the
-	// place is never verified. See journal/backups.md.
+	// Gains a backup that shares no file with earlier ones, and holds no overwritten value. Off, since it stores everything again.
+	// Turn it on to be rid of such values, or so that one bad file can't spoil all that are kept. See journal/backups.md.
 	f.BoolVar(&job.Full, "full", false, "share nothing with earlier backups")
 	f.Var((*sizeFlag)(&job.BytesPerSecond), "rate", "the most bytes a second to read from each group; 0 for no limit, even while calls are delayed")
 	cmd.AddCommand(backupListCommand(), backupVerifyCommand(), backupPruneCommand())
@@ -87,11 +87,16 @@ func (j backupJob) run(ctx context.Context, r *remote, to place.Place) error {
 		cause, _, _ := strings.Cut(err.Error(), "\n") // without its advice
 		r.note("Trying again: %s", cause)
 	}
+	j.Warn = func(err error) { r.note("Warning: %v", err) }
 	for {
 		began, wait := time.Now(), j.every
-		if err := j.once(ctx, g, to); j.every == 0 {
+		switch whole, err := j.once(ctx, g, to); {
+		case j.every == 0:
 			return err
-		} else if err != nil && ctx.Err() == nil {
+		case err == nil || ctx.Err() != nil:
+		case whole: // a backup each minute would soon take the place of all that are kept
+			r.note("Warning: %v", err)
+		default:
 			r.note("The backup has failed, and will be tried again: %v", err)
 			began, wait = time.Now(), min(wait, backupRetry)
 		}
@@ -101,26 +106,30 @@ func (j backupJob) run(ctx context.Context, r *remote, to place.Place) error {
 	}
 }
 
-func (j backupJob) once(ctx context.Context, g backedUp, to place.Place) error {
+// once reports whether the grid has a new backup, whatever has failed after that.
+func (j backupJob) once(ctx context.Context, g backedUp, to place.Place) (whole bool, err error) {
 	began := time.Now()
 	m, err := backup.Take(ctx, g, to, j.Options)
 	if m == nil && ctx.Err() != nil {
-		return advise(errors.New("the backup was interrupted"), `"meridian backup prune" frees what it has written.`)
+		return false, advise(errors.New("the backup was interrupted"), `"meridian backup prune" frees what it has written.`)
 	} else if err != nil {
-		return err
+		if j.keep > 0 {
+			_, _ = backup.FreeLeftovers(ctx, to, time.Now()) // the backup's own error says more
+		}
+		return false, err
 	}
 	total := m.Total()
 	err = report(g.cmd, summarize(backup.Entry{ID: m.ID, Manifest: m}), "Backup %s has %s and %s. It added %s to %s, in %s.",
 		m.ID, counted(total.Services, "service"), sizeText(total.Bytes), sizeText(total.AddedBytes), printable(to.String()), durationText(time.Since(began)))
-	if err != nil || j.keep == 0 {
-		return err
+	if j.keep == 0 {
+		return true, err
 	}
-	pruned, err := backup.Prune(ctx, to, j.keep, time.Now())
-	if err != nil {
-		return fmt.Errorf("backup %s is whole, but pruning has failed: %w", m.ID, err)
+	pruned, failure := backup.PruneAfter(ctx, to, m.ID, j.keep, time.Now())
+	if failure != nil {
+		return true, fmt.Errorf("backup %s is whole, but pruning has failed: %w", m.ID, failure)
 	}
 	g.note("%s", prunedText(pruned))
-	return nil
+	return true, err
 }
 
 // backedUp is a backup.Grid.

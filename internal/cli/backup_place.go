@@ -3,8 +3,10 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,6 +28,18 @@ func onPlace(body func(cmd *cobra.Command, p place.Place) error) func(*cobra.Com
 
 func addBackupIDFlag(cmd *cobra.Command, id *string) {
 	cmd.Flags().StringVar(id, "id", "", "the backup's ID, or the number that it begins with (default: the newest)")
+}
+
+// useBackup keeps prunes from a backup: see backup.Use. A place that takes no mark can still be read.
+func useBackup(cmd *cobra.Command, p place.Place, m *backup.Manifest, reader string) (release func(), err error) {
+	release, err = backup.Use(cmd.Context(), p, m, reader)
+	for _, lasting := range []error{fs.ErrPermission, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT} {
+		if errors.Is(err, lasting) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: backup %s can't be marked as in use, so stop whatever prunes its place: %s\n", m.ID, printable(err.Error()))
+			return func() {}, nil
+		}
+	}
+	return release, err
 }
 
 type backupSummary struct {
@@ -54,6 +68,9 @@ func showBackups(cmd *cobra.Command, entries []backup.Entry, sound string) error
 		s, state := summarize(e), sound
 		if summaries = append(summaries, s); s.Damage != "" {
 			state, damage = "DAMAGED", append(damage, printable(s.ID+": "+s.Damage))
+		}
+		if e.Unreadable {
+			state = "UNREADABLE"
 		}
 		if e.Manifest == nil {
 			t.row(s.ID, "?", "?", "?", "?", state)
@@ -90,7 +107,7 @@ func backupVerifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "verify PLACE",
 		Short:   "Read the backups in a place, and check every byte",
-		Long:    "Verify exits with 1 if any backup is damaged. It marks the damaged files, so that the next backup stores their data again.",
+		Long:    "Verify exits with 1 if any backup is damaged, or can't be read. It marks the damaged files, so that list and prune know of them.",
 		Example: "  meridian backup verify /backups/grid\n  meridian backup verify /backups/grid --id 12",
 		Args:    arguments("PLACE"),
 		RunE: onPlace(func(cmd *cobra.Command, p place.Place) error {
@@ -119,7 +136,7 @@ func backupPruneCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "prune PLACE --keep N",
 		Short:   "Remove all but the newest backups",
-		Long:    "Prune frees what no kept backup needs, and what interrupted ones have left. It is safe beside a running backup.\nA backup that list shows as damaged doesn't count toward --keep.",
+		Long:    "Prune frees what no kept backup needs, and what interrupted ones have left. It spares a backup that is being taken, restored or revived from.\nIt removes none until it has read all of a newer one, and one that is damaged doesn't count toward --keep.",
 		Example: "  meridian backup prune /backups/grid --keep 48",
 		Args:    arguments("PLACE"),
 		RunE: onPlace(func(cmd *cobra.Command, p place.Place) error {

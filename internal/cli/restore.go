@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,6 +52,15 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 			if err != nil {
 				return adviseOnDamage(err)
 			}
+			release, err := useBackup(cmd, from, m, "restore"+rand.Text())
+			if errors.Is(err, backup.ErrPruned) {
+				return err
+			} else if err != nil { // at worst a prune makes it fail, and it can be run again
+				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: backup %s can't be marked as in use: %s\n", m.ID, printable(err.Error()))
+				release = func() {}
+			}
+			release = sync.OnceFunc(release)
+			defer release()
 			if spec.Groups = m.GroupNumbers(); !f.Changed("replicas") {
 				spec.Replicas = m.Replicas
 			}
@@ -61,7 +72,8 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 			spec.Furnish = func(plan *provision.Plan) error {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restoring %s and %s from backup %s, which began at %s.\n",
 					counted(m.Total().Services, "service"), sizeText(m.Total().Bytes), m.ID, timeText(m.Began))
-				if err := node.Restore(cmd.Context(), plan, from, m, lostUntil); err != nil || time.Until(lostUntil) <= 0 {
+				err := node.Restore(cmd.Context(), plan, from, m, lostUntil)
+				if release(); err != nil || time.Until(lostUntil) <= 0 {
 					return err
 				}
 				fmt.Fprintf(cmd.ErrOrStderr(), "Waiting %s, so that no call of the old grid can pass for a new one: its client's clock may be ahead.\n", durationText(time.Until(lostUntil)))

@@ -18,6 +18,7 @@ import (
 	"meridian/internal/backup"
 	"meridian/internal/backup/place"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/versions"
 	"meridian/internal/replica/formats"
 )
 
@@ -88,11 +89,20 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 	if err != nil {
 		return adviseOnDamage(err)
 	}
+	release := func() {}
+	if v.sure || group.Retired {
+		if release, err = useBackup(v.cmd, from, m, fmt.Sprint("group", v.group)); err != nil {
+			return err
+		}
+	}
 	catalog, err := backup.ReadCatalog(ctx, from, m)
 	if err == nil && !group.Retired {
 		err = v.confirm(ctx, m, catalog)
 	}
 	if err != nil {
+		if !group.Retired { // otherwise the mark outlasts this run, since the next needs the same backup
+			release()
+		}
 		return adviseOnDamage(err)
 	}
 	v.note("Retiring group %d, which takes about 16 s.", v.group)
@@ -107,7 +117,7 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 	catalog.Sort(services)
 	if err := eachService(services, func(s *apiv1.Service) error { return v.load(ctx, s, catalog) }); err != nil {
 		return advise(err, "Run this again to go on.")
-	} else if resuming {
+	} else if release(); resuming {
 		return nil
 	}
 	return report(v.cmd, map[string]any{"revived": len(services), "backup": m.ID},
@@ -141,7 +151,7 @@ func (v *revival) findBackup(ctx context.Context, from place.Place) (*apiv1.Grou
 		err = fmt.Errorf("%v holds the backups of another grid", from)
 	case own.Formats != formats.Current.String():
 		err = fmt.Errorf("the grid has the formats %s, and this build %v: use the grid's build", own.Formats, formats.Current)
-	case m.Formats != own.Formats:
+	case !backup.CanRevive(versions.Parse(m.Formats)):
 		err = advise(fmt.Errorf("backup %s has the formats %s, and the grid %s", m.ID, m.Formats, own.Formats),
 			"To convert it, restore it into an empty folder, and back that grid up to a new place.")
 	}

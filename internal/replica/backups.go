@@ -37,7 +37,11 @@ type cutSnapshot struct {
 }
 
 func isLeadersStep(q *apiv1.SnapshotRequest) bool {
-	return q.GetStep() == apiv1.SnapshotRequest_STEP_CUT || q.GetStep() == apiv1.SnapshotRequest_STEP_WAITS
+	switch q.GetStep() {
+	case apiv1.SnapshotRequest_STEP_HOLD, apiv1.SnapshotRequest_STEP_CUT, apiv1.SnapshotRequest_STEP_RESUME, apiv1.SnapshotRequest_STEP_WAITS:
+		return true
+	}
+	return false
 }
 
 // onSnapshotRequest is called on the control lane.
@@ -45,15 +49,14 @@ func (r *Replica) onSnapshotRequest(q *apiv1.SnapshotRequest, done func(*control
 	switch {
 	case isLeadersStep(q) && r.leader == nil:
 		done(notLeading())
-	case q.Step == apiv1.SnapshotRequest_STEP_CUT:
-		r.leader.streamSender.hearOfCut(q.Cut)
-		r.confirm(&control.Question{Kind: &control.Question_Health{Health: true}}, done) // which takes an entry
 	case q.Step == apiv1.SnapshotRequest_STEP_WAITS:
 		done(&control.Report{Snapshot: &apiv1.SnapshotResponse{Delayed: r.leader.backupWaits.ask(r.world.Elapsed(), q.Slowest)}})
+	case isLeadersStep(q):
+		r.leader.stepCut(q, done)
 	case !r.node.Trusted() && q.Step <= apiv1.SnapshotRequest_STEP_PREPARE:
 		done(catchingUp())
 	case q.Step == apiv1.SnapshotRequest_STEP_UNSPECIFIED:
-		done(&control.Report{Snapshot: &apiv1.SnapshotResponse{Leads: r.leader != nil}})
+		done(&control.Report{Snapshot: &apiv1.SnapshotResponse{Leads: r.leader != nil, Unready: !r.Health().GetReady()}})
 	default:
 		r.applier.lane.Do(func() { r.applier.backups.serve(q, done) })
 	}

@@ -34,15 +34,27 @@ func needsConfirming(q *control.Question) bool {
 
 // confirm answers a question once the state is known to hold all that was committed before now.
 func (r *Replica) confirm(q *control.Question, done func(*control.Report)) {
-	switch l := r.leader; {
-	case l == nil:
+	l, bytes := r.leader, readBytes+proto.Size(q)
+	if l == nil {
 		done(notLeading())
-	case r.limits.MaxQueuedBytes.Reached(l.reads.bytes):
-		done(&control.Report{Error: "too many questions are waiting for the log"})
-	default:
-		d := read{r.log.Last(), readBytes + proto.Size(q), func() { r.answer(q, done) }, done}
-		l.reads.waiting, l.reads.bytes = append(l.reads.waiting, d), l.reads.bytes+d.bytes
+		return
 	}
+	l.afterNextEntry(bytes, done, func() {
+		if q.GetHealth() || q.GetRetired() { // no client's call shows in those, and a gateway's lease mustn't wait
+			r.answer(q, done)
+		} else {
+			l.tellClients(bytes, func() { r.answer(q, done) })
+		}
+	})
+}
+
+// afterNextEntry calls answer once an entry that has yet to be made is verified, or else refuse.
+func (l *leader) afterNextEntry(bytes int, refuse func(*control.Report), answer func()) {
+	if l.r.limits.MaxQueuedBytes.Reached(l.reads.bytes) {
+		refuse(&control.Report{Error: "too many questions are waiting for the log"})
+		return
+	}
+	l.reads.waiting, l.reads.bytes = append(l.reads.waiting, read{l.r.log.Last(), bytes, answer, refuse}), l.reads.bytes+bytes
 }
 
 func notLeading() *control.Report { return &control.Report{Error: "this replica doesn't lead"} }

@@ -25,6 +25,7 @@ type leader struct {
 	slowdown     slowdown
 	waits        transfer.Waits
 	backupWaits  backupWaits
+	answerHold   *answerHold // of the last backup that has asked for one, or nil
 
 	succession succession
 
@@ -71,7 +72,7 @@ func (l *leader) onOutput(index uint64, out *machine.Output) {
 		l.timeEntry(out)
 		l.timeForBackups(index, out.Now)
 		for _, f := range out.Frames { // first, since there are far fewer gateways than groups
-			l.r.sendToGateway(f.Gateway, f.Data)
+			l.tellClients(len(f.Data), func() { l.r.sendToGateway(f.Gateway, f.Data) })
 		}
 		l.streamSender.update(index, out.Streams)
 		l.streamSender.askForMissed()

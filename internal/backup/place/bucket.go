@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -25,7 +26,7 @@ type bucket struct {
 
 // openBucket takes its server and its keys from the environment, and from nowhere else. There is no default for either, so a
 // missing variable never sends every tenant's data to a server that the operator hasn't named.
-func openBucket(name string) (Place, error) {
+func openBucket(name string, stallTimeout time.Duration) (Place, error) {
 	name, prefix, _ := strings.Cut(name, "/")
 	endpoint, err := url.Parse(cmp.Or(variable("AWS_ENDPOINT_URL_S3"), variable("AWS_ENDPOINT_URL")))
 	id, secret := variable("AWS_ACCESS_KEY_ID"), variable("AWS_SECRET_ACCESS_KEY")
@@ -43,7 +44,7 @@ func openBucket(name string) (Place, error) {
 	}
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // so that every writer keeps its connection
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(id, secret, variable("AWS_SESSION_TOKEN")), Transport: transport,
+		Creds: credentials.NewStaticV4(id, secret, variable("AWS_SESSION_TOKEN")), Transport: wholeAnswers{transport, stallTimeout},
 		Secure: endpoint.Scheme == "https", Region: cmp.Or(variable("AWS_REGION"), variable("AWS_DEFAULT_REGION")),
 	})
 	return &bucket{client, name, strings.TrimLeft(path.Clean("/"+prefix)+"/", "/")}, err
@@ -61,6 +62,8 @@ func (b *bucket) explain(name string, err error) error {
 		return nil
 	} else if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
+	} else if minio.ToErrorResponse(err).Code == minio.AccessDenied {
+		err = fmt.Errorf("%w: %w", fs.ErrPermission, err)
 	}
 	return fmt.Errorf("%v/%s: %w", b, name, err)
 }

@@ -21,6 +21,11 @@ func writeGently(file *os.File, data []byte) error {
 			return &os.PathError{Op: "sync_file_range", Path: file.Name(), Err: err}
 		}
 	}
-	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // it is only a hint
+	uncache(file)
 	return nil
+}
+
+// uncache has a file leave memory. It would push out the nodes' tables, and hide what becomes of it on the disk from the next read.
+func uncache(file *os.File) {
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // it is only a hint
 }

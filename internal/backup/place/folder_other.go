@@ -8,3 +8,5 @@ func writeGently(file *os.File, data []byte) error {
 	_, err := file.Write(data)
 	return err
 }
+
+func uncache(*os.File) {}

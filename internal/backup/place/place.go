@@ -39,7 +39,7 @@ func Open(name string) (Place, error) {
 	scheme, rest, isURL := strings.Cut(name, "://")
 	switch {
 	case isURL && strings.EqualFold(scheme, "s3"):
-		return openBucket(rest)
+		return openBucket(rest, stallTimeout)
 	case isURL:
 		return nil, fmt.Errorf("a place is a folder or begins with s3://, not %q", scheme+"://")
 	case name == "":

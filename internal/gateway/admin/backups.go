@@ -19,6 +19,7 @@ func (s *Server) Backup(ctx context.Context, r *connect.Request[apiv1.BackupRequ
 	response, err := command[apiv1.BackupResponse](ctx, s, &request.Command{Kind: &request.Command_Backup{Backup: r.Msg}})
 	if err == nil { // a gateway reaches only replicas of its own formats
 		response.Msg.Replicas, response.Msg.Formats = uint32(s.cfg.Replicas), formats.Current.String()
+		response.Msg.HoldsAnswers = true
 	}
 	return response, err
 }
@@ -32,8 +33,8 @@ func (s *Server) Snapshot(ctx context.Context, r *connect.Request[apiv1.Snapshot
 	node := grid.NodeID{Group: grid.GroupID(in.Group), Index: uint16(in.Replica)}
 	q := &control.Question{Kind: &control.Question_Snapshot{Snapshot: in}}
 	switch in.Step {
-	case apiv1.SnapshotRequest_STEP_CUT:
-		return respond(new(apiv1.SnapshotResponse), s.cut(ctx, node.Group, q))
+	case apiv1.SnapshotRequest_STEP_HOLD, apiv1.SnapshotRequest_STEP_CUT, apiv1.SnapshotRequest_STEP_RESUME:
+		return respond(s.stepCut(ctx, node.Group, q))
 	case apiv1.SnapshotRequest_STEP_WAITS:
 		report, err := s.ask(ctx, node.Group, q, glanceTimeout)
 		if err != nil { // not unavailable, for which a command would ask again until its timeout
@@ -58,16 +59,20 @@ func (s *Server) Snapshot(ctx context.Context, r *connect.Request[apiv1.Snapshot
 	return connect.NewResponse(report.Snapshot), nil
 }
 
-// cut refuses a number that the registry has not given out. The groups would pass it, and with it the cuts of later backups.
-func (s *Server) cut(ctx context.Context, group grid.GroupID, q *control.Question) error {
-	survey, err := s.survey(ctx, false, queryTimeout)
+// stepCut refuses a number that the registry has not given out. The groups would pass it, and with it the cuts of later backups.
+// That is checked in a cut's first step, so that answers aren't held for it.
+func (s *Server) stepCut(ctx context.Context, group grid.GroupID, q *control.Question) (*apiv1.SnapshotResponse, error) {
+	if in := q.GetSnapshot(); in.Step == apiv1.SnapshotRequest_STEP_HOLD || in.Step == apiv1.SnapshotRequest_STEP_CUT && in.Hold == nil {
+		survey, err := s.survey(ctx, false, queryTimeout)
+		if err != nil {
+			return nil, err
+		} else if in.Cut > survey.Backups.GetLastCut() {
+			return nil, invalid("no backup has begun with cut %d", in.Cut)
+		}
+	}
+	report, err := s.ask(ctx, group, q, queryTimeout)
 	if err != nil {
-		return err
-	} else if cut := q.GetSnapshot().Cut; cut > survey.Backups.GetLastCut() {
-		return invalid("no backup has begun with cut %d", cut)
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.Unwrap(err)) // its backup needs another cut
 	}
-	if _, err = s.ask(ctx, group, q, queryTimeout); err != nil {
-		return connect.NewError(connect.CodeFailedPrecondition, errors.Unwrap(err)) // its backup needs another cut
-	}
-	return nil
+	return &apiv1.SnapshotResponse{Holds: report.GetSnapshot().GetHolds()}, nil
 }

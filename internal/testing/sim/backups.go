@@ -27,7 +27,8 @@ type backups struct {
 	tries int
 	last  *takenBackup
 
-	onRead    func(*member) // may be nil
+	onRead    func(*member)                // may be nil
+	onStep    func(*apiv1.SnapshotRequest) // likewise
 	restoreOn build
 }
 
@@ -89,13 +90,18 @@ func (b *backups) Backup(ctx context.Context, q *apiv1.BackupRequest) (*apiv1.Ba
 		}
 	}
 	response.Replicas, response.Formats = uint32(b.s.setup.replicas), b.s.gateways[0].installed.build.set().String()
+	response.HoldsAnswers = true
 	return response, refusal
 }
 
 // Snapshot goes past the network. A page's version names Pebble's files, which differ from one replay to the next.
 func (b *backups) Snapshot(ctx context.Context, q *apiv1.SnapshotRequest) (*apiv1.SnapshotResponse, error) {
 	g, toLeader := b.s.group(grid.GroupID(q.Group)), q.Step == apiv1.SnapshotRequest_STEP_CUT
+	toLeader = toLeader || q.Step == apiv1.SnapshotRequest_STEP_HOLD || q.Step == apiv1.SnapshotRequest_STEP_RESUME
 	for b.s.Now() < b.until || q.Step == apiv1.SnapshotRequest_STEP_RELEASE {
+		if b.onStep != nil {
+			b.onStep(q)
+		}
 		m := g.members[q.Replica]
 		if leader := g.leader(); toLeader && leader != nil {
 			m = leader
@@ -104,7 +110,8 @@ func (b *backups) Snapshot(ctx context.Context, q *apiv1.SnapshotRequest) (*apiv
 			b.onRead(m)
 		}
 		report := m.ask(&control.Question{Kind: &control.Question_Snapshot{Snapshot: q}})
-		if toLeader { // so that the other groups often hear of the cut from this one
+		// The other groups are often to hear of the cut from this one.
+		if q.Step == apiv1.SnapshotRequest_STEP_CUT || toLeader && report.GetSnapshot() == nil {
 			_ = b.Sleep(ctx, b.s.Between(time.Millisecond, 100*time.Millisecond))
 		}
 		if report != nil && report.Error == "" {

@@ -53,9 +53,6 @@ func TestRecordedBackupsAreRestored(t *testing.T) {
 
 func TestAGroupIsRevivedFromRecordedBackups(t *testing.T) {
 	eachRecording(t, func(t *testing.T, r recording) {
-		if !r.isPresent() {
-			t.Skip("a revival reads only backups of its grid's formats")
-		}
 		g := r.restore(t)
 		r.ledgers(g).finish(r.Moves)
 		g.call(tenantsLedger, "add", "calls")
