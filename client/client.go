@@ -42,7 +42,7 @@ type Config struct {
 	// CA holds, in PEM, the certificates that the gateways' are checked against. The default is the system's.
 	CA []byte
 	// Timeout is how long a call may take, resends included. The default is a minute. For a service that defers its
-	// replies for longer, which it may for up to an hour, set a longer one.
+	// replies for longer, which it may for up to an hour, set a longer one. An export fails if nothing of it comes for this long.
 	Timeout time.Duration
 	// Connections is how many are used for calls. The default is one for each gateway.
 	Connections int

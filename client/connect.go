@@ -153,7 +153,14 @@ func (f *failover) close() {
 }
 
 // Do implements connect.HTTPClient.
-func (f *failover) Do(request *http.Request) (response *http.Response, err error) {
+func (f *failover) Do(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == apiv1connect.GridExportProcedure {
+		return watchStream(request, f.client.cfg.Timeout, f.tryGateways)
+	}
+	return f.tryGateways(request)
+}
+
+func (f *failover) tryGateways(request *http.Request) (response *http.Response, err error) {
 	gateways, first := f.client.gateways, f.preferred.Load()
 	var refusal *http.Response
 	for turn := range int64(len(gateways)) {
