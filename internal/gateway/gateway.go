@@ -55,7 +55,7 @@ type Config struct {
 	Known      func() []grid.GroupID
 	Upgrader   admin.Upgrader
 
-	// Dir keeps the list of revoked tokens, so that it holds after a restart while the registry is down. It is admin.Config's too.
+	// Dir keeps the revoked tokens and the tenants' origins, so that they hold after a restart while the registry is down. It is admin.Config's too.
 	Dir string
 	// HasPredecessor reports whether an earlier process of this gateway still passes calls to this one: see Forward.
 	HasPredecessor func() bool
@@ -89,6 +89,7 @@ type Gateway struct {
 	server    *http.Server
 	admin     *admin.Server
 	bearers   *bearers
+	revoked   sharedList
 	tenants   tenants
 	sessions  sessionPool
 	acks      owedAcks
@@ -127,6 +128,12 @@ func New(cfg Config) (*Gateway, error) {
 	if g.bearers, err = newBearers(cfg.Key, cfg.Dir); err != nil {
 		cfg.Log.Warn("can't read the list of revoked tokens, and lets nobody in until the registry has given it again", "error", err)
 	}
+	g.revoked.hasten, g.revoked.patience = make(chan struct{}, 1), spreadTimeout
+	g.revoked.publish(&g.bearers.revoked, 0)
+	cfg.Router.StandIn(g.revoked.answer)
+	if err := g.tenants.load(cfg.Dir); err != nil {
+		cfg.Log.Warn("can't read the tenants' origins, and allows none until the registry has given them again", "error", err)
+	}
 	if g.metrics, err = newMetrics(g); err != nil {
 		return nil, err
 	}
@@ -150,6 +157,8 @@ func New(cfg Config) (*Gateway, error) {
 		g.server.TLSConfig.GetConfigForClient = allowForARecord
 	}
 	g.forwarder.attach(g.ctx, g.server)
+	loaded := g.tenants.origins.Load()
+	g.running.Go(func() { g.keepOrigins(loaded) })
 	g.running.Go(g.keepHouse)
 	g.running.Go(func() { g.admin.Run(g.ctx) })
 	return g, nil
@@ -257,9 +266,13 @@ func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
 func (g *Gateway) keepHouse() {
 	ticker := time.NewTicker(revocationPoll)
 	defer ticker.Stop()
-	for {
-		g.pollRevocations()
+	var confirmed uint64 // the last poll that was
+	for hastened := false; ; {
+		if poll := g.revoked.polls.Add(1); g.pollRevocations(hastened) && hastened {
+			confirmed = poll
+		}
 		g.saveRevocations(time.After(saveTimeout))
+		g.revoked.publish(&g.bearers.revoked, confirmed)
 		g.bearers.sweep(g.cfg.Router.Now())
 		g.sessions.sweep(time.Now())
 		g.acks.send(g.cfg.Router, time.Now().Add(-ackDelay))
@@ -268,6 +281,9 @@ func (g *Gateway) keepHouse() {
 			g.saveRevocations(nil)
 			return
 		case <-ticker.C:
+			hastened = false
+		case <-g.revoked.hasten:
+			hastened = true
 		}
 	}
 }

@@ -44,6 +44,7 @@ type testGrid struct {
 	loss      float64         // of frames of calls and answers
 	deaf      *router.Router  // it is given no answer to a call
 	mute      bool            // no question is answered
+	peers     int             // how many gateways know of each other
 }
 
 type testService struct {
@@ -78,6 +79,12 @@ func (testNetwork) RoundTrip(grid.NodeID) time.Duration { return 0 }
 
 func (n testNetwork) Send(to grid.NodeID, _ grid.Channel, frame []byte) {
 	n.mu.Lock()
+	if peer := n.routers[to.Index]; to.Group == grid.Gateways {
+		if n.mu.Unlock(); peer != nil {
+			peer.Receive(grid.NodeID{Group: grid.Gateways, Index: n.gateway}, frame)
+		}
+		return
+	}
 	replies, routers := n.take(n.gateway, to.Group, frame), map[uint16]*router.Router{}
 	for gateway := range replies {
 		if r := n.routers[gateway]; r != n.deaf || grid.FrameKind(frame[0]) != grid.FrameCalls {
@@ -219,7 +226,7 @@ func (g *testGrid) open(index uint16, cfg Config) *testGateway {
 		g.Fatal(err)
 	}
 	w := process.New(testNetwork{g, index}, new(process.Clock))
-	cfg.Key, cfg.Router = g.key, router.New(router.Config{Gateway: index, Groups: 2, Replicas: 1}, w)
+	cfg.Key, cfg.Router = g.key, router.New(router.Config{Gateway: index, Gateways: g.peers, Groups: 2, Replicas: 1}, w)
 	g.change(func() { g.routers[index] = cfg.Router })
 	for _, group := range []grid.GroupID{0, 1, grid.Registry} {
 		cfg.Router.Receive(grid.NodeID{Group: group}, grid.Leadership{Term: 1, Known: true}.Frame())

@@ -161,10 +161,15 @@ func decodeRevocations(report *control.Report) (index uint64, list *request.Revo
 	return response.Index, list, err == nil
 }
 
-// pollRevocations is the only writer of the list, so it reads it without the lock.
-func (g *Gateway) pollRevocations() {
-	query := &request.Query{Kind: &request.Query_Revocations{Revocations: true}}
-	question, timeout := query.Question(), revocationPoll
+func revocationsQuestion(confirmed bool) *control.Question {
+	q := (&request.Query{Kind: &request.Query_Revocations{Revocations: true}}).Question()
+	q.Confirmed = confirmed
+	return q
+}
+
+// pollRevocations reports whether the registry has answered. Its goroutine is the only writer of the list, and reads it without the lock.
+func (g *Gateway) pollRevocations(confirmed bool) bool {
+	question, timeout := revocationsQuestion(confirmed), revocationPoll
 	if !g.bearers.revoked.known() { // a leader that is new or deposed may lack some, and there is no list to hold its own against
 		question.Confirmed, timeout = true, firstListWait
 	}
@@ -177,7 +182,8 @@ func (g *Gateway) pollRevocations() {
 	}
 	index, list, ok := decodeRevocations(report)
 	if !ok {
-		return
+		g.borrowRevocations()
+		return false
 	}
 	g.bearers.mu.Lock()
 	g.bearers.revoked.update(index, list.Ids)
@@ -185,6 +191,7 @@ func (g *Gateway) pollRevocations() {
 	g.metrics.revocationsAt.SetToCurrentTime()
 	g.revokeEndedKeys()
 	g.learnTenants(list.TenantsVersion)
+	return true
 }
 
 // revokeEndedKeys doesn't wait: the next list shows whether it has to ask again.

@@ -64,3 +64,16 @@ func TestAGatewayLearnsATenantsOrigins(t *testing.T) {
 		t.Error("an origin is allowed that its tenant doesn't list")
 	}
 }
+
+// P814.
+func TestOriginsOutliveTheRegistryAndTheGateway(t *testing.T) {
+	g, dir := newTestGrid(t), t.TempDir()
+	g.tenants = []*apiv1.Tenant{{Name: "acme", Origins: []string{"https://shop.example"}}}
+	gateway := g.open(0, Config{Dir: dir})
+	eventually(t, "the origin is allowed", func() bool { return gateway.tenants.allowsOrigin("acme", "https://shop.example") })
+	g.change(func() { g.noAnswers = true })
+	gateway.stop()
+	if !g.open(0, Config{Dir: dir}).tenants.allowsOrigin("acme", "https://shop.example") {
+		t.Error("the gateway has forgotten the origin")
+	}
+}

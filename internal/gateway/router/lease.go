@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 )
@@ -121,33 +119,4 @@ func (l *lease) bars(g *group) bool {
 func (l *lease) denounced(g *group) bool {
 	_, is := l.denouncedAt[g.id]
 	return is
-}
-
-// Gateways returns how many there are.
-func (r *Router) Gateways() int { return r.cfg.Gateways }
-
-// takeFromGateway serves the one question that gateways put to each other: which groups has it given up, also
-// after a restart? That is for when so many are retired that they could give it a lease by themselves.
-func (r *Router) takeFromGateway(from grid.NodeID, frame []byte) {
-	switch id, _, err := grid.DecodeExchange(frame[1:]); {
-	case err != nil:
-	case grid.FrameKind(frame[0]) == grid.FrameResponse:
-		if e := r.asker.exchanges[id]; e != nil && e.node == from {
-			r.asker.takeResponse(from.Group, frame[1:])
-		}
-	case grid.FrameKind(frame[0]) == grid.FrameAsk && r.cfg.Keep != nil:
-		var groups []grid.GroupID
-		report := new(control.Report)
-		for _, g := range r.links.ordered {
-			if g.retired {
-				groups = append(groups, g.id)
-			}
-		}
-		for _, kept := range r.cfg.Keep(groups) {
-			report.Retired = append(report.Retired, uint32(kept))
-		}
-		if body, err := proto.Marshal(report); err == nil {
-			r.world.Send(from, grid.Urgent, grid.AppendExchange(nil, grid.FrameResponse, id, body))
-		}
-	}
 }

@@ -25,6 +25,7 @@ import (
 
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/tracing/timeline"
 )
@@ -66,6 +67,7 @@ type Router struct {
 	admitter *admitter
 	tracker  *tracker
 
+	standIn           func(*control.Question) *control.Report
 	ticking, flushing bool
 }
 

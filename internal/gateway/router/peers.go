@@ -1,0 +1,53 @@
+package router
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+)
+
+// Gateways returns how many there are.
+func (r *Router) Gateways() int { return r.cfg.Gateways }
+
+// StandIn has a function answer the questions for the registry that other gateways put to this one. It is called on the lane, and must not block.
+func (r *Router) StandIn(answer func(*control.Question) *control.Report) {
+	r.do(func() { r.standIn = answer })
+}
+
+// takeFromGateway serves the questions that gateways put to each other, and takes the responses to this one's.
+func (r *Router) takeFromGateway(from grid.NodeID, frame []byte) {
+	switch id, body, err := grid.DecodeExchange(frame[1:]); {
+	case err != nil:
+	case grid.FrameKind(frame[0]) == grid.FrameResponse:
+		if e := r.asker.exchanges[id]; e != nil && e.node == from {
+			r.asker.takeResponse(from.Group, frame[1:])
+		}
+	case grid.FrameKind(frame[0]) == grid.FrameAsk:
+		if report := r.answerGateway(body); report != nil {
+			r.world.Send(from, grid.Urgent, grid.AppendExchange(nil, grid.FrameResponse, id, control.Append(nil, report)))
+		}
+	}
+}
+
+// answerGateway leaves the registry's questions to the stand-in. The other question is which groups this gateway has given up, also after
+// a restart. That is for when so many are retired that they could give it a lease by themselves.
+func (r *Router) answerGateway(question []byte) *control.Report {
+	if q := new(control.Question); proto.Unmarshal(question, q) == nil && q.GetRegistry() != nil && r.standIn != nil {
+		return r.standIn(q)
+	}
+	if r.cfg.Keep == nil {
+		return nil
+	}
+	var groups []grid.GroupID
+	report := new(control.Report)
+	for _, g := range r.links.ordered {
+		if g.retired {
+			groups = append(groups, g.id)
+		}
+	}
+	for _, kept := range r.cfg.Keep(groups) {
+		report.Retired = append(report.Retired, uint32(kept))
+	}
+	return report
+}
