@@ -17,7 +17,9 @@ import (
 
 const (
 	root          = "../../../.."
-	releaseCommit = "d62a20c"
+	releaseCommit = "d62a20c" // the first release
+	// These files name commits.
+	bridgePin, releasePin = "deploy/bridge-commit", "deploy/release-commit"
 )
 
 func TestMain(m *testing.M) { gridtest.Main(m) }
@@ -25,26 +27,53 @@ func TestMain(m *testing.M) { gridtest.Main(m) }
 // builds has the paths of programs.
 type builds struct{ release, bridge, present, callers string }
 
+// build returns the first release, with its bridge.
 func build(t *testing.T) builds {
-	pinned, err := os.ReadFile(filepath.Join(root, "deploy/bridge-commit"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	needHistory(t)
+	bridge := pinned(t, bridgePin)
 	dir := t.TempDir()
 	b := builds{filepath.Join(dir, "release"), filepath.Join(dir, "bridge"), gridtest.Binary(t), filepath.Join(dir, "callers")}
 	var both errgroup.Group
-	both.Go(func() error { return buildCommit(strings.TrimSpace(string(pinned)), b.bridge) })
-	both.Go(func() error {
-		if err := buildCommit(releaseCommit, b.release); err != nil {
-			return err
-		}
-		return shell(".", `cp -r testdata/callers "$1.src" && go build -C "$1.src" -trimpath -buildvcs=false -o "$2" ./callers`, b.release, b.callers)
-	})
+	both.Go(func() error { return buildCommit(bridge, b.bridge) })
+	both.Go(func() error { return b.buildRelease(releaseCommit) })
 	if err := both.Wait(); err != nil {
 		t.Fatal(err)
 	}
 	return b
+}
+
+func buildLastRelease(t *testing.T) builds {
+	commit, dir := pinned(t, releasePin), t.TempDir()
+	b := builds{release: filepath.Join(dir, "release"), present: gridtest.Binary(t), callers: filepath.Join(dir, "callers")}
+	if err := b.buildRelease(commit); err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+// buildRelease gives the callers that release's client.
+func (b builds) buildRelease(commit string) error {
+	if err := buildCommit(commit, b.release); err != nil {
+		return err
+	}
+	return shell(".", `cp -r testdata/callers "$1.src" && go build -C "$1.src" -trimpath -buildvcs=false -o "$2" ./callers`, b.release, b.callers)
+}
+
+// buildPinned returns the path of the program that a file of the repository names.
+func buildPinned(t *testing.T, pin string) string {
+	path := filepath.Join(t.TempDir(), "pinned")
+	if err := buildCommit(pinned(t, pin), path); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func pinned(t *testing.T, pin string) string {
+	commit, err := os.ReadFile(filepath.Join(root, pin))
+	if err != nil {
+		t.Fatal(err)
+	}
+	needHistory(t)
+	return strings.TrimSpace(string(commit))
 }
 
 func needHistory(t *testing.T) {

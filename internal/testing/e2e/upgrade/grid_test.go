@@ -24,7 +24,7 @@ import (
 // timeout only keeps a broken test from hanging.
 const timeout = 4 * time.Minute
 
-// An oldGrid is one that the last release has made.
+// An oldGrid is one that a release has made.
 type oldGrid struct {
 	*testing.T
 	builds
@@ -92,19 +92,31 @@ func (g *oldGrid) must(err error) {
 	}
 }
 
+// try returns a command's output.
+func (g *oldGrid) try(program, format string, args ...any) (string, error) {
+	ctx, cancel := context.WithTimeout(g.Context(), timeout)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, program, append(strings.Fields(fmt.Sprintf(format, args...)), "--dir", g.dir())...)
+	cmd.Dir = g.home
+	output, err := cmd.CombinedOutput()
+	return string(output), err
+}
+
 // run returns the output of a command that must succeed.
 func (g *oldGrid) run(program, format string, args ...any) string {
 	g.Helper()
-	ctx, cancel := context.WithTimeout(g.Context(), timeout)
-	defer cancel()
-	line := fmt.Sprintf(format, args...)
-	cmd := exec.CommandContext(ctx, program, append(strings.Fields(line), "--dir", g.dir())...)
-	cmd.Dir = g.home
-	output, err := cmd.CombinedOutput()
+	output, err := g.try(program, format, args...)
 	if err != nil {
-		g.Fatalf("%s %s: %v\n%s", filepath.Base(program), line, err, output)
+		g.Fatalf("%s %s: %v\n%s", filepath.Base(program), fmt.Sprintf(format, args...), err, output)
 	}
-	return string(output)
+	return output
+}
+
+func (g *oldGrid) fails(phrase, program, format string, args ...any) {
+	g.Helper()
+	if output, err := g.try(program, format, args...); err == nil || !strings.Contains(output, phrase) {
+		g.Errorf("%s should fail with %q: %v\n%s", fmt.Sprintf(format, args...), phrase, err, output)
+	}
 }
 
 func ask[Q, A any](g *oldGrid, procedure func(context.Context, *connect.Request[Q]) (*connect.Response[A], error), request *Q) *A {
@@ -127,8 +139,11 @@ func (g *oldGrid) waitUntil(what string, condition func() bool) {
 
 func (g *oldGrid) rollOut() {
 	g.Helper()
-	began := time.Now()
-	said := g.run(g.present, "rollout --via %s", g.bridge)
+	began, command := time.Now(), "rollout"
+	if g.bridge != "" {
+		command += " --via " + g.bridge
+	}
+	said := g.run(g.present, "%s", command)
 	g.Logf("the rollout began at %s, and took %v:\n%s", began.Format(time.StampMilli), time.Since(began).Round(time.Millisecond), said)
 }
 
@@ -137,7 +152,11 @@ func (g *oldGrid) awaitPresentBuild() {
 	g.Helper()
 	present, err := os.ReadFile(g.present)
 	g.must(err)
+	retired := g.local.Retired()
 	for _, n := range g.local.Nodes() {
+		if retired[n.ID.Group] {
+			continue
+		}
 		g.waitUntil(fmt.Sprintf("node %v runs this build", n.ID), func() bool {
 			running, _ := os.ReadFile(fmt.Sprintf("/proc/%d/exe", n.PID()))
 			return bytes.Equal(running, present)

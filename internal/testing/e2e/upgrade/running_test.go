@@ -61,11 +61,17 @@ func oneAtEachStep() (kills []kill) {
 	return kills
 }
 
-// upgradeUnderLoad upgrades a grid of sevens while it serves, and then has its hot group give away the busiest services.
+// hot is how many ledgers get most of the calls.
+const hot = 4
+
+// upgradeUnderLoad begins with the first release's grid of sevens.
 func upgradeUnderLoad(t *testing.T, restart bool, kills []kill) {
-	const hot = 4
-	g := startOldGrid(t, "--groups 2 --replicas 7 --gateways 2")
-	l := g.deployLedgers(2, 2*hot)
+	startOldGrid(t, "--groups 2 --replicas 7 --gateways 2").deployLedgers(2, 2*hot).upgradeUnderLoad(restart, kills)
+}
+
+// upgradeUnderLoad upgrades a grid while it serves, and then has its hot group give away the busiest services.
+func (l *ledgers) upgradeUnderLoad(restart bool, kills []kill) {
+	g, t := l.oldGrid, l.T
 	stop := l.startCallers("-plain", fmt.Sprint("-hot=", hot))
 
 	endKills := g.killAtSteps(kills, restart)

@@ -13,16 +13,15 @@ import (
 )
 
 func TestAllThatTheReleaseStoredOpensAfterACleanStop(t *testing.T) {
-	upgradeStopped(t, func(g *oldGrid) { g.run(g.release, "down") })
+	upgradeStopped(startOldGrid(t, "--groups 3 --replicas 3"), func(g *oldGrid) { g.run(g.release, "down") })
 }
 
 func TestAllThatTheReleaseStoredOpensAfterACrash(t *testing.T) {
-	upgradeStopped(t, (*oldGrid).crash)
+	upgradeStopped(startOldGrid(t, "--groups 3 --replicas 3"), (*oldGrid).crash)
 }
 
-func upgradeStopped(t *testing.T, stopGrid func(*oldGrid)) {
+func upgradeStopped(g *oldGrid, stopGrid func(*oldGrid)) {
 	const alarms = 20 // a second apart, so that some are due before the stop, and the others during or after it
-	g := startOldGrid(t, "--groups 3 --replicas 3")
 	l := g.deployLedgers(2, 12)
 	stopCallers := l.startCallers()
 	d := l.runUpDebts(alarms)

@@ -1,0 +1,81 @@
+//go:build slow
+
+package upgrade
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// These tests begin with the last release, which needs no bridge.
+
+func startLastRelease(t *testing.T, flags string) *oldGrid {
+	return startGrid(t, buildLastRelease(t), "up --detach --port 0 "+flags)
+}
+
+func TestTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
+	upgradeHistoryUnderLoad(t, 3, false, nil)
+}
+
+func TestTheLastReleasesReplicasThatAreKilledAtEachStepComeBack(t *testing.T) {
+	upgradeHistoryUnderLoad(t, 7, true, oneAtEachStep())
+}
+
+func TestTheLastReleasesReplicasThatAreKilledAtEachStepAreDoneWithout(t *testing.T) {
+	upgradeHistoryUnderLoad(t, 7, false, oneAtEachStep())
+}
+
+func upgradeHistoryUnderLoad(t *testing.T, replicas int, restart bool, kills []kill) {
+	g := startLastRelease(t, fmt.Sprint("--groups 3 --gateways 2 --replicas ", replicas))
+	l := g.deployLedgers(2, 2*hot)
+	h := g.makeHistory()
+	l.upgradeUnderLoad(restart, kills)
+	h.audit(g)
+	h.auditTokens(g)
+}
+
+func TestAllThatTheLastReleaseStoredOpensAfterACrash(t *testing.T) {
+	upgradeStopped(startLastRelease(t, "--groups 3 --replicas 3"), (*oldGrid).crash)
+}
+
+func TestTheLastReleasesBackupsAndExportsAreOfUse(t *testing.T) {
+	g := startLastRelease(t, "--groups 3 --replicas 3")
+	l := g.deployLedgers(2, 2)
+	h := g.makeHistory()
+	backup := filepath.Join(g.home, "backup")
+	g.run(g.release, "backup %s", backup)
+	g.run(g.present, "backup verify %s", backup)
+
+	t.Run("restore", func(t *testing.T) {
+		restored := startGrid(t, builds{release: g.present, present: g.present}, "restore --no-wait --port 0 "+backup)
+		h.audit(restored)
+		(&ledgers{restored, l.addresses, l.sums}).audit()
+	})
+
+	g.rollOut()
+	g.awaitPresentBuild()
+	g.run(g.present, "tenant set acme --services 4")
+	g.run(g.present, "import %s --address acme:again --group 0", h.export)
+	h.calls["acme:again"], h.sums["acme:again"] = 1, h.sums[ofTenant]
+
+	g.call(migrated, "add", "calls") // which the revival loses
+	for _, n := range g.local.Group(1) {
+		g.must(n.Kill())
+	}
+	g.run(g.present, "revive 1 %s --yes --erased", backup)
+	g.run(g.present, "revive 1 --resume")
+	h.auditServices(g)
+}
+
+func TestThisProgramChangesNothingOnAnOlderGrid(t *testing.T) {
+	g := startLastRelease(t, "--groups 1 --replicas 1")
+	g.fails("the grid is older than this program", g.present, "token create kiosk --service menu")
+	if tokens := g.run(g.present, "token list"); strings.Contains(tokens, "kiosk") {
+		t.Errorf("a token was issued:\n%s", tokens)
+	}
+	g.run(g.present, "status --check")
+	g.rollOut()
+	g.run(g.present, "token create kiosk --service menu")
+}
