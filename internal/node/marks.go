@@ -36,8 +36,8 @@ func (e unmarkedError) Unwrap() error { return e.error }
 type marks struct {
 	data  string
 	owner string
-	// from are the formats that this build has been ordered to take over from, if it has.
-	from versions.Set
+	// follows says that the node's group has gone on to this build. Data of any earlier one is then only an old disk, or the halt's.
+	follows bool
 	// fenced says that the node was fenced when it started. An emptied disk gets that mark again.
 	fenced bool
 }
@@ -55,9 +55,7 @@ func newMarks(folder topology.Folder, config *topology.Config) (marks, error) {
 	programs := program.OpenStore(folder)
 	m := marks{data: folder.Path(config.Data), owner: fmt.Sprintf("replica-%s-of-grid-%x", topology.FolderName(config.ID()), digest[:8]), fenced: programs.Fenced()}
 	order, err := programs.Mark()
-	if slices.Equal(order.To, formats.Current) && !slices.Equal(order.From, order.To) {
-		m.from = order.From
-	}
+	m.follows = slices.Equal(order.To, formats.Current)
 	return m, err
 }
 
@@ -109,8 +107,12 @@ func (m marks) check() error {
 	return nil
 }
 
+func (m marks) takesOver(set versions.Set) bool {
+	return m.follows && set != nil && slices.Compare(set, formats.Current) < 0
+}
+
 func (m marks) compare(set versions.Set) error {
-	if m.from != nil && slices.Equal(set, m.from) {
+	if m.takesOver(set) {
 		return nil
 	}
 	if err := versions.Compare("the data in "+m.data, set, "this build", formats.Current); err != nil {
@@ -153,12 +155,13 @@ func (m marks) newest() (newest versions.Set) {
 	return newest
 }
 
-// takeOver replaces the marks of the build that this one follows, which from then on refuses the data. Calls are waiting,
+// takeOver replaces the marks of the builds that this one follows, which from then on refuse the data. Calls are waiting,
 // so nothing is synced: after a power cut the node's program.Mark still starts this build.
 func (m marks) takeOver() error {
 	for _, dir := range m.folders() {
-		if old := filepath.Join(dir, formats.MarkOf(m.from)); m.from != nil && exists(old) {
-			if err := os.Rename(old, filepath.Join(dir, formats.Mark())); err != nil {
+		sets, _ := formats.Marked(dir)
+		for _, set := range slices.DeleteFunc(sets, func(set versions.Set) bool { return !m.takesOver(set) }) {
+			if err := os.Rename(filepath.Join(dir, formats.MarkOf(set)), filepath.Join(dir, formats.Mark())); err != nil {
 				return err
 			}
 		}

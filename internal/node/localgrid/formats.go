@@ -5,7 +5,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
+	"meridian/internal/node/program"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/versions"
 	"meridian/internal/replica"
@@ -41,6 +43,13 @@ func (g *Grid) checkFormats(binary string) error {
 	output, err := exec.Command(path, "formats").Output()
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %s doesn't name its formats, so it is older than this build, or can't run here: %w", binary, err)
+	}
+	// Nodes that have been told to start a build mark their disks only once it runs. If it can't, a mended one must be let in.
+	if slices.ContainsFunc(g.Nodes(), func(n *Node) bool {
+		mark, _ := program.OpenStore(n.folder).Mark()
+		return mark.Program != "" && slices.Equal(mark.To, versions.Parse(string(output))) && slices.Compare(mark.To, g.Formats()) >= 0
+	}) {
+		return nil
 	}
 	var refusal error
 	var differing int

@@ -13,7 +13,7 @@ import (
 )
 
 // A Mark records the last order that a node has obeyed. It is on disk before the order's program first runs, so after a crash
-// it says which program to start. It also permits that program to open data of the earlier formats.
+// it says which program to start. It also permits that program to open data of any earlier formats.
 type Mark struct {
 	Program  Sum // empty if the node has never switched
 	From, To versions.Set

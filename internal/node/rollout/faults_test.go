@@ -4,12 +4,14 @@ package rollout_test
 
 import (
 	"bytes"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"meridian/internal/node/localgrid"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/formats"
 )
 
 func (l localGrid) allRun(binary string) {
@@ -114,4 +116,22 @@ func TestNodesThatAreAddedAfterAnInterruptedRolloutRunTheNewProgram(t *testing.T
 	l.run("has caught up", l.next, "replace", "0/1")
 	l.run("", l.next, "add-group")
 	l.run("", l.next, "move", "latch", "--to", "1")
+}
+
+// The ordered build has died before it could mark any disk as its own.
+func TestAMendedBuildTakesThePlaceOfOneThatCouldNotRun(t *testing.T) {
+	l := startLocal(t, 1)
+	l.run("1", l.old, "call", "latch", "next")
+	l.run("The grid is ready", l.next, "rollout")
+	l.must(l.grid.Stop())
+	l.must(filepath.WalkDir(filepath.Join(l.dir, "data"), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !formats.IsMark(entry.Name()) || entry.Name() == formats.Fence {
+			return err
+		}
+		return os.Rename(path, filepath.Join(filepath.Dir(path), formats.Mark()))
+	}))
+	mended := l.sibling(l.next)
+	l.run("", mended, "up", "--detach", "--port", "0")
+	l.allRun(mended)
+	l.run("2", mended, "call", "latch", "next")
 }

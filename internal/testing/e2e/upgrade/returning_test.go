@@ -75,3 +75,20 @@ func TestAGroupThatWasDownFindsTheMachinesThatTheFirstReleaseReplaced(t *testing
 		t.Errorf("the reply is %q", reply)
 	}
 }
+
+func TestADiskFromBeforeTwoRolloutsCatchesUp(t *testing.T) {
+	bridge, last := buildPinned(t, bridgePin), buildPinned(t, releasePin)
+	g := startGrid(t, builds{release: bridge, present: gridtest.Binary(t)}, "up --detach --port 0 --groups 1 --replicas 3")
+	g.run(bridge, "deploy %s --address door", greeter(t))
+	group := g.local.Group(0)
+	g.must(group[1].CopyDisk())
+	g.call("door", "greet", "ann")
+	g.run(last, "rollout")
+	g.rollOut()
+	g.must(errors.Join(group[1].Rewind(), group[1].Restart()))
+	g.awaitPresentBuild()
+	g.must(group[0].Kill())
+	if reply := g.call("door", "greet", "ann"); reply != "welcome back, ann" {
+		t.Errorf("the reply is %q", reply)
+	}
+}
