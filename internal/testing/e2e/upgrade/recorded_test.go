@@ -94,6 +94,10 @@ func (r recording) audit(g *oldGrid, tenantsCalls int) {
 		}
 	}
 	g.awaitCount(tenantsLedger, "calls", tenantsCalls)
+	if r.Imported != "" {
+		g.awaitCount(r.Imported, "calls", 1)
+		g.fails("deleted", g.present, "call %s get calls", r.Deleted)
+	}
 	if tenants := g.run(g.present, "tenant list"); !strings.Contains(tenants, "acme") {
 		g.Errorf("the tenant has gone:\n%s", tenants)
 	}

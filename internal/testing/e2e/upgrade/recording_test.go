@@ -25,6 +25,8 @@ type recording struct {
 	Sums      map[string]string
 	Debts     debts
 	Moves     []uint64
+	// Imported is a copy of tenantsLedger after its first call, and Deleted is no more. The first recording has neither.
+	Imported, Deleted string
 
 	path string
 	dir  string // where it has been unpacked
@@ -49,13 +51,19 @@ func record(t *testing.T) {
 	code := filepath.Join(g.home, "ledger.wasm")
 	g.must(shell(".", `clang --target=wasm32 -Os -nostdlib -fno-builtin -mbulk-memory -Wl,--no-entry,--strip-all -o "$1" testdata/recorded/ledger.c`, code))
 	l := g.deployLedgersFrom(code, 2, 12)
-	g.run(g.present, "tenant create acme --services 1")
+	g.run(g.present, "tenant create acme --services 3 --bytes 1MiB")
 	g.run(g.present, "deploy %s --address %s --group 1", code, tenantsLedger)
 	g.call(tenantsLedger, "add", "calls")
+	export := filepath.Join(g.home, "ledger.export")
+	g.run(g.present, "export %s %s", tenantsLedger, export)
+	for _, address := range []string{imported, "acme:" + deleted} {
+		g.run(g.present, "import %s --address %s --group 0", export, address)
+	}
+	g.run(g.present, "delete acme:%s", deleted)
 	for _, n := range append(g.local.Group(0), g.local.Group(1)...) {
 		g.must(n.DelayFlushes(20 * time.Millisecond)) // or a move's phases would be too short to catch
 	}
-	r := recording{Addresses: l.addresses, Sums: l.sums, Debts: l.runUpDebts(5), Moves: l.holdMovesInEachPhase()}
+	r := recording{Addresses: l.addresses, Sums: l.sums, Debts: l.runUpDebts(5), Moves: l.holdMovesInEachPhase(), Imported: imported, Deleted: "acme:" + deleted}
 	g.run(g.present, "backup %s", filepath.Join(dir, recordedBackup))
 	g.call(tenantsLedger, "add", "calls")
 	g.crash()
