@@ -106,7 +106,9 @@ func (t *Table) Resume(id CallID, ticket uint64) bool {
 	if o := readOutcome(t.savedOutcome(id)); o.Ticket() != ticket {
 		return false
 	}
-	t.dropOutcome(id, t.sessions.Edit(id.Session))
+	s := t.sessions.Edit(id.Session)
+	t.dropOutcome(id, s)
+	s.latest = t.service.Clock() // a session is not idle while it waits for a reply
 	return true
 }
 

@@ -69,7 +69,7 @@ func (id CallID) AppendKey(b []byte) []byte {
 type Session struct {
 	Ran, Dropped uint64
 	checkAt      grid.Time // its oldest outcome doesn't expire before this
-	latest       grid.Time // when its last call ran
+	latest       grid.Time // when its last call ran, or had its deferred reply
 	newestStamp  grid.Time // of the calls that have run
 	saved        int64     // by its outcomes: see countSaved
 }
