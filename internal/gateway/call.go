@@ -190,11 +190,10 @@ func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bea
 		room = roomFor(int(r.ContentLength))
 	}
 	if d == nil {
-		if d = g.reserveAlone(b, room); d != nil {
-			skipBody(r)
-		}
+		d = g.reserveAlone(b, room)
 	}
 	if d != nil {
+		skipBody(r)
 		return d.ending()
 	}
 	if c.Body, d = readBody(w, r); d == nil && b.valid.Err() != nil {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meridian/internal/gateway/admin"
 	"meridian/internal/platform/connlimit"
 )
 
@@ -206,11 +207,11 @@ func accountFor(r *http.Request) {
 
 func accountForBody(r *http.Request) { r.Body = accountedBody{r.Body, visitorOf(r)} }
 
-// skipBody is for a call that is refused for one of its token's limits. A client of HTTP/2 sends the body unasked, and if
+// skipBody is for a request that is refused. A client of HTTP/2 sends the body unasked, and if
 // the server dropped it, it would count as pings do, and hold up all else on its connection. The request's deadline bounds the wait.
 func skipBody(r *http.Request) {
 	if r.ProtoMajor > 1 {
-		io.CopyN(io.Discard, r.Body, smallRequestBytes)
+		io.CopyN(io.Discard, r.Body, admin.MaxRequestBytes)
 	}
 }
 
@@ -388,6 +389,10 @@ func (s *strangers) serve(w http.ResponseWriter, r *http.Request, respond func()
 	place := &seat{conn: visitorOf(r)}
 	place.take(&s.requests, 1, maxStrangeRequests)
 	defer place.leave()
+	if r.ProtoMajor > 1 && visitorOf(r).debtor.Load() != nil { // it may be a proxy's connection, with everyone's requests on it
+		accountForBody(r)
+		skipBody(r)
+	}
 	respond()
 	flushStream(w, r)
 }
