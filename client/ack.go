@@ -13,8 +13,9 @@ import (
 // acknowledges those before it. But there may be no next call, or it may be refused for that very reason. So a flow that
 // has had many bytes sends an acknowledgement of its own.
 const (
-	ackSoonBytes = 1 << 20 // are acknowledged at the next sweep
-	ackIdleBytes = 4 << 10 // are acknowledged once the flow has been idle for ackEvery
+	ackSoonBytes = 1 << 20   // are acknowledged at the next sweep
+	ackIdleBytes = 4 << 10   // are acknowledged once the flow has been idle for ackEvery
+	ackLeftBytes = 256 << 10 // are left at one service by all idle flows together. Each further flow acknowledges whatever it owes
 	ackEvery     = time.Second
 	// maxHurriedAcks is how often one is sent again at once, for as long as the service has more to drop.
 	maxHurriedAcks = 128
@@ -56,6 +57,18 @@ func (l *link) acknowledge(f *flow, least int) {
 		f.owed = 0
 	} else {
 		f.owed = ackIdleBytes
+	}
+}
+
+// leave takes a flow that has gone idle, and owes too little for an ack. But a program may use a new session for every call.
+func (l *link) leave(f *flow) {
+	if f.owed <= f.left {
+		return
+	}
+	if more := f.owed - f.left; l.left[f.target]+more <= ackLeftBytes {
+		l.left[f.target], f.left = l.left[f.target]+more, f.owed
+	} else {
+		l.acknowledge(f, 1)
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/url"
 	"strings"
@@ -55,6 +56,7 @@ type Config struct {
 
 func (cfg *Config) setDefaults() {
 	setDefault(&cfg.Timeout, time.Minute)
+	cfg.Timeout = min(cfg.Timeout, math.MaxInt64/2) // so that a deadline can't overflow
 	setDefault(&cfg.Connections, len(cfg.Gateways))
 	setDefault(&cfg.MaxInFlight, 1<<19)
 	setDefault(&cfg.MaxInFlightBytes, 512<<20)

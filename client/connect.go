@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -37,41 +36,6 @@ type connection struct {
 	*watch
 }
 
-// A watch fails the reads from a gateway that has missed its heartbeats: a paused process breaks no connection.
-type watch struct {
-	silence         time.Duration // that is allowed at first
-	began, extended time.Time
-}
-
-func (w *watch) silenceLimit(now time.Time) time.Duration {
-	if now.Sub(w.began) > steadyAfter {
-		return shortestSilence
-	}
-	return w.silence
-}
-
-type watchedSocket struct {
-	net.Conn
-	*watch
-}
-
-func (s watchedSocket) Read(b []byte) (int, error) {
-	if now := time.Now(); now.Sub(s.extended) > pipeline.Heartbeat/2 {
-		s.extended = now
-		s.SetReadDeadline(now.Add(s.silenceLimit(now)))
-	}
-	n, err := s.Conn.Read(b)
-	if timedOut(err) { // it may be this process that was paused, while the heartbeats came
-		s.SetReadDeadline(time.Now().Add(pipeline.Heartbeat / 2))
-		return s.Conn.Read(b)
-	}
-	return n, err
-}
-
-func timedOut(err error) bool {
-	return errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
-}
-
 // Close skips TLS's farewell, which could wait on a gateway that has stopped reading.
 func (c *connection) Close() error { return c.socket.Close() }
 
@@ -82,7 +46,7 @@ func (c *Client) connect(ctx context.Context, gateway *url.URL, silence time.Dur
 	if err != nil {
 		return nil, err
 	}
-	w := &watch{silence: silence, began: time.Now()}
+	w := &watch{silence: silence, began: time.Now(), uplink: uplinkOf(socket)}
 	conn := &connection{Conn: watchedSocket{socket, w}, socket: socket, watch: w}
 	if gateway.Scheme == "https" {
 		config := c.tls.Clone()
@@ -176,7 +140,7 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 			}
 		}
 		if response, err = f.routes[i].roundTrip(attempt); err == nil {
-			response, err = checkAuthor(response)
+			response, err = f.routes[i].checkAuthor(response)
 		}
 		if err == nil && !turnsTokenAway(response) {
 			return response, nil

@@ -39,6 +39,7 @@ type flow struct {
 	closed     bool
 	acked      uint64 // the highest that has had an ack of its own
 	owed       int    // about the bytes of outcomes that the service keeps for want of one
+	left       int    // how many of those are counted in link.left
 
 	first, last *call
 	held        *call // the first with no number
@@ -427,6 +428,7 @@ func (l *link) sweep(f *flow) {
 
 func (l *link) dropIdleFlows() {
 	clear(l.eras)
+	clear(l.left)
 	for key, f := range l.flows {
 		if f.first == nil && l.now-f.idleSince >= flowTTL {
 			f.session.raiseFloor(f.generation + 1)

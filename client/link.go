@@ -53,6 +53,7 @@ type link struct {
 	busy      []*flow          // all that have calls, and until the next sweep some that no longer do
 	attempts  map[uint64]*call // by tag
 	acks      map[uint64]*ack  // likewise
+	left      map[string]int   // by address: what idle flows have lately left unacknowledged
 	tag       uint64
 	batch     pipeline.Batch
 	retrying  []*flow
@@ -68,7 +69,7 @@ type ending struct {
 func newLink(c *Client, index int) *link {
 	return &link{
 		client: c, gateway: index, wake: make(chan struct{}, 1),
-		flows: map[flowKey]*flow{}, eras: eras{}, attempts: map[uint64]*call{}, acks: map[uint64]*ack{},
+		flows: map[flowKey]*flow{}, eras: eras{}, attempts: map[uint64]*call{}, acks: map[uint64]*ack{}, left: map[string]int{},
 	}
 }
 
@@ -230,6 +231,9 @@ func (l *link) sweepAll() {
 	l.busy = slices.DeleteFunc(l.busy, func(f *flow) bool {
 		l.sweep(f)
 		f.listed = f.first != nil || f.owed >= ackIdleBytes && l.now-f.idleSince < ackEvery
+		if !f.listed {
+			l.leave(f)
+		}
 		return !f.listed
 	})
 	l.resendAcks()
@@ -386,7 +390,7 @@ func (l *link) takeFrame(frame []byte) error {
 			l.settle(c, &o)
 		}
 	}
-	if gaveUp && len(l.client.gateways) > 1 && l.now-l.fruitful >= barrenLimit {
+	if gaveUp && l.now-l.fruitful >= barrenLimit { // also with one address, which may be a load balancer's
 		// The attempts that this frame has brought are still in the batch. If they never leave, they cause no doubt.
 		l.conn, l.batch = nil, pipeline.Batch{}
 		for lastTag != l.tag {

@@ -19,6 +19,8 @@ type ProxyError struct {
 	Host   string
 	Server string // as it names itself, if it does
 	Status int
+
+	errorPage bool // it may stand for a gateway that has failed: see checkAuthor
 }
 
 func (e *ProxyError) Error() string {
@@ -32,7 +34,7 @@ func (e *ProxyError) Error() string {
 // Refused reports whether the proxy has turned the request away. Otherwise it has failed, and may have passed it on first.
 func (e *ProxyError) Refused() bool {
 	const clientClosed = 499
-	return e.Status >= 300 && e.Status < clientClosed && e.Status != http.StatusRequestTimeout ||
+	return !e.errorPage && e.Status >= 300 && e.Status < clientClosed && e.Status != http.StatusRequestTimeout ||
 		e.Status == http.StatusNotImplemented || e.Status == http.StatusHTTPVersionNotSupported
 }
 
@@ -40,15 +42,19 @@ func (e *ProxyError) Refused() bool {
 func (e *ProxyError) lasting() bool { return e.Refused() && e.Status != http.StatusTooManyRequests }
 
 func proxyError(response *http.Response) *ProxyError {
-	return &ProxyError{response.Request.URL.Host, response.Header.Get("Server"), response.StatusCode}
+	return &ProxyError{Host: response.Request.URL.Host, Server: response.Header.Get("Server"), Status: response.StatusCode}
 }
 
 const maxErrorBytes = 64 << 10
 
 // checkAuthor turns a response of the API into an error if it isn't a gateway's. Connect would guess a code from its
 // status, and a proxy's 404 or 401 would pass for the grid's word on a service or a token.
-func checkAuthor(response *http.Response) (*http.Response, error) {
+//
+// A proxy that has passed a request on, and lost its gateway, may redirect to an error page, or fail to serve one. Where requests are
+// known to reach a gateway, that is the likely meaning of such a status.
+func (r *route) checkAuthor(response *http.Response) (*http.Response, error) {
 	if response.StatusCode == http.StatusOK {
+		r.reached.Store(true)
 		return response, nil
 	}
 	body := response.Body
@@ -64,7 +70,9 @@ func checkAuthor(response *http.Response) (*http.Response, error) {
 		return response, nil
 	}
 	body.Close()
-	switch e := proxyError(response); {
+	e := proxyError(response)
+	e.errorPage = r.reached.Load() && (e.Status < http.StatusBadRequest || e.Status == http.StatusNotFound || e.Status == http.StatusMethodNotAllowed)
+	switch {
 	case e.lasting():
 		return nil, connect.NewError(connect.CodeFailedPrecondition, e)
 	case e.Refused():
@@ -79,6 +87,7 @@ func checkAuthor(response *http.Response) (*http.Response, error) {
 type route struct {
 	negotiating, plainHTTP2 *http.Transport
 	onlyHTTP1               atomic.Bool
+	reached                 atomic.Bool // some request has succeeded
 }
 
 func newRoute(c *Client) *route {

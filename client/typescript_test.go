@@ -11,7 +11,7 @@ func compileTypeScript(t *testing.T) string {
 	if _, err := exec.LookPath("tsc"); err != nil {
 		t.Skip("tsc is not on PATH")
 	}
-	for _, input := range []string{"typescript/meridian.ts", "testdata/model.mjs"} {
+	for _, input := range []string{"typescript/meridian.ts", "testdata/model.mjs", "testdata/callers.mjs"} {
 		_, err := os.Stat(input) // or go test would not see that a cached result is stale
 		must(t, err)
 	}
@@ -23,10 +23,10 @@ func compileTypeScript(t *testing.T) string {
 	return dir
 }
 
-// L810, L890, S806, S816, P813.
+// L810, L890, S806, S816, S913, S915, P813.
 func TestTheTypeScriptClientAgainstAModel(t *testing.T) {
 	dir := compileTypeScript(t)
-	for _, scenario := range []string{"faults", "acknowledgements", "poll", "silence", "clock", "patience"} {
+	for _, scenario := range []string{"faults", "acknowledgements", "poll", "silence", "clock", "ownClock", "paused", "patience"} {
 		for _, host := range []string{"node", "browser"} {
 			t.Run(scenario+" in "+host, func(t *testing.T) {
 				node := exec.CommandContext(t.Context(), "node", "model.mjs", scenario, host)

@@ -8,7 +8,7 @@ let now = 0, timers = [], seed = 0;
 const random = () => (seed = (Math.imul(seed, 1664525) + 1013904223) >>> 0) / 2 ** 32, pick = (from) => from[Math.floor(random() * from.length)];
 Math.random = random;
 Object.defineProperty(globalThis, "performance", { value: { now: () => now } });
-Date.now = () => 1e12 + Math.floor(now);
+const trueTime = (Date.now = () => 1e12 + Math.floor(now));
 globalThis.setTimeout = (f, ms) => (ms < 2 ** 31 || fail(`a timer of ${ms} ms`), timers[timers.push({ f, at: now + ms }) - 1]);
 globalThis.clearTimeout = (timer) => (timers = timers.filter((other) => other !== timer));
 const fail = (what) => (print(what), exit(1));
@@ -27,7 +27,7 @@ async function finish(promise) {
 }
 
 const respond = (answer) => ({
-  ok: "reply" in answer, headers: new Map("reply" in answer ? [["Meridian-Epoch", "1"]] : []),
+  ok: "reply" in answer, headers: new Map([["Date", new Date(trueTime()).toUTCString()], ...("reply" in answer ? [["Meridian-Epoch", "1"]] : [])]),
   arrayBuffer: async () => new TextEncoder().encode(answer.reply).buffer, json: async () => answer,
 });
 const refusal = (code) => ({ kind: "refusal", code, retryable: !["unknown_session", "unauthenticated"].includes(code) });
@@ -44,6 +44,8 @@ class Service {
     const s = this.sessions.get(name) ?? { outcomes: [], dropped: 0 };
     if (stamp === 0) s.dropped = Math.max(s.dropped, Math.min(received, s.outcomes.length));
     if (stamp === 0 || number <= s.dropped) return expired;
+    if (number > s.outcomes.length && stamp < trueTime() - 300_000) return expired;
+    if (number > s.outcomes.length && stamp > trueTime() + 60_000) return { ...refusal("bad_stamp"), retryable: false };
     if (number > s.outcomes.length + 1) return refusal(s.outcomes.length ? "gap" : "unknown_session");
     if (number > s.outcomes.length) {
       const withdrawn = headers["Meridian-Deadline"] === "1";
@@ -121,6 +123,32 @@ await {
   async clock() {
     const service = new Service();
     globalThis.fetch = async (url, request) => respond(url.includes("//one") ? refusal("unauthenticated") : service.serve(request));
+    want(await finish(connect().text("s", "m", "1")), "1");
+  },
+
+  // The client's clock is fast, right and slow, and a new client's is slow from the start.
+  async ownClock() {
+    const service = new Service(), told = [];
+    globalThis.fetch = async (_, request) => respond(service.serve(request));
+    for (const offsets of [[600_000, 0, -600_000], [-600_000, -600_000]]) {
+      const client = connect();
+      for (const offset of offsets) {
+        Date.now = () => trueTime() + offset;
+        told.push(await finish(client.text("s", "m", `${told.length}`)));
+      }
+    }
+    want(told, "0,1,2,outcome_unknown expired,4");
+  },
+
+  // The second gateway is paused, and the reply comes after 20 s.
+  async paused() {
+    const service = new Service();
+    globalThis.fetch = (url, request) => new Promise((answer, fail) => {
+      request.signal.addEventListener("abort", fail);
+      if (url.includes("//two")) return;
+      const timeout = +request.headers["Meridian-Timeout"], late = { kind: "outcome_unknown", code: "outcome_unknown", reason: "timeout", retryable: true };
+      setTimeout(() => answer(respond(now >= 20_000 ? service.serve(request) : late)), Math.min(timeout, Math.max(0, 20_000 - now)));
+    });
     want(await finish(connect().text("s", "m", "1")), "1");
   },
 

@@ -43,6 +43,12 @@ interface Attempt {
   withdrawn?: boolean; // it gets its number's outcome, or else uses that number up with a reject
 }
 
+/** A Wait is the time in which some attempts are made. */
+interface Wait {
+  end: number;
+  answered: Set<number>; // the gateways that have
+}
+
 /** A Flow is this client's calls to one service. */
 class Flow {
   session = "";
@@ -62,6 +68,7 @@ const doubtMs = 60 * 60_000; // by then a stray attempt is far too old to run
 const firstAttemptMs = 2000; // each further attempt gets twice as long,
 const longestAttemptMs = 64_000; // up to this
 const answerMs = 1000; // for the gateway's own timeout to arrive
+const clockSlackMs = 30_000; // clocks that differ by less cause no refusal
 const owedBytes = 16 << 10; // a reply of this size is acknowledged even if no call follows,
 const ackDelayMs = 250; // after this long
 
@@ -81,7 +88,7 @@ export class Client {
   private readonly flows = new Map<string, Flow>(); // the longest unused first
   private readonly gateways: string[];
   private gateway = 0;
-  private clockOffsetMs = 0;
+  private gridTimeAtZero?: number; // of performance.now(), if this machine's clock has been found wrong
 
   constructor(private readonly options: Options) {
     this.gateways = options.gateways.map((url) => new URL(url).href.replace(/\/$/, ""));
@@ -119,21 +126,22 @@ export class Client {
 
   private async send(flow: Flow, names: string[], body: BodyInit): Promise<Uint8Array> {
     if (names.some((name) => /^\.{0,2}$/.test(name))) throw new CallError("refusal", "malformed", "A URL can't hold this address or method.");
-    const path = (flow.path = names.map(encodeURIComponent).join("/")), end = performance.now() + (this.options.timeoutMs ?? 30_000);
-    if (flow.inDoubt) await this.endDoubt(flow, end);
+    const path = (flow.path = names.map(encodeURIComponent).join("/")), wait = waitOf(this.options.timeoutMs ?? 30_000);
+    if (flow.inDoubt) await this.endDoubt(flow, wait);
     else if (Date.now() - flow.usedAt > idleMs) this.restart(flow);
     // Once an attempt is in doubt, the identity must not change, or the call could run twice.
     let identity = "", inDoubt = false, unseen = false, turnedAway = 0;
     let refusal: Problem | undefined; // that is reported if a withdrawal shows it to be true
     for (let attempt = 0; ; attempt++) {
       if (!inDoubt && !unseen) identity = this.identify(flow, flow.used + 1);
-      const answer = await this.post(flow, { path, identity, received: flow.used, body, withdrawn: !!refusal }, attempt, end);
+      const answer = await this.post(flow, { path, identity, received: flow.used, body, withdrawn: !!refusal }, attempt, wait);
       if (hadTurn(answer)) {
         Object.assign(flow, { used: flow.used + 1, usedAt: Date.now(), owed: isLarge(answer) });
         if ("reply" in answer) return answer.reply;
         throw failure(refusal && answer.problem.detail === deadlinePassed ? refusal : answer.problem);
       }
       const { problem } = answer as { problem: Problem };
+      this.mendClock(answer);
       inDoubt ||= problem.kind === "outcome_unknown";
       unseen ||= resendsUnseen && !lasting.includes(problem.code);
       let again = problem.retryable || (problem.code === "unauthenticated" && ++turnedAway < this.gateways.length);
@@ -144,7 +152,7 @@ export class Client {
         if (sessionLost.includes(problem.code)) this.restart(flow);
         again = true;
       }
-      if (again && (await pause(attempt, end))) continue;
+      if (again && (await pause(attempt, wait))) continue;
       if (problem.reason === "expired") {
         this.restart(flow);
       } else if (inDoubt || unseen) {
@@ -160,26 +168,44 @@ export class Client {
    * Makes sure that a call in doubt has begun or never will, so that it can't run after the next. Withdrawing its own number would wait for
    * its reply, which may be put off. So that takes turns with withdrawing the next number, which has its turn once the call has begun.
    */
-  private async endDoubt(flow: Flow, end: number): Promise<void> {
+  private async endDoubt(flow: Flow, wait: Wait): Promise<void> {
     for (let attempt = 0, turnedAway = 0, own = false; ; attempt++) {
       const number = flow.used + (own ? 1 : 2);
-      const answer = await this.post(flow, { path: flow.path, identity: this.identify(flow, number), received: number - 1, withdrawn: true }, attempt >> 1, end);
+      const answer = await this.post(flow, { path: flow.path, identity: this.identify(flow, number), received: number - 1, withdrawn: true }, attempt >> 1, wait);
       const problem = "problem" in answer ? answer.problem : undefined, lost = sessionLost.includes(problem?.code ?? "");
-      if (!problem || hadTurn(answer) || problem.reason === "expired" || (own && lost)) {
+      const wrongTime = this.mendClock(answer); // then it is only this request that has expired
+      if (!problem || hadTurn(answer) || (problem.reason === "expired" && !wrongTime) || (own && lost)) {
         Object.assign(flow, { used: number, owed: own && isLarge(answer) });
         return this.restart(flow);
       }
       if (lost || problem.kind === "outcome_unknown") own = !own;
-      const again = lost || needsStamp.includes(problem.code) || (problem.retryable && !shedding.includes(problem.code)) ||
+      const again = lost || wrongTime || needsStamp.includes(problem.code) || (problem.retryable && !shedding.includes(problem.code)) ||
         (problem.code === "unauthenticated" && ++turnedAway < this.gateways.length);
-      if (again && (await pause(attempt, end))) continue;
+      if (again && (await pause(attempt, wait))) continue;
       const code = lost || problem.kind === "outcome_unknown" ? "unavailable" : problem.code;
       throw new CallError("refusal", code, `The call was not sent, since the one before it may still run: ${failure(problem).message}`);
     }
   }
 
   private identify(flow: Flow, number: number): string {
-    return [flow.session, number, Date.now() + this.clockOffsetMs, flow.era].join("/");
+    return [flow.session, number, this.gridTime(), flow.era].join("/");
+  }
+
+  private gridTime(): number {
+    return this.gridTimeAtZero === undefined ? Date.now() : Math.round(this.gridTimeAtZero + performance.now());
+  }
+
+  /** Takes an answer that may blame the time. It reports whether later stamps will be very different. */
+  private mendClock(answer: Answer): boolean {
+    if (!("problem" in answer) || !answer.gatewayTime || (answer.problem.code !== "bad_stamp" && answer.problem.reason !== "expired")) return false;
+    const before = this.gridTime();
+    if (Math.abs(answer.gatewayTime - before) > clockSlackMs) {
+      this.gridTimeAtZero = answer.gatewayTime - performance.now();
+    } else { // it may be this gateway's clock that is wrong
+      this.gridTimeAtZero = undefined;
+      this.gateway = (this.gateway + 1) % this.gateways.length;
+    }
+    return Math.abs(this.gridTime() - before) > clockSlackMs;
   }
 
   private restart(flow: Flow) {
@@ -191,15 +217,17 @@ export class Client {
   private async acknowledge(flow: Flow): Promise<void> {
     if (!flow.owed) return;
     flow.owed = false;
-    const request = { path: flow.path, identity: `${flow.session}/${flow.used}/0`, received: flow.used }, end = performance.now() + 2 * firstAttemptMs;
+    const request = { path: flow.path, identity: `${flow.session}/${flow.used}/0`, received: flow.used }, wait = waitOf(2 * firstAttemptMs);
     for (let attempt = 0; ; attempt++) {
-      const answer = await this.post(flow, request, 0, end);
-      if (("problem" in answer && !answer.problem.retryable) || !(await pause(attempt + 5, end))) return;
+      const answer = await this.post(flow, request, 0, wait);
+      if (("problem" in answer && !answer.problem.retryable) || !(await pause(attempt + 5, wait))) return;
     }
   }
 
-  private async post(flow: Flow, request: Attempt, attempt: number, end: number): Promise<Answer> {
-    const gateway = this.gateway, timeout = Math.max(1, Math.ceil(Math.min(firstAttemptMs * 2 ** attempt, longestAttemptMs, end - performance.now())));
+  private async post(flow: Flow, request: Attempt, attempt: number, { end, answered }: Wait): Promise<Answer> {
+    // A gateway that may be silent must leave time to go back to one that is not.
+    const gateway = this.gateway, left = (end - performance.now()) / (answered.size > 0 && !answered.has(gateway) ? 4 : 1);
+    const timeout = Math.max(1, Math.ceil(Math.min(firstAttemptMs * 2 ** attempt, longestAttemptMs, left)));
     const abort = new AbortController(), timer = setTimeout(() => abort.abort(), timeout + answerMs);
     const late = new Promise<never>((_, fail) => abort.signal.addEventListener("abort", () => fail(new Error("its answer broke off"))));
     late.catch(() => {});
@@ -219,6 +247,7 @@ export class Client {
         },
       });
       answer = await Promise.race([read(response), late]); // Node's fetch can lose its signal once it has returned
+      answered.add(gateway);
     } catch (error) {
       answer = { problem: { kind: "outcome_unknown", code: "timeout", detail: `No answer from ${this.gateways[gateway]}: ${error}`, retryable: true } };
     } finally {
@@ -227,18 +256,18 @@ export class Client {
     flow.era = answer.era ?? flow.era;
     if ("reply" in answer) return answer;
     const { kind, code, retryable } = answer.problem;
-    if (code === "bad_stamp" && answer.gatewayTime) this.clockOffsetMs = answer.gatewayTime - Date.now();
     // A gateway whose clock is ahead takes a good token for one that has expired.
     if ((kind === "outcome_unknown" && retryable) || code === "unavailable" || code === "unauthenticated") this.gateway = (gateway + 1) % this.gateways.length;
     return answer;
   }
 }
 
+const waitOf = (ms: number): Wait => ({ end: performance.now() + ms, answered: new Set() });
 const hadTurn = (answer: Answer) => "reply" in answer || answer.problem.kind === "reject" || answer.problem.reason === "no_reply";
 const isLarge = (answer: Answer) => ("reply" in answer ? answer.reply.length : answer.problem.detail?.length ?? 0) >= owedBytes;
 
 /** Waits before another attempt, if there is time for one. */
-async function pause(attempt: number, end: number): Promise<boolean> {
+async function pause(attempt: number, { end }: Wait): Promise<boolean> {
   const ms = Math.min(10 * 2 ** attempt, 1000) * (0.5 + Math.random());
   if (performance.now() + ms >= end) return false;
   await new Promise((wake) => setTimeout(wake, ms));

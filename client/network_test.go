@@ -1,0 +1,112 @@
+package client
+
+import (
+	"errors"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+)
+
+// heartbeats reads from a gateway that sends one after each of some pauses, and returns how many came.
+func heartbeats(state uplinkState, pauses ...time.Duration) (int, error) {
+	ours, theirs := net.Pipe()
+	sent := make(chan struct{})
+	go func() {
+		defer close(sent)
+		defer theirs.Close()
+		for _, pause := range pauses {
+			time.Sleep(pause)
+			theirs.Write([]byte{0})
+		}
+	}()
+	heard, err := io.ReadAll(watchedSocket{ours, &watch{silence: shortestSilence, began: time.Now(), uplink: func() uplinkState { return state }}})
+	ours.Close()
+	<-sent
+	return len(heard), err
+}
+
+// S911.
+func TestAConnectionThatDeliversNothingIsLeftThoughHeartbeatsCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := heartbeats(uplinkState{retransmits: mostRetransmits}, pipeline.Heartbeat, pipeline.Heartbeat); !errors.Is(err, errUplink) {
+			t.Error(err)
+		}
+	})
+}
+
+// S912.
+func TestASlowUplinkMayHoldHeartbeatsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if heard, err := heartbeats(uplinkState{roundTrip: 3 * time.Second}, 5*time.Second, 5*time.Second, time.Minute); heard != 2 || !timedOut(err) {
+			t.Error(heard, err)
+		}
+	})
+}
+
+// S910.
+func TestAGatewayThatIsCutOffIsLeftThoughThereIsOneAddress(t *testing.T) {
+	l, call := byHand(t)
+	c := call("a")
+	l.fruitful = -barrenLimit
+	if err := l.takeFrame((&pipeline.Outcome{Tag: c.tag, Code: outcome.Unavailable}).Append(nil)); err != errBarren {
+		t.Error(err)
+	}
+}
+
+// P917.
+func TestTheLongestTimeoutIsLong(t *testing.T) {
+	d := newDesk(t, Config{Timeout: math.MaxInt64})
+	d.call("a")
+	a, l := d.next("a 0/1/0"), d.session.client.links[0]
+	l.lock()
+	l.sweepAll()
+	l.unlock()
+	a.answer(outcome.Replied)
+	d.ended("a")
+}
+
+// S918.
+func TestManyShortSessionsLeaveLittleUnacknowledged(t *testing.T) {
+	const sessions, replyBytes = 1000, ackIdleBytes - 2*outcomeBytes
+	l, _ := byHand(t)
+	for range sessions {
+		_, c := l.client.NewSession().start(time.Time{}, "service", "m", nil, func(Reply, error) {})
+		l.settle(c, &pipeline.Outcome{Body: make([]byte, replyBytes)})
+	}
+	if l.sweepAll(); (sessions-len(l.acks))*replyBytes > ackLeftBytes || len(l.acks) == sessions {
+		t.Errorf("%d of %d sessions are acknowledged", len(l.acks), sessions)
+	}
+}
+
+// L891. That is how nginx answers if it has lost the gateway, and its page for that is missing.
+func TestAProxysMissingErrorPageDoesNotMeanThatNothingWasChanged(t *testing.T) {
+	var requests atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if w.Header().Set("Content-Type", "application/proto"); requests.Add(1) > 1 {
+			http.Error(w, "<html>404 Not Found</html>", http.StatusNotFound)
+		}
+	}))
+	defer proxy.Close()
+	c, _ := New(Config{Gateways: []string{proxy.URL}})
+	defer c.Close()
+	c.api.routes[0].onlyHTTP1.Store(true)
+	pin := func() error {
+		_, err := c.Grid().Pin(t.Context(), connect.NewRequest(new(apiv1.PinRequest)))
+		return err
+	}
+	if first, second := pin(), pin(); first != nil || connect.CodeOf(second) != connect.CodeUnavailable {
+		t.Error(first, second)
+	}
+}
