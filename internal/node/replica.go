@@ -168,6 +168,9 @@ func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
 func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	stopped := make(chan error, 1)
 	config := replicaConfig(k.folder, k.config)
+	if config.FS, err = disk.In(k.data); err != nil {
+		return err
+	}
 	config.Load, config.Cached, config.Log, config.Ballast = engine.Load, engine.Cached, k.log, k.ballast
 	config.NewStopwatch = func() host.Stopwatch { return new(process.Stopwatch) }
 	config.Stopped = func(err error) {

@@ -47,11 +47,10 @@ func formatError(err error) error {
 
 func (c *Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
 
-func (c *Config) openLog(space *diskspace.Space, early wal.EarlyReader) (*wal.Log, error) {
-	tailBytes := c.Limits.OrDefault().Replica.TailBytes.Clamp(c.SegmentBytes)
-	return wal.Open(c.FS, c.path(logDir), wal.Options{
-		SegmentBytes: c.SegmentBytes, TailBytes: tailBytes, Direct: c.Direct, Space: space, Early: early,
-	})
+// openLog adds the replica's tuning to some options.
+func (c *Config) openLog(o wal.Options) (*wal.Log, error) {
+	o.SegmentBytes, o.TailBytes, o.Direct = c.SegmentBytes, c.Limits.OrDefault().Replica.TailBytes.Clamp(c.SegmentBytes), c.Direct
+	return wal.Open(c.FS, c.path(logDir), o)
 }
 
 // Format makes the disk of a founding member of a new group. Nothing else does: a replica that finds its
@@ -60,7 +59,7 @@ func Format(cfg Config) error { return FormatAt(cfg, machine.FirstIndex) }
 
 // FormatAt is Format for a group that begins with the state at an index, which Restore has written.
 func FormatAt(cfg Config, index uint64) error {
-	log, err := cfg.openLog(nil, wal.EarlyReader{})
+	log, err := cfg.openLog(wal.Options{Founding: true})
 	if err != nil {
 		return err
 	}
@@ -104,7 +103,7 @@ func (r *Replica) openState() (err error) {
 }
 
 func (r *Replica) openLog(early wal.EarlyReader) (err error) {
-	if r.log, err = r.cfg.openLog(r.space, early); err != nil {
+	if r.log, err = r.cfg.openLog(wal.Options{Space: r.space, Early: early}); err != nil {
 		return err
 	}
 	if r.log.Damaged() || r.log.Last() == 0 && r.cfg.hasLogAside() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -10,11 +11,14 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/durable"
 )
 
 // A disk that hangs gives no error, and its replica goes on answering heartbeats. In an idle group nothing else would
 // touch that disk until the group needs it. So each replica keeps writing one block to the log's disk and to the
 // store's, and isn't ready while such a write is overdue. See journal/hung-disks.md.
+//
+// A disk that is mounted over the one in use gives no error either. A probe finds that too, and stops the replica.
 
 // ProbeFile is the name that a probe's file has for a moment. It is removed at once, and kept open.
 const ProbeFile = "probe"
@@ -23,11 +27,12 @@ const probeBytes = 4 << 10
 
 // A diskProbe times durable writes to one folder.
 type diskProbe struct {
-	name string // of what the folder holds
-	fs   vfs.FS
-	dir  string
-	lane world.Lane
-	file vfs.File // belongs to that lane, and the rest to the control lane
+	name    string // of what the folder holds
+	fs      vfs.FS
+	dir     string
+	lane    world.Lane
+	inPlace func() error // fails if the next start would find other files
+	file    vfs.File     // belongs to that lane, and the rest to the control lane
 
 	writing bool
 	begunAt time.Duration // of the last write
@@ -53,9 +58,9 @@ func (p *diskProbe) write() (err error) {
 		err = p.file.SyncData()
 	}
 	if diskspace.Full(err) {
-		return nil
+		err = nil
 	}
-	return err
+	return cmp.Or(p.inPlace(), err)
 }
 
 // silentFor returns how long the disk has owed a successful write.
@@ -71,14 +76,19 @@ type diskProbes struct {
 	world   world.World
 	control world.Lane
 	limits  *limits.Replica
+	fail    func(error)
 	all     []*diskProbe
 }
 
-func newDiskProbes(cfg *Config, w world.World, control world.Lane) diskProbes {
-	probe := func(name, dir string) *diskProbe {
-		return &diskProbe{name: name, fs: cfg.FS, dir: cfg.path(dir), lane: w.NewLane(name+" probe", world.Probe), begunAt: w.Elapsed()}
+func newDiskProbes(r *Replica) diskProbes {
+	cfg, w := &r.cfg, r.world
+	probe := func(name, dir string, inPlace func() error) *diskProbe {
+		return &diskProbe{name: name, fs: cfg.FS, dir: cfg.path(dir), inPlace: inPlace, lane: w.NewLane(name+" probe", world.Probe), begunAt: w.Elapsed()}
 	}
-	return diskProbes{w, control, &cfg.Limits.Replica, []*diskProbe{probe("log", logDir), probe("store", stateDir)}}
+	return diskProbes{w, r.control, r.limits, r.fail, []*diskProbe{
+		probe("log", logDir, func() error { return r.log.CheckPlace() }), // which is open before the control lane runs
+		probe("store", stateDir, func() error { return durable.InPlace(cfg.FS) }),
+	}}
 }
 
 func (d *diskProbes) tick() {
@@ -99,6 +109,9 @@ func (d *diskProbes) begin(p *diskProbe) {
 	}
 	p.lane.Do(func() {
 		err := p.write()
+		if errors.Is(err, durable.ErrDisplaced) {
+			d.fail(err)
+		}
 		d.control.Do(func() {
 			p.writing, p.err = false, err
 			for _, done := range p.waiting {

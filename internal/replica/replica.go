@@ -138,7 +138,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	if err := r.openState(); err != nil {
 		return nil, err
 	}
-	r.applier, r.probes = newApplier(r), newDiskProbes(&r.cfg, w, r.control)
+	r.applier, r.probes = newApplier(r), newDiskProbes(r)
 	r.server = &transfer.Server{
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
 		Strain:         new(transfer.Gauge),

@@ -16,7 +16,7 @@ import (
 func withLockedLog(t *testing.T, cfg Config, act func(*Replica)) *Replica {
 	cfg.Replicas, cfg.FS, cfg.Dir, cfg.Log, cfg.Tuning = 3, vfs.NewMem(), "replica", slog.New(slog.DiscardHandler), DefaultTuning()
 	cfg.CacheBytes, cfg.BlockCacheBytes, cfg.SegmentBytes = 1<<20, 1<<20, 32<<10
-	locked, err := cfg.openLog(nil, wal.EarlyReader{})
+	locked, err := cfg.openLog(wal.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/platform/process"
+	"meridian/internal/storage/durable"
 	"meridian/internal/storage/store"
 )
 
@@ -54,7 +56,14 @@ func (d *disk) yield(category vfs.DiskWriteCategory) time.Duration {
 }
 
 // FS returns the real file system, on which the store's tables are written in the background's manner.
-func FS() vfs.FS { return &disk{FS: vfs.Default} }
+func FS() vfs.FS { return &disk{FS: &anchoredFS{FS: vfs.Default}} }
+
+// In is FS for a folder that the caller keeps open. It works only while that folder's path leads to it.
+func In(folder *os.File) (vfs.FS, error) {
+	anchored := &anchoredFS{FS: vfs.Default}
+	_, err := anchored.hold(folder)
+	return &disk{FS: anchored}, err
+}
 
 type disk struct {
 	vfs.FS
@@ -110,7 +119,7 @@ func isTable(name string) bool {
 }
 
 func (d *disk) Remove(name string) error {
-	if (isTable(name) || strings.HasSuffix(name, store.IncrementSuffix)) && d.reaper.take(name) {
+	if (isTable(name) || strings.HasSuffix(name, store.IncrementSuffix)) && durable.InPlace(d.FS) == nil && d.reaper.take(name) {
 		return nil
 	}
 	return d.FS.Remove(name)

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"meridian/internal/storage/durable"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -258,7 +260,7 @@ func (s *Space) spendHeld(bytes int64) bool {
 func (s *Space) adopt(path string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return (s.holding.Load() || s.ballast.Size() < s.Usage().Reserve-blockBytes) && s.ballast.Adopt(path)
+	return (s.holding.Load() || s.ballast.Size() < s.Usage().Reserve-blockBytes) && durable.InPlace(s.fs) == nil && s.ballast.Adopt(path)
 }
 
 // noSpace makes the system's error for a full disk an ErrNoSpace.

@@ -46,6 +46,8 @@ func overwriteInPlace(dir string) {
 	}
 }
 
+func (f directFile) info() (os.FileInfo, error) { return f.Stat() }
+
 func (f directFile) Preallocate(offset, bytes int64) error {
 	if offset+bytes <= f.size {
 		return nil

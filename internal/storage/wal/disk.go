@@ -17,6 +17,10 @@ const (
 	defaultSegmentBytes = 4 << 20
 	segmentPattern      = "%08d.segment"
 
+	// foundingFile is the number of a founding's one segment. No other frame is ever written under that name, so the
+	// founding disk replaces nothing that is needed if it is copied to its machine again.
+	foundingFile = 1
+
 	// Truncation frees segments in bursts. Prepare deletes those beyond keptSpares; if it isn't
 	// being called, Flush deletes those beyond maxSpares.
 	keptSpares = 32
@@ -58,11 +62,14 @@ type disk struct {
 	dir          string
 	lock         io.Closer
 	secret       uint64
+	real         bool // it is not simulated
 	direct       bool
 	alignment    int64
 	segmentBytes int64
 
 	flushed atomic.Uint64 // the number of the last durable frame
+
+	place placement
 
 	// scanned names the files that were read at the start and have not been written since. They are read through
 	// the page cache, so that a replay finds there what the scan has just read.
@@ -102,6 +109,9 @@ func (d *disk) write(b *Batch) error {
 	if err := d.writeDurably(d.tail, buf[:b.size], b.offset); err != nil {
 		return err
 	}
+	if err := d.checkPlace(); err != nil {
+		return err
+	}
 	if b.offset == 0 {
 		b.segment.seal = written.Seal
 	}
@@ -137,8 +147,12 @@ func (d *disk) begin(s *segment) (err error) {
 			return err
 		}
 	}
-	d.tail, err = d.open(s.name)
-	return err
+	tail, err := d.open(s.name)
+	if err != nil {
+		return err
+	}
+	d.tail = tail
+	return d.anchorTail(s.name)
 }
 
 // create makes a durable file of zeros. Blocks that have really been written, unlike ones that are
@@ -181,7 +195,7 @@ func (d *disk) takeSpare() string {
 func (d *disk) release(name string, reusable bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if reusable {
+	if reusable && name != fmt.Sprintf(segmentPattern, foundingFile) {
 		d.spares = append(d.spares, name)
 	} else {
 		d.unwanted = append(d.unwanted, name)
@@ -265,6 +279,7 @@ func (d *disk) closeTail() error {
 	if d.tail = nil; tail == nil {
 		return nil
 	}
+	d.setTailAnchor(durable.Anchor{})
 	return tail.Close()
 }
 

@@ -18,6 +18,7 @@ type file interface {
 	io.Closer
 	Preallocate(offset, bytes int64) error
 	writeDurably(p []byte, offset int64) error
+	info() (fs.FileInfo, error)
 }
 
 type bufferedFile struct{ vfs.File }
@@ -28,6 +29,8 @@ func (f bufferedFile) writeDurably(p []byte, offset int64) error {
 	}
 	return f.SyncData()
 }
+
+func (f bufferedFile) info() (fs.FileInfo, error) { return f.Stat() }
 
 func (d *disk) path(name string) string { return d.fs.PathJoin(d.dir, name) }
 

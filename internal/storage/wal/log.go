@@ -56,6 +56,8 @@ type Options struct {
 	Direct bool
 	// Space, if set, gives the log the disk's reserve when a write would fail without it.
 	Space *diskspace.Space
+	// Founding is for a log that is made only to be copied to its machine. See foundingFile.
+	Founding bool
 	// Early, if it has a Take, is given committed entries during Open.
 	Early EarlyReader
 }

@@ -35,6 +35,9 @@ func Open(fsys vfs.FS, dir string, o Options) (*Log, error) {
 		fsys = o.Space.FS(func(vfs.DiskWriteCategory) diskspace.Rank { return diskspace.Essential })
 	}
 	d := &disk{fs: fsys, space: o.Space, dir: fsys.PathJoin(dir), alignment: frameAlignment, keep: keptSpares}
+	if d.real = vfs.Root(fsys) == vfs.Default; !o.Founding {
+		d.lastFile = foundingFile
+	}
 	if o.Direct {
 		d.alignment = blockBytes
 	}
@@ -71,7 +74,7 @@ func (l *Log) load(o Options) error {
 			return err
 		}
 	}
-	if o.Direct && vfs.Root(d.fs) == vfs.Default {
+	if o.Direct && d.real {
 		overwriteInPlace(d.dir)
 		d.direct = true
 		if _, err := d.readFile(labelName); unsupported(err) {
@@ -134,17 +137,27 @@ func (d *disk) readLabel() (ok bool, err error) {
 // nothing that a caller can see, so simulations still replay.
 func (l *Log) startOver(damaged bool) error {
 	d := l.disk
-	label := make([]byte, blockBytes)
-	le.PutUint64(label[8:], formatVersion)
-	rand.Read(label[16:24])
-	le.PutUint64(label, xxh3.Hash(label[8:24]))
-	d.secret = le.Uint64(label[16:])
+	var secret [8]byte
+	rand.Read(secret[:])
+	d.secret = le.Uint64(secret[:])
 	if damaged { // recorded first: a good label with no frames is a healthy new log
 		if err := l.recordDamage(); err != nil {
 			return err
 		}
 	}
-	if err := d.writeFile(labelName+".new", label); err != nil {
+	return d.writeLabel()
+}
+
+func (d *disk) label() []byte {
+	label := make([]byte, blockBytes)
+	le.PutUint64(label[8:], formatVersion)
+	le.PutUint64(label[16:], d.secret)
+	le.PutUint64(label, xxh3.Hash(label[8:24]))
+	return label
+}
+
+func (d *disk) writeLabel() error {
+	if err := d.writeFile(labelName+".new", d.label()); err != nil {
 		return err
 	}
 	return d.fs.Rename(d.path(labelName+".new"), d.path(labelName))
