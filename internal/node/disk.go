@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,49 +17,6 @@ import (
 	"meridian/internal/replica"
 	"meridian/internal/storage/disk"
 )
-
-// Found makes the first disk of a new group's replica. It works once for each folder: a replica that has
-// lost its disk must fill an empty one from its group, and would otherwise claim that nothing had happened.
-func Found(folder topology.Folder, config *topology.Config) error {
-	permit := folder.Path(topology.FounderFile)
-	if !exists(permit) {
-		return fmt.Errorf("node %v is no founder, or has been founded already: just run it, and it catches up from its group", config.ID())
-	}
-	data, err := lockData(folder.Path(config.Data))
-	if err != nil {
-		return err
-	}
-	defer data.Close()
-	if !isEmpty(data.Name()) {
-		return fmt.Errorf("%s is not empty: a replica is founded on an empty folder", data.Name())
-	}
-	marks, err := newMarks(folder, config)
-	if err != nil {
-		return err
-	}
-	if err := marks.claim(); err != nil {
-		return err
-	}
-	if err := format(folder, config); err != nil {
-		return err
-	}
-	if err := marks.write(marks.folders()...); err != nil {
-		return err
-	}
-	return errors.Join(topology.RemoveFile(permit), os.RemoveAll(folder.Path(restoredFolder)))
-}
-
-// spendPermit makes sure that a replica which takes part in its group can't be founded afterwards.
-func spendPermit(folder topology.Folder, data string) error {
-	permit := folder.Path(topology.FounderFile)
-	switch {
-	case !exists(permit):
-		return nil
-	case isEmpty(data):
-		return fmt.Errorf("this replica has no disk yet: if its group is new, run `meridian node --init %s` once; if it has ever run, delete %s", folder, permit)
-	}
-	return topology.RemoveFile(permit)
-}
 
 // lockData claims a replica's data folder until the result is closed. The lock is on the folder itself,
 // so it adds no file to what the replica keeps.
@@ -117,4 +75,13 @@ func replicaConfig(folder topology.Folder, config *topology.Config) replica.Conf
 		Zone: strings.ToLower(config.Zone), Preferred: config.Zone != "" && strings.EqualFold(config.Zone, config.LeaderZone),
 		FS: disk.FS(), Dir: folder.Path(config.Data), Log: slog.New(slog.DiscardHandler), Tuning: t,
 	}
+}
+
+// flush comes before a node relies on a folder, which may just have been copied to its machine, and be only in memory.
+func (n *node) flush(ctx context.Context, dir string, except ...string) error {
+	except = append(except, topology.LockFile, topology.LogFile, n.config.Cache)
+	for i, name := range except {
+		except[i] = filepath.Clean(n.folder.Path(name))
+	}
+	return n.whenSpace(ctx, func() error { return disk.Flush(dir, except...) })
 }

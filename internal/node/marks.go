@@ -193,5 +193,5 @@ func (m marks) claimAgain() error {
 // isMark reports whether a name in a data folder is a mark's, or what a crash has left of the making of one.
 func isMark(name string) bool {
 	name = strings.TrimPrefix(name, ".")
-	return strings.HasPrefix(name, ownerPrefix) || formats.IsMark(name)
+	return strings.HasPrefix(name, ownerPrefix) || strings.HasPrefix(name, foundingMark) || formats.IsMark(name)
 }

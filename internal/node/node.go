@@ -144,6 +144,11 @@ func (n *node) run(ctx context.Context, cancel context.CancelCauseFunc) (err err
 	if err := n.checkDisk(); err != nil {
 		return err
 	}
+	if !n.inherited.Switched && !n.standsIn() { // or calls are waiting, and the last program has been running on these files
+		if err := n.flush(ctx, string(folder), config.Data); err != nil {
+			return err
+		}
+	}
 
 	var background sync.WaitGroup
 	defer background.Wait()

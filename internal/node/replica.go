@@ -52,14 +52,7 @@ func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
 		return err
 	}
 	defer func() { k.data.Close() }()
-	if k.marks, err = newMarks(n.folder, n.config); err != nil {
-		return err
-	}
-	if err := n.whenSpace(ctx, k.marks.claim); err != nil {
-		return err
-	}
-	_ = os.RemoveAll(filepath.Join(k.data.Name(), scratchDir)) // left by a crash, if it is there
-	if err := spendPermit(n.folder, k.data.Name()); err != nil {
+	if err := k.claimData(ctx); err != nil {
 		return err
 	}
 	listener, err := listen("health and metrics", n.config.Admin)
@@ -77,6 +70,21 @@ func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
 		return err
 	}
 	return k.keep(ctx, engine)
+}
+
+// claimData makes the folder that has been locked ready for a first life.
+func (k *keeper) claimData(ctx context.Context) (err error) {
+	if k.marks, err = newMarks(k.folder, k.config); err != nil {
+		return err
+	}
+	if err := k.whenSpace(ctx, k.marks.claim); err != nil {
+		return err
+	}
+	_ = os.RemoveAll(filepath.Join(k.data.Name(), scratchDir)) // left by a crash, if it is there
+	if err := k.whenSpace(ctx, func() error { return finishFounding(k.folder, k.config, k.marks) }); err != nil {
+		return err
+	}
+	return spendPermit(k.folder, k.data.Name())
 }
 
 func (k *keeper) openReserve() error {
@@ -136,13 +144,17 @@ func (k *keeper) awaitAdmission(ctx context.Context) error {
 }
 
 func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
+	flushed := k.inherited.Switched // by the last program
 	for wait := minReopenWait; ctx.Err() == nil; wait = min(2*wait, maxReopenWait) {
 		began := time.Now()
 		err := k.whenSpace(ctx, k.reclaim)
 		if err == nil {
 			err = k.whenSpace(ctx, k.openReserve)
 		}
-		if errors.Is(err, errForeign) || errors.Is(err, errStoppedWaiting) {
+		if err == nil && !flushed {
+			err = k.flush(ctx, k.data.Name())
+		}
+		if flushed = false; errors.Is(err, errForeign) || errors.Is(err, errStoppedWaiting) {
 			return err
 		} else if err != nil {
 			k.waiting.Store(new(fmt.Sprintf("its disk to open again, after: %v", err)))

@@ -67,10 +67,13 @@ func restoreGroup(ctx context.Context, plan *provision.Plan, from place.Place, m
 	return err
 }
 
+// partialState is the name of a state while it is being cloned.
+const partialState = replica.StateFolder + ".partial"
+
 // cloneState gives one folder the state that is in another, all or nothing. Tables never change, so they may be shared.
 func cloneState(from, to string, share bool) error {
+	partial := filepath.Join(to, partialState)
 	from, to = filepath.Join(from, replica.StateFolder), filepath.Join(to, replica.StateFolder)
-	partial := to + ".partial"
 	files, err := os.ReadDir(from)
 	if err == nil {
 		err = os.MkdirAll(partial, 0o700)

@@ -20,3 +20,7 @@ func writeBack(file vfs.File, length int64) error {
 	}
 	return os.NewSyscallError("sync_file_range", err)
 }
+
+func flushFileSystem(of *os.File) error {
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(of.Fd())))
+}

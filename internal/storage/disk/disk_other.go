@@ -2,7 +2,14 @@
 
 package disk
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // writeBack leaves that to the system, which has no call for it that is less than a full flush.
 func writeBack(vfs.File, int64) error { return nil }
+
+func flushFileSystem(*os.File) error { return syscall.Sync() }

@@ -4,7 +4,6 @@ package disk
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -16,24 +15,15 @@ import (
 	"meridian/internal/storage/store"
 	"meridian/internal/storage/wal"
 	"meridian/internal/testing/knownbug"
+	"meridian/internal/testing/loopdisk"
 )
-
-func mountImage(t *testing.T, kind, options string) string {
-	image, dir := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	script := `truncate -s 320M "$1" && "mkfs.$0" -q "$1" && mount -o "loop,$3" "$1" "$2"`
-	if output, err := exec.Command("sh", "-c", script, kind, image, dir, options).CombinedOutput(); err != nil {
-		t.Skipf("this needs root, loop devices and mkfs.%s: %s", kind, output)
-	}
-	t.Cleanup(func() { must(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-	return dir
-}
 
 func TestMostOfTheReserveCanBeWrittenWhileAnotherProgramTakesAllThatIsFree(t *testing.T) {
 	for _, kind := range []string{"ext4", "xfs", "btrfs"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			const reserve = 16 << 20
-			dir := mountImage(t, kind, "defaults")
+			dir := loopdisk.New(t, kind, "defaults").Dir
 			ballast, err := OpenBallast(filepath.Join(dir, "reserve"))
 			must(t, err)
 			space := diskspace.New(FS(), dir, reserve, ballast)
@@ -72,7 +62,7 @@ func TestMostOfTheReserveCanBeWrittenWhileAnotherProgramTakesAllThatIsFree(t *te
 
 func TestSpaceThatIsFreedOnBtrfsIsSeenBeforeItsNextCommit(t *testing.T) {
 	t.Parallel()
-	dir := mountImage(t, "btrfs", "commit=300")
+	dir := loopdisk.New(t, "btrfs", "commit=300").Dir
 	filler, err := os.Create(filepath.Join(dir, "filler"))
 	must(t, err)
 	defer filler.Close()
@@ -94,7 +84,7 @@ func TestAFullBtrfsTakesWritesWithFewTransactions(t *testing.T) {
 		return
 	}
 	const reserve, mib = 32 << 20, 16
-	dir := mountImage(t, "btrfs", "defaults")
+	dir := loopdisk.New(t, "btrfs", "defaults").Dir
 	ballast, err := OpenBallast(filepath.Join(dir, "reserve"))
 	must(t, err)
 	space := diskspace.New(FS(), dir, reserve, ballast)

@@ -77,8 +77,7 @@ type queue struct {
 	context uintptr
 	signal  syscall.RawConn // an eventfd
 	fd      uint32
-	// Submitting can block too, if the file system's journal does. The scheduler isn't told of the call,
-	// so that would hold up a collection, and with it the process. After one such wait we go the slow way.
+	// After the kernel has refused a write, we go the slow way for a while.
 	shunnedUntil time.Time
 
 	request  request
@@ -103,7 +102,6 @@ type request struct {
 const (
 	opcodeWrite = 1
 	flagSignal  = 1
-	slowSubmit  = 30 * time.Millisecond
 	shunTime    = 10 * time.Second
 )
 
@@ -126,8 +124,7 @@ var theQueue = sync.OnceValue(func() *queue {
 
 // write returns when p is durable, unless it reports that the kernel didn't take it.
 func (q *queue) write(f *os.File, p []byte, offset int64) (submitted bool, err error) {
-	began := time.Now()
-	if began.Before(q.shunnedUntil) {
+	if time.Now().Before(q.shunnedUntil) {
 		return false, nil
 	}
 	var pinner runtime.Pinner
@@ -137,11 +134,9 @@ func (q *queue) write(f *os.File, p []byte, offset int64) (submitted bool, err e
 		opcode: opcodeWrite, fd: uint32(f.Fd()), flags: flagSignal, signal: q.fd,
 		buffer: uint64(uintptr(unsafe.Pointer(&p[0]))), length: uint64(len(p)), offset: offset,
 	}
-	n, _, _ := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.requests)))
-	if n != 1 || time.Since(began) > slowSubmit {
+	// Submitting blocks for as long as the file system does. In a raw call that would hold up a collection, and so the whole process.
+	if n, _, _ := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.requests))); n != 1 {
 		q.shunnedUntil = time.Now().Add(shunTime)
-	}
-	if n != 1 {
 		return false, nil
 	}
 	// The poller is edge-triggered and each completion is an edge, so the eventfd itself is never read.

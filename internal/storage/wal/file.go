@@ -8,8 +8,6 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"meridian/internal/storage/durable"
 )
 
 // A file is an open segment. If the disk is direct, buffers and offsets must be aligned to blocks.
@@ -119,19 +117,6 @@ func (d *disk) syncFile(name string) error {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close())
-}
-
-// syncPath makes a directory's name durable, and its ancestors' names too. It stops at an ancestor
-// that can't be synced for lack of rights, since this process can't have changed that one.
-func syncPath(fsys vfs.FS, dir string) error {
-	for parent := fsys.PathDir(dir); parent != dir; dir, parent = parent, fsys.PathDir(parent) {
-		if err := durable.SyncDir(fsys, parent); errors.Is(err, fs.ErrPermission) || unsupported(err) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // alignedBytes returns zeros that start on a block boundary in memory.

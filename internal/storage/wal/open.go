@@ -90,7 +90,7 @@ func (l *Log) load(o Options) error {
 	if err := l.releaseUnused(names); err != nil {
 		return err
 	}
-	return errors.Join(durable.SyncDir(d.fs, d.dir), syncPath(d.fs, d.dir))
+	return errors.Join(durable.SyncDir(d.fs, d.dir), durable.SyncPath(d.fs, d.dir))
 }
 
 // unsupported reports whether the file system refused a kind of operation, as opposed to failing at it.

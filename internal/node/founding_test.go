@@ -1,0 +1,68 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/identity/topology"
+	"meridian/internal/node/provision"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/replica"
+	"meridian/internal/storage/wal"
+)
+
+// S821: a restored replica's founding ends after its state has been made, and before its log.
+func TestAFoundingThatWasInterruptedIsFinished(t *testing.T) {
+	const index = 77
+	start := func(folder topology.Folder, config *topology.Config) error {
+		data, err := lockData(config.Data)
+		if err != nil {
+			return err
+		}
+		defer data.Close()
+		return (&keeper{node: &node{folder: folder, config: config}, data: data}).claimData(t.Context())
+	}
+	for name, goOn := range map[string]func(topology.Folder, *topology.Config) error{"by --init": Found, "by a start": start} {
+		t.Run(name, func(t *testing.T) {
+			must := func(err error) {
+				if t.Helper(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			plan, err := provision.Create(t.TempDir(), provision.Spec{
+				Groups: 1, Replicas: 1, Hosts: []string{"127.0.0.1"}, Gateways: []string{"127.0.0.1"}, Settings: provision.Settings{Port: 1},
+			})
+			must(err)
+			folder := plan.Folder(grid.NodeID{})
+			config, err := folder.Config()
+			must(err)
+			data, permit := folder.Path(config.Data), folder.Path(topology.FounderFile)
+			restored := filepath.Join(folder.Path(restoredFolder), replica.StateFolder)
+			must(errors.Join(os.MkdirAll(restored, 0o700), os.WriteFile(filepath.Join(restored, "7.sst"), []byte("pairs"), 0o600)))
+			must(topology.WriteSealed(permit, index))
+
+			config.Data = data // so that the state is copied
+			obstacle := filepath.Join(restored, "8.sst")
+			must(os.Symlink("nowhere", obstacle))
+			if Found(folder, config) == nil {
+				t.Fatal("the founding was not interrupted")
+			}
+			must(errors.Join(os.Remove(obstacle), cloneState(folder.Path(restoredFolder), data, false))) // had it got that far
+
+			must(goOn(folder, config))
+			log, err := wal.Open(vfs.Default, filepath.Join(data, "log"), wal.Options{})
+			must(err)
+			defer log.Close()
+			if log.Last() != index || log.Damaged() || exists(permit) || !exists(filepath.Join(data, replica.StateFolder, "7.sst")) {
+				t.Errorf("its log ends at %d, and it has its permit: %v", log.Last(), exists(permit))
+			}
+			if Found(folder, config) == nil {
+				t.Error("it was founded again")
+			}
+		})
+	}
+}
