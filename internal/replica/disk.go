@@ -12,6 +12,7 @@ import (
 	"meridian/internal/platform/world"
 	"meridian/internal/replica/consensus"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/storage/aside"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/durable"
 	"meridian/internal/storage/store"
@@ -79,6 +80,9 @@ func (r *Replica) openState() (err error) {
 	if _, err := r.cfg.FS.Stat(r.cfg.path(logDir)); err != nil && !r.space.Usage().Allows(diskspace.Checkpoint) {
 		return diskspace.ErrNoSpace // it has nothing to free, and would only stop at its first writes
 	}
+	if err := errors.Join(r.cfg.damagedState().Finish(), r.cfg.unreadable(logDir).Finish()); err != nil {
+		return err
+	}
 	if err := r.reviewUnreadable(); err != nil {
 		return err
 	}
@@ -92,10 +96,7 @@ func (r *Replica) openState() (err error) {
 		err = r.repairStore(err)
 	}
 	if errors.Is(err, store.ErrDamaged) && r.cfg.Replicas > 1 {
-		r.cfg.Log.Error("the state on disk is damaged, and will be rebuilt", "error", err)
-		r.cfg.Event("damaged state set aside")
-		r.recovery.lastRepair = "its state was damaged"
-		if err = r.setStateAside(); err == nil {
+		if err = r.setStateAside(err); err == nil {
 			err = r.openStore()
 		}
 	}
@@ -106,7 +107,7 @@ func (r *Replica) openLog(early wal.EarlyReader) (err error) {
 	if r.log, err = r.cfg.openLog(wal.Options{Space: r.space, Early: early}); err != nil {
 		return err
 	}
-	if r.log.Damaged() || r.log.Last() == 0 && r.cfg.hasLogAside() {
+	if givenUp, _ := r.cfg.unreadable(logDir).InUse(); r.log.Damaged() || r.log.Last() == 0 && givenUp {
 		r.recovery.lastRepair = cmp.Or(r.recovery.lastRepair, "its log was damaged or lost")
 	}
 	return nil
@@ -182,23 +183,25 @@ func (r *Replica) removeDamageMark() error {
 	return durable.SyncDir(r.cfg.FS, r.cfg.Dir)
 }
 
-// setStateAside keeps a state that was set aside before, since the present one is then only the start of its replacement.
-func (r *Replica) setStateAside() error {
-	fs := r.cfg.FS
-	if _, err := fs.Stat(r.cfg.path(damagedDir)); err == nil {
-		if err := fs.RemoveAll(r.cfg.path(stateDir)); err != nil {
-			return err
-		}
-	} else if _, err := fs.Stat(r.cfg.path(stateDir)); err == nil {
-		if err := fs.Rename(r.cfg.path(stateDir), r.cfg.path(damagedDir)); err != nil {
-			return err
-		}
+// aside returns where the files of one of the replica's folders go when they are given up.
+func (c *Config) aside(folder, name string) aside.Place {
+	return aside.Place{FS: c.FS, Root: c.Dir, Folder: folder, Name: name}
+}
+
+func (c *Config) damagedState() aside.Place { return c.aside(stateDir, damagedDir) }
+
+func (r *Replica) setStateAside(why error) error {
+	r.cfg.Log.Error("the state on disk is damaged, and will be rebuilt", "error", why)
+	r.cfg.Event("damaged state set aside")
+	r.recovery.lastRepair = "its state was damaged"
+	if err := r.cfg.damagedState().TakeAll(); err != nil {
+		return err
 	}
 	return r.removeDamageMark()
 }
 
 func (r *Replica) discardDamaged() {
-	if err := r.cfg.FS.RemoveAll(r.cfg.path(damagedDir)); err != nil {
+	if err := r.cfg.damagedState().Discard(); err != nil {
 		r.cfg.Log.Warn("could not remove the damaged state", "error", err)
 	}
 }

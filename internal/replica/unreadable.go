@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian/internal/storage/durable"
+	"meridian/internal/storage/aside"
 	"meridian/internal/storage/wal"
 )
 
@@ -21,24 +21,30 @@ const (
 	unreadableDir = "unreadable"  // kept until the replica has caught up, in case the files can be read after all
 )
 
-// markUnreadable leaves word for the next start, if a file could not be read. A group of one has nothing to heal from.
+// markUnreadable leaves word for the next start, if a file could not be used. A group of one has nothing to heal from.
 func (r *Replica) markUnreadable(cause error) {
 	failed, ok := errors.AsType[*fs.PathError](cause)
-	if !ok || failed.Op != "read" || !wal.Unreadable(failed) || r.cfg.Replicas == 1 {
+	if !ok || !wal.Unreadable(failed) || r.cfg.Replicas == 1 {
 		return
 	}
-	if dir := r.cfg.FS.PathBase(r.cfg.FS.PathDir(failed.Path)); dir == logDir || dir == stateDir {
-		_ = r.cfg.writeReadMark(1, dir, r.cfg.FS.PathBase(failed.Path)) // if the mark is lost, the file is found again
+	for _, dir := range []string{logDir, stateDir} {
+		if r.cfg.FS.PathDir(failed.Path) == r.cfg.path(dir) {
+			_ = r.cfg.writeReadMark(1, dir, r.cfg.FS.PathBase(failed.Path)) // if the mark is lost, the file is found again
+		}
 	}
 }
 
 func (c *Config) writeReadMark(openings int, dir, name string) error {
-	mark, err := c.FS.Create(c.path(readMark), vfs.WriteCategoryUnspecified)
+	return c.writeLine(c.path(readMark), openings, dir, name)
+}
+
+func (c *Config) writeLine(path string, words ...any) error {
+	file, err := c.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(mark, openings, dir, name)
-	return errors.Join(err, mark.Sync(), mark.Close())
+	_, err = fmt.Fprintln(file, words...)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // reviewUnreadable comes before anything is opened. It fails for as long as a file is to be waited for.
@@ -51,18 +57,19 @@ func (r *Replica) reviewUnreadable() error {
 	var openings int
 	var dir, name string
 	_, err = fmt.Fscanln(mark, &openings, &dir, &name)
-	if errors.Join(err, mark.Close()) == nil && c.writeReadMark(openings+1, dir, name) == nil {
+	if errors.Join(err, mark.Close()) == nil && c.takesWrite(dir) && c.writeReadMark(openings+1, dir, name) == nil {
 		switch err := c.readThrough(dir, name); {
 		case !wal.Unreadable(err):
 		case !r.limits.UnreadableOpenings.Reached(openings):
 			return err
 		case dir == logDir:
+			// A log that lacks a file would overwrite those that follow it, which may be the last copies.
 			c.Log.Error("a file of the log has stayed unreadable, so the log is set aside", "error", err)
-			if err := c.setLogAside(); err != nil {
+			if err := c.unreadable(logDir).TakeAll(); err != nil {
 				return err
 			}
 		default:
-			if err := r.moveUnreadable(dir); err != nil {
+			if err := r.moveUnreadable(); err != nil {
 				return err
 			}
 		}
@@ -79,55 +86,53 @@ func (c *Config) readThrough(dir, name string) error {
 	return errors.Join(err, file.Close())
 }
 
-// setLogAside moves all of the log. One that lacks a file would overwrite those that follow it, which may be the last
-// copies. A log that was set aside before is kept, since the present one is then only the start of its replacement.
-func (c *Config) setLogAside() error {
-	to := c.FS.PathJoin(c.Dir, unreadableDir, logDir)
-	if c.hasLogAside() {
-		to += ".later"
-	}
-	if err := errors.Join(c.FS.MkdirAll(c.path(unreadableDir), 0o700), durable.SyncDir(c.FS, c.Dir), c.FS.RemoveAll(to)); err != nil {
-		return err
-	}
-	if err := c.FS.Rename(c.path(logDir), to); err != nil {
-		return err
-	}
-	return errors.Join(durable.SyncDir(c.FS, c.path(unreadableDir)), durable.SyncDir(c.FS, c.Dir))
+// takesWrite tests one of the replica's folders, which may be on other storage than the mark.
+func (c *Config) takesWrite(dir string) bool {
+	path := c.FS.PathJoin(c.Dir, dir, ProbeFile)
+	return errors.Join(c.writeLine(path, "a test"), c.FS.Remove(path)) == nil
 }
 
-// moveUnreadable takes all such files out of a folder. Those of a state that was set aside before are kept apart from
+func (c *Config) unreadable(dir string) aside.Place {
+	return c.aside(dir, c.FS.PathJoin(unreadableDir, dir))
+}
+
+// moveUnreadable takes all such files out of the state. Those of a state that was set aside before are kept apart from
 // those of its replacement, which may have the same names.
-func (r *Replica) moveUnreadable(dir string) error {
+func (r *Replica) moveUnreadable() error {
 	c := &r.cfg
-	to := c.FS.PathJoin(c.Dir, unreadableDir, dir)
-	if _, err := c.FS.Stat(c.path(damagedDir)); err == nil {
-		to += ".later"
+	to := c.unreadable(stateDir)
+	if second, err := c.damagedState().InUse(); err != nil {
+		return err
+	} else if second {
+		to = to.Later()
 	}
-	names, err := c.FS.List(c.path(dir))
-	if err = errors.Join(err, c.FS.MkdirAll(to, 0o700), durable.SyncDir(c.FS, c.path(unreadableDir)), durable.SyncDir(c.FS, c.Dir)); err != nil {
+	names, err := c.FS.List(c.path(stateDir))
+	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if info, err := c.FS.Stat(c.FS.PathJoin(c.Dir, dir, name)); err == nil && info.Size() == 0 {
+		switch info, err := c.FS.Stat(c.FS.PathJoin(c.Dir, stateDir, name)); {
+		case wal.Unreadable(err): // a file with a damaged inode can't be moved by itself
+			return r.setStateAside(err)
+		case err != nil:
+			return err
+		case info.IsDir():
+			continue
+		case info.Size() == 0:
 			continue // it says all by its name. A store that lacks its marker begins afresh, and removes its tables
 		}
-		if err := c.readThrough(dir, name); wal.Unreadable(err) {
+		if err := c.readThrough(stateDir, name); wal.Unreadable(err) {
 			c.Log.Error("a file has stayed unreadable, and is taken for damaged", "error", err)
-			if err := c.FS.Rename(c.FS.PathJoin(c.Dir, dir, name), c.FS.PathJoin(to, name)); err != nil {
+			if err := to.Take(name); err != nil {
 				return err
 			}
 		}
 	}
-	return errors.Join(durable.SyncDir(c.FS, to), durable.SyncDir(c.FS, c.path(dir)))
-}
-
-func (c *Config) hasLogAside() bool {
-	_, err := c.FS.Stat(c.FS.PathJoin(c.Dir, unreadableDir, logDir))
-	return err == nil
+	return nil
 }
 
 func (r *Replica) discardUnreadable() {
-	if err := r.cfg.FS.RemoveAll(r.cfg.path(unreadableDir)); err != nil {
+	if err := errors.Join(r.cfg.unreadable(logDir).Discard(), r.cfg.unreadable(stateDir).Discard()); err != nil {
 		r.cfg.Log.Warn("could not remove the unreadable files", "error", err)
 	}
 }

@@ -163,3 +163,6 @@ func (q *queue) write(f *os.File, p []byte, offset int64) (submitted bool, err e
 	}
 	return true, nil
 }
+
+// isUnclean reports whether a file system has found its own records damaged.
+func isUnclean(err error) bool { return errors.Is(err, syscall.EUCLEAN) }

@@ -98,9 +98,10 @@ func unsupported(err error) bool {
 	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL)
 }
 
-// Unreadable reports whether the error of a read is the disk's own: a bad sector, or a checksum of the file system's.
+// Unreadable reports whether an error is the disk's own: a bad sector, or a record of the file system's that is wrong.
+// A lack of rights, memory or descriptors, or a stale handle, says nothing of a file.
 func Unreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA) || isUnclean(err)
 }
 
 func (d *disk) listSegments() ([]string, error) {
