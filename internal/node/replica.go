@@ -152,7 +152,7 @@ func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
 			err = k.whenSpace(ctx, k.openReserve)
 		}
 		if err == nil && !flushed {
-			err = k.flush(ctx, k.data.Name())
+			err = k.flush(ctx, k.data.Name(), filepath.Join(k.config.Data, reserveDir))
 		}
 		if flushed = false; errors.Is(err, errForeign) || errors.Is(err, errStoppedWaiting) {
 			return err

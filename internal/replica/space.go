@@ -236,11 +236,15 @@ const SpaceRemedy = "free or add space on its machine, or replace it"
 
 // diskWait says what an operator should know of this replica's disk, if anything.
 func (r *Replica) diskWait() string {
+	remedy := SpaceRemedy
+	if r.space.FewInodes() {
+		remedy = "its file system has too few inodes left, so remove files from it, or replace the replica"
+	}
 	switch usage := r.space.Usage(); {
 	case r.disk.starved || !usage.Allows(diskspace.Checkpoint) || r.state.erased:
-		return "disk space, without which it can't keep up: " + SpaceRemedy
+		return "disk space, without which it can't keep up: " + remedy
 	case r.disk.credit != nil && !usageOf(r.disk.credit).Allows(diskspace.Growth):
-		return "disk space, of which it has too little for services to grow: " + SpaceRemedy
+		return "disk space, of which it has too little for services to grow: " + remedy
 	}
 	return ""
 }

@@ -20,10 +20,11 @@ const minAdoptBytes = 64 << 10
 // A Ballast is a folder of numbered files that only hold space. It implements diskspace.Ballast. One goroutine at
 // a time may use it.
 type Ballast struct {
-	dir   string
-	files []ballastFile // by number; only the last is ever resized
-	size  int64
-	grain int64
+	dir    string
+	files  []ballastFile // by number; only the last is ever resized
+	size   int64
+	grain  int64
+	inodes int64 // see HoldInodes
 }
 
 type ballastFile struct {
@@ -51,6 +52,7 @@ func OpenBallast(dir string) (*Ballast, error) {
 	for _, number := range numbers {
 		b.add(number)
 	}
+	b.countInodes()
 	return b, nil
 }
 

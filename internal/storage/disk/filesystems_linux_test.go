@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -112,5 +113,48 @@ func TestAFullBtrfsTakesWritesWithFewTransactions(t *testing.T) {
 	}
 	if n := transaction() - before; n > mib {
 		t.Fatalf("%d MiB took %d transactions", mib, n)
+	}
+}
+
+// S828.
+func TestFilesCanBeMadeWhileAnotherProgramTakesEveryInode(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if err := unix.Mount("none", dir, "tmpfs", 0, "size=256m,nr_inodes=2000"); err != nil {
+		t.Skip("this needs root: ", err)
+	}
+	defer func() { must(t, unix.Unmount(dir, unix.MNT_DETACH)) }()
+	ballast, err := OpenBallast(filepath.Join(dir, "reserve"))
+	must(t, err)
+	space := diskspace.New(FS(), dir, 16<<20, ballast)
+	if space.Usage().Low() {
+		t.Fatal("an empty disk is low")
+	}
+	taken := 0
+	fill := func() {
+		for os.WriteFile(filepath.Join(dir, fmt.Sprint("other-", taken)), nil, 0o600) == nil {
+			taken++
+		}
+	}
+	fill()
+	if usage := space.Measure(); usage.Allows(diskspace.Growth) || !usage.Allows(diskspace.ClientCall) || space.FreeBytes() > 0 {
+		t.Errorf("with no free inode it has %+v, and %d bytes free", usage, space.FreeBytes())
+	}
+
+	// A log goes round in a few files.
+	files := space.FS(func(vfs.DiskWriteCategory) diskspace.Rank { return diskspace.Essential })
+	segment := func(n int) string { return filepath.Join(dir, fmt.Sprint(n, ".segment")) }
+	for n := range 1000 {
+		file, err := files.Create(segment(n), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			t.Fatalf("after %d files: %v", n, err)
+		}
+		if must(t, file.Close()); n >= 20 {
+			must(t, files.Remove(segment(n-20)))
+		}
+		fill()
+	}
+	if reserve := ballast.Size(); reserve != 16<<20 {
+		t.Errorf("the reserve is down to %d bytes", reserve)
 	}
 }

@@ -74,8 +74,9 @@ type Space struct {
 
 type measurement struct {
 	Usage
-	free    int64 // as the file system reports it
-	claimed int64
+	free      int64 // as the file system reports it
+	claimed   int64
+	fewInodes bool // see limitByInodes
 }
 
 // New returns the space of the disk that holds dir, and takes its reserve. With a nil ballast the ranks still
@@ -111,7 +112,13 @@ func (s *Space) Unclaimed() Usage {
 }
 
 // FreeBytes returns the free space that was last measured, without the reserve.
-func (s *Space) FreeBytes() int64 { return s.last.Load().free }
+func (s *Space) FreeBytes() int64 {
+	m := s.last.Load()
+	if m.fewInodes {
+		return max(0, min(m.free, m.Available-m.Reserve))
+	}
+	return m.free
+}
 
 // ExpectCompaction sets Usage.Compaction, from the next measurement on.
 func (s *Space) ExpectCompaction(bytes int64) { s.compaction.Store(bytes) }
@@ -151,6 +158,7 @@ func (s *Space) Idle() {
 func (s *Space) refill() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.refillInodes()
 	return s.refillLocked()
 }
 
@@ -176,6 +184,7 @@ func (s *Space) measure() *measurement {
 		// The reserve grows with its disk. It doesn't shrink with it, for then it is needed most.
 		s.reserve = min(max(s.reserve, int64(disk.TotalBytes/reserveShare), leastReserve), s.maxReserve)
 		m.Usage = Usage{Available: m.free + s.ballast.Size(), Reserve: s.reserve}
+		s.limitByInodes(m)
 	}
 	s.claimed = min(max(s.claimed, s.ballast.Size()-m.Reserve), s.claim.Load())
 	m.Compaction, m.claimed = s.compaction.Load(), s.claimed
@@ -194,11 +203,17 @@ func (s *Space) Write(bytes int64, write func() error) error {
 	s.quota.note(err)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.releaseInode() {
+		if err = write(); !refused(err) {
+			return err
+		}
+	}
 	defer s.takeBack(s.ballast.Size() - wholeBlocks(bytes))
 	for release := max(bytes, blockBytes); refused(err) && s.ballast.Size() > 0; release *= 2 {
 		if err := s.ballast.Resize(max(0, s.ballast.Size()-release) &^ (blockBytes - 1)); err != nil {
 			return err
 		}
+		s.releaseInode() // another program may have taken the last
 		err = write()
 	}
 	return s.noSpace(err)
