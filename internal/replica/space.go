@@ -45,6 +45,7 @@ func (r *Replica) measureDisk() {
 			stored = a.host.StoredBytes()
 		}
 		r.task.Do(func() {
+			r.store.FreeLeftovers()
 			next, borrowed, pinned := r.store.CompactionSpace()
 			r.space.ExpectCompaction(next + waiting)
 			usage := r.space.Measure()

@@ -18,7 +18,7 @@ const (
 	statePieceBytes = 256 << 10
 
 	// A dropped space of this size is cut out of the tables at once. Doing so cancels the
-	// compactions that overlap it, so smaller ones are left for compactions to find.
+	// compactions that overlap it, so smaller ones wait: see leftovers.
 	exciseBytes = 4 << 20
 )
 
@@ -194,7 +194,7 @@ func (c *Checkpoint) write() error {
 		return err
 	}
 	// A compaction must not come upon damage in a dropped copy, so that is erased whatever its size.
-	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(c.freed(dropped)), s.reclaimPieces(c.piles))
+	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(dropped, c.droppedRanges()), s.reclaimPieces(c.piles))
 }
 
 // spaces returns, in order, the dropped spaces that are given and the others that have changed, or whose records have.
@@ -255,31 +255,14 @@ func (c *Checkpoint) findDropped() (dropped []SpaceID, err error) {
 	return slices.Compact(dropped), it.Close()
 }
 
-// freed returns the keys of some dropped spaces, and of the dropped ranges.
-func (c *Checkpoint) freed(dropped []SpaceID) (freed []pebble.KeyRange) {
-	for _, sp := range dropped {
-		freed = append(freed, spaceRange(sp))
-	}
+// droppedRanges returns the keys of the dropped ranges.
+func (c *Checkpoint) droppedRanges() (ranges []pebble.KeyRange) {
 	for _, sp := range slices.Sorted(maps.Keys(c.rangeDrops)) {
 		for _, r := range c.rangeDrops[sp] {
-			freed = append(freed, r.in(sp))
+			ranges = append(ranges, r.in(sp))
 		}
 	}
-	return freed
-}
-
-// reclaim gives back the room of what is dropped and large. If a crash prevents it, compactions do.
-func (s *Store) reclaim(dropped []pebble.KeyRange) error {
-	for _, r := range dropped {
-		size, err := s.db.EstimateDiskUsage(r.Start, r.End)
-		if err == nil && size >= exciseBytes {
-			err = s.excise(r)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return ranges
 }
 
 // A sortItem lets most comparisons be made without visiting the records.

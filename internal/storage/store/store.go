@@ -129,6 +129,7 @@ type Store struct {
 
 	copies     copies
 	increments increments
+	leftovers  leftovers
 	warm       warmCaches
 
 	// Background work holds life for reading; Close and Restore wait for it, and start a new era.
@@ -377,6 +378,7 @@ func (s *Store) forget() {
 	s.room.close()
 	s.dropped.clear()
 	s.owned.clear()
+	s.leftovers.spaces = nil // a restore may bring back a state that has them
 }
 
 // rewind forgets all that has been written since the last checkpoint.
