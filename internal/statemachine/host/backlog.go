@@ -47,7 +47,7 @@ func (s *service) nearlyFull(waiting admission.Pool) bool {
 
 // longWait returns the expected wait for a message from a service, or 0 if that isn't long.
 func (s *service) longWait() time.Duration {
-	if wait := s.mail.Services.Wait(s.shard.env.Now); !s.frozen() && s.shard.limits.LongWait.Exceeded(wait) {
+	if wait := s.mail.Services.Wait(s.shard.env.Now); s.shard.limits.LongWait.Exceeded(wait) && !s.paused() {
 		return wait
 	}
 	return 0

@@ -125,9 +125,9 @@ func (h *Host) announceDeparture(s *service) {
 
 func isClientCall(message []byte) bool { return grid.Kind(message[0]) == grid.KindClientCall }
 
-// clientsWait returns how long a further client's call would wait. A freeze is no reason to send fewer.
+// clientsWait returns how long a further client's call would wait. A pause is no reason to send fewer.
 func (s *service) clientsWait() time.Duration {
-	if s.frozen() {
+	if s.mail.Clients.Len() == 0 || s.paused() {
 		return 0
 	}
 	return s.mail.Clients.Wait(s.shard.env.Now)

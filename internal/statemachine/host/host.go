@@ -95,24 +95,26 @@ type Host struct {
 	spillArea  spillArea
 	doubts     doubts
 	lookups    lookups
+	migrations []waitingMigration
 	roll       roll
 	residences residences
 	affinity   affinity
 	compiling  map[moduleHash]struct{}
 
 	// The rest is this replica's own, and has no effect on the above.
-	programs     programs
-	parallelism  Parallelism
-	unyielded    int64 // fuel
-	tasksChanged bool
-	tidied       int
-	meters       meters
-	logs         logs
-	blocked      blockedServices
-	savedParts   mailbox.Parts // during Save
-	foreseen     []*row        // scratch
-	key, value   []byte        // scratch for rows
-	message      []byte        // scratch for forwarding
+	programs        programs
+	parallelism     Parallelism
+	unyielded       int64 // fuel
+	tasksChanged    bool
+	tidied          int
+	savedMigrations bool // the store has some
+	meters          meters
+	logs            Logs
+	blocked         blockedServices
+	savedParts      mailbox.Parts // during Save
+	foreseen        []*row        // scratch
+	key, value      []byte        // scratch for rows
+	message         []byte        // scratch for forwarding
 }
 
 // Control implements machine.Logic.
@@ -201,6 +203,7 @@ func (h *Host) Advance(observations *control.Observations) grid.Time {
 	}
 	wake := h.takeTurns(budget)
 	h.returnExcess()
+	wake = min(wake, h.postMigrations())
 	h.merge(h.desk())
 	h.posted.EndEntry()
 	defer h.advanceLookups() // when it is known who has been frozen

@@ -10,12 +10,13 @@ import (
 // The services' logs are this replica's own, and nothing that an entry does depends on them. A line is shown only if its run has counted:
 //
 //   - A handler that is undone, to run again, leaves no record.
-//   - A rollback loads a new Host, whose replay makes the records anew.
+//   - A rollback loads a new Host, which takes over the records up to its checkpoint. Its replay makes the others anew.
 //   - The replica holds back the answer to a question until the state that gave it is verified.
 //
 // A move leaves the records where they are. The gateway reads each epoch's from its owner.
 
-type logs struct {
+// Logs are those of all of a host's services.
+type Logs struct {
 	book     logbook.Book
 	openedAt uint64       // the index of the checkpoint that the host was loaded from
 	epochs   []grid.Epoch // of the rows in that
@@ -31,6 +32,15 @@ func (h *Host) openLogs() {
 	for id := range h.rows {
 		h.logs.epochs[id] = h.rows[id].Epoch
 	}
+}
+
+// Logs returns them for ResumeLogs. The host must run no more entries.
+func (h *Host) Logs() *Logs { return new(h.logs) }
+
+// ResumeLogs gives a host that has just been loaded the logs of one that had run on from the same checkpoint.
+func (h *Host) ResumeLogs(former *Logs) {
+	h.logs = *former
+	h.logs.book.Rewind(h.env.Index)
 }
 
 // Log implements sandbox.Logger.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -67,4 +68,22 @@ func TestPagesOfAnUnorderedTableHaveEachKeyOnce(t *testing.T) {
 			t.Errorf("pages of %d have %v", limit, got)
 		}
 	}
+}
+
+// P823.
+func TestARollbackKeepsTheLinesFromBeforeItsCheckpoint(t *testing.T) {
+	g := newBench(t)
+	g.handler = func(_ sandbox.Host, m *sandbox.Message) error { return errors.New(string(m.Method)) }
+	g.client(1, g.now, "kept")
+	g.checkpoint()
+	g.client(2, g.now, "replaced")
+	logs := g.host.Logs()
+	if err := g.store.Rewind(); err != nil {
+		t.Fatal(err)
+	}
+	g.open()
+	g.host.ResumeLogs(logs)
+	g.client(2, g.now, "anew")
+	lines, page := g.logOfA(0)
+	g.expect(fmt.Sprint(lines, page.OpenedAt, page.Dropped), "[kept anew] 0 false")
 }

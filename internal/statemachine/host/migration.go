@@ -5,11 +5,26 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/storage/store"
 )
 
 // A migration waits in its service's mailbox, so it is saved, charged and tried like any message. The step that runs
 // it also changes the module, so no handler sees the new code with the old data, or the reverse. registry/migration.go has the rest.
+//
+// Clients' calls are in a queue of their own. So it enters the mailbox only when those that were waiting have left that.
+
+const migrationSpace store.SpaceID = 361
+
+var migrationsKey = []byte("waiting")
+
+// A waitingMigration has yet to enter its service's mailbox.
+type waitingMigration struct {
+	service *service
+	after   int // its clientsTaken
+	message []byte
+}
 
 func (h *Host) onMigrate(m *control.Migrate) {
 	id := grid.ServiceID(m.Service)
@@ -18,7 +33,48 @@ func (h *Host) onMigrate(m *control.Migrate) {
 		return
 	}
 	message := grid.Message{Kind: grid.KindMigrate, To: id, From: id, Epoch: h.rows[id].Epoch, Number: m.Number, Body: slices.Concat(m.Module, []byte(m.Method))}
-	h.post(h.rows[id].service, message.Append(nil))
+	s := h.rows[id].service
+	h.migrations = append(h.migrations, waitingMigration{s, s.clientsTaken + s.mail.Clients.Len(), message.Append(nil)})
+	h.postMigrations()
+}
+
+// postMigrations posts those whose turn has come, and returns when it wants the next entry.
+func (h *Host) postMigrations() grid.Time {
+	wake := grid.Never
+	h.migrations = slices.DeleteFunc(h.migrations, func(m waitingMigration) bool {
+		s := m.service
+		if s.clientsTaken < m.after && s.mail.Clients.Len() > 0 && s.leaving == nil {
+			return false
+		}
+		h.post(s, m.message)
+		wake = h.env.Now
+		return true
+	})
+	return wake
+}
+
+// saveMigrations leaves no pair if none waits, so the store is the same whenever a replica has saved.
+func (h *Host) saveMigrations() {
+	var b []byte
+	for _, m := range h.migrations {
+		b = wire.Bytes(wire.Uint(wire.Uint(b, m.service.id), m.after-m.service.clientsTaken), m.message)
+	}
+	if b != nil {
+		h.env.Store.Set(migrationSpace, migrationsKey, b)
+	} else if h.savedMigrations {
+		h.env.Store.Unset(migrationSpace, migrationsKey)
+	}
+	h.savedMigrations = b != nil
+}
+
+func (h *Host) loadMigrations() {
+	var value []byte
+	value, h.savedMigrations = h.env.Store.Get(migrationSpace, migrationsKey)
+	for r := wire.Read(value); r.More(); {
+		if s := h.readService(&r); s != nil {
+			h.migrations = append(h.migrations, waitingMigration{s, int(r.Uint()), slices.Clone(r.Bytes())})
+		}
+	}
 }
 
 func (w *shard) migrate(s *service, m *grid.Message) int64 {

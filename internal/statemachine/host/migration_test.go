@@ -16,3 +16,25 @@ func TestOnlyTheRegistryOrdersAMigration(t *testing.T) {
 	g.stream(grid.Registry, order)
 	g.expect(g.ran, "[a:]")
 }
+
+// P811.
+func TestAMigrationWaitsForTheClientsCallsBeforeItAndNoLonger(t *testing.T) {
+	const before = 300
+	g, hash := newBench(t), sha256.Sum256([]byte("code"))
+	number := uint64(0)
+	next := func(_ uint64, c *grid.ClientCall) {
+		number++
+		c.Session[0], c.Number, c.Method = 0, number, []byte("slow")
+	}
+	g.calls(before, next)
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Migrate{Migrate: &control.Migrate{Service: uint32(a), Module: hash[:], Method: "set"}}}).Encode())
+	for i := 0; len(g.ran) == 0; i++ {
+		if g.atMost("entries", i, 10*before); i%20 == 0 {
+			g.restart()
+		}
+		g.calls(10, next)
+	}
+	if ran := len(g.attemptsTold(grid.Replied)); ran < before || ran > before+20 {
+		t.Errorf("%d calls were waiting, and %d ran before it", before, ran)
+	}
+}

@@ -81,7 +81,7 @@ func (h *Host) noteCompiled(observations *control.Observations) {
 			delete(h.compiling, moduleHash(hash))
 			h.tasksChanged = true
 			if r := h.residences.byHash[moduleHash(hash)]; r.state == reloading {
-				h.setResidence(r, loaded)
+				h.reloaded(r)
 			}
 			h.tellRegistry(&control.Message{Kind: &control.Message_ModuleReady{ModuleReady: &control.ModuleReady{Hash: hash}}})
 		}

@@ -82,17 +82,38 @@ func (r *residence) compareAge(o *residence) int {
 
 func (r *residence) memory() int { return grid.ModuleMemory(r.codeBytes) }
 
+// missingModule returns the service's module if that is not loaded, or else nil.
+func (s *service) missingModule() *residence {
+	rs := &s.shard.host.residences
+	if rs.in[loaded] == len(rs.byHash) || s.deleted {
+		return nil
+	}
+	if r := rs.byHash[s.module]; r != nil && r.state != loaded {
+		return r
+	}
+	return nil
+}
+
 // waitsForModule also asks for the module.
 func (s *service) waitsForModule() bool {
-	w, rs := s.shard, &s.shard.host.residences
-	if rs.in[loaded] == len(rs.byHash) || s.deleted {
-		return false
-	}
-	r := rs.byHash[s.module]
+	r := s.missingModule()
 	if r != nil && r.state == unloaded {
-		w.wanted = append(w.wanted, r)
+		s.shard.wanted = append(s.shard.wanted, r)
 	}
-	return r != nil && r.state != loaded
+	return r != nil
+}
+
+// paused reports whether the service's calls wait for a freeze or for its module. Fewer calls would wait as long, so that is no backlog.
+func (s *service) paused() bool { return s.frozen() || s.missingModule() != nil }
+
+// reloaded ends the wait of a module's services.
+func (h *Host) reloaded(r *residence) {
+	h.setResidence(r, loaded)
+	for s := range h.services {
+		if s.module == r.hash {
+			s.mail.ForgetPace(h.env.Now)
+		}
+	}
 }
 
 // turnShare is the part of the budget that changes hands in one turn.

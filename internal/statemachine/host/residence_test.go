@@ -94,3 +94,23 @@ func TestAModuleThatWasOnlyIdleKeepsItsRankAndSmallOnesAreLoadedTogether(t *test
 	}
 	g.expect(len(ran), fmt.Sprint(modules+1))
 }
+
+// P819. A gateway would refuse calls, which shortens no such wait.
+func TestAWaitForAModuleIsNoBacklog(t *testing.T) {
+	g, hash := newBench(t), sha256.Sum256([]byte("code"))
+	g.observations = &control.Observations{Compiled: [][]byte{hash[:]}}
+	g.wait(time.Millisecond)
+	g.observations = &control.Observations{Uncompiled: [][]byte{hash[:]}}
+	g.wait(time.Millisecond)
+	g.observations = nil
+	for n := range uint64(50) {
+		g.now = g.now.Add(50 * time.Millisecond)
+		g.stream(1, call(a, n+1, n, "slow"))
+		g.client(n+1, g.now, "slow")
+	}
+	s := g.host.rows[a].service
+	g.expect(fmt.Sprint(s.mail.Queued(), s.clientsWait(), s.longWait()), "100 0s 0s")
+	g.observations = &control.Observations{Compiled: [][]byte{hash[:]}}
+	g.wait(time.Millisecond)
+	g.expect(fmt.Sprint(s.mail.Queued() < 100, s.mail.Queued() > 50, s.clientsWait(), s.longWait()), "true true 0s 0s")
+}

@@ -67,6 +67,7 @@ func (h *Host) Save() (parts [][]byte) {
 	b := append(make([]byte, 0, mailbox.PartBytes), savedFormat)
 	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.routes.Version), h.pumpedAt), h.overdrawn))
 	h.saveTenants()
+	h.saveMigrations()
 	h.saveServices(0, func(int) bool { return false })
 	for s := range h.services {
 		b = s.appendState(wire.Uint(b, s.id))
@@ -177,6 +178,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	}
 	h.doubts = readDoubts(&r)
 	h.loadLookups()
+	h.loadMigrations()
 	h.roll.read(&r)
 	h.readOverflows(&r)
 	for h.readMoves(&r); r.More(); {

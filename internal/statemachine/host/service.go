@@ -38,6 +38,7 @@ type service struct {
 	deletion     *deletion
 	debt         int64              // fuel used beyond its turns; negative during a turn
 	clientsAhead int64              // fuel that its clients' calls have had beyond its other messages, while those waited
+	clientsTaken int                // from its mailbox, since it was loaded: see migration.go
 	wokenTurns   int                // that it has had since it was idle, ahead of those with a backlog
 	heldSince    grid.Time          // it has held its clients, or 0; this replica's own
 	alarm        alarm              // as it is in the host's queues

@@ -332,7 +332,7 @@ func (w *shard) takeMessage(s *service, client bool) (used int64) {
 		w.unspilled, box.Pace = w.unspilled[:unspilled], pace
 		s.mail.PutFirst(message)
 	case client:
-		s.clientsAhead += used
+		s.clientsAhead, s.clientsTaken = s.clientsAhead+used, s.clientsTaken+1
 	case s.clientsAhead > 0:
 		s.clientsAhead -= used // clients that are held save up no time
 	}

@@ -99,3 +99,13 @@ func (b *Book) Read(service grid.ServiceID, from Position) (records [][]byte, dr
 	}
 	return records, l.dropped.after(from)
 }
+
+// Rewind forgets the records of the entries after an index.
+func (b *Book) Rewind(index uint64) {
+	for _, l := range b.logs {
+		for l.records.Len() > 0 && l.records.At(l.records.Len()-1).Index > index {
+			b.count(l, -overheadBytes-len(l.records.PopBack().data))
+		}
+		l.dropped.Index = min(l.dropped.Index, index)
+	}
+}
