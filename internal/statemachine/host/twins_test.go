@@ -106,6 +106,7 @@ type play struct {
 	numbers map[[2]uint64]uint64 // of the clients' calls, by service and session
 	broken  bool                 // timers' and outcomes' handlers trap
 	calm    bool
+	tenants *playedTenants // or nil: see twins_tenants_test.go
 }
 
 type playedMove struct {
@@ -134,8 +135,10 @@ type twin struct {
 	host    *Host
 }
 
-func newPlay(t *testing.T, seed uint64) *play {
-	p := &play{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, now: grid.Time(100 * time.Hour), moving: map[uint64]*playedMove{}, numbers: map[[2]uint64]uint64{}}
+func newPlay(t *testing.T, seed uint64) *play { return newPlayOf(t, seed, nil) }
+
+func newPlayOf(t *testing.T, seed uint64, tenants *playedTenants) *play {
+	p := &play{tenants: tenants, Rand: rand.New(rand.NewPCG(seed, 0)), t: t, now: grid.Time(100 * time.Hour), moving: map[uint64]*playedMove{}, numbers: map[[2]uint64]uint64{}}
 	p.limits = limits.NewCoverage().NewSet(func(spec limits.Spec) int64 {
 		drawn := strings.HasPrefix(spec.Name, "Host.") || strings.HasPrefix(spec.Name, "Machine.") || spec.Name == "Client.MaxReplyWait" || spec.Name == "Move.HeldCopyBytes"
 		if !drawn || p.IntN(4) > 0 || strings.Contains(spec.Name, "Module") {
@@ -174,6 +177,9 @@ func newPlay(t *testing.T, seed uint64) *play {
 	p.tellAll(&control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash[:], Code: []byte("code")}}})
 	for id := range uint32(playServices) {
 		p.rows = append(p.rows, &control.Row{Service: id + 1, Address: fmt.Sprint(id + 1), Owner: id % playGroups, Epoch: 1, Module: hash[:]})
+		if tenants != nil {
+			p.placeTenant(p.rows[id])
+		}
 		p.announce(p.rows[id])
 	}
 	p.calm = true
@@ -232,6 +238,9 @@ func (p *play) abort(move uint64) {
 
 // register is the registry's part.
 func (p *play) register(from uint32, message *control.Message) {
+	if p.tenants != nil {
+		p.registerTenants(from, message)
+	}
 	switch k := message.Kind.(type) {
 	case *control.Message_Begun:
 		if m := p.moving[k.Begun.Move]; m != nil {
@@ -369,7 +378,7 @@ func (p *play) entry(g *twins) {
 		if r.machine.StateHash() != g.replicas[0].machine.StateHash() || !sameFrames || r.describe() != g.replicas[0].describe() {
 			p.t.Fatalf("twin %d of group %d differs after entry %d:\n%s\n%s", i, g.id, r.machine.Index(), g.replicas[0].describe(), r.describe())
 		}
-		if i > 0 && !p.calm && p.IntN(40/i/i) == 0 {
+		if i > 0 && !p.calm && p.IntN(40/i/i) == 0 || i == 1 && p.tenants != nil {
 			c := r.machine.Cut()
 			p.check(c.Write())
 			r.store.Finish(c)
@@ -497,6 +506,9 @@ func readErrand(r *wire.Reader) errand { return errand{r.Uint(), r.Uint(), r.Uin
 // Run is every service's handler. It stores a key for each outcome and timer that it waits for.
 func (p *play) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, error) {
 	random := rand.New(rand.NewPCG(m.Seed, 0))
+	if p.tenants != nil {
+		return runAtRandom(h, m, allowed, random)
+	}
 	fuel := sandbox.FuelPerMicrosecond * int64(1+random.IntN(100))
 	if fuel > allowed {
 		_ = h.Put([]byte("latest"), nil)
