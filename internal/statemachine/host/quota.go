@@ -158,9 +158,9 @@ func (t *tenant) countKept() {
 
 // keepsTooMuch reports whether a service with outcomes that await a retry may ask for no more. Those have come, and can't be refused.
 // They hold back no handler's writes, for it takes those to end them.
-func (s *service) keepsTooMuch() bool {
+func (s *service) keepsTooMuch(kept int64) bool {
 	q := &s.tenant.quota
-	return q.told.GetBytes() > 0 && s.beyondGrace(s.tenant.kept+s.share.grown-q.bytesLeft())
+	return q.told.GetBytes() > 0 && s.beyondGrace(kept+s.share.grown-q.bytesLeft())
 }
 
 // heldBytes is what a service stores, with the outcomes that await a retry.

@@ -62,7 +62,7 @@ func (w *shard) keepBody(s *service, m *grid.Message) {
 	w.ledger.Written += int64(len(m.Body))
 	s.ChargeWrite(len(m.Body))
 	w.ledger.Charge(0, len(m.Body)*budgets.WriteByteWork)
-	if !w.ledger.DiskAllows(diskspace.Write) || w.limits.StoredBytes.Exceeded(s.heldBytes()) || s.keepsTooMuch() {
+	if !w.ledger.DiskAllows(diskspace.Write) || w.limits.StoredBytes.Exceeded(s.heldBytes()) || s.keepsTooMuch(s.tenant.kept) {
 		w.refuseLargeReplies(m)
 	}
 }

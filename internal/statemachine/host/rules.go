@@ -80,7 +80,7 @@ func (t *handler) Call(address []byte, c *executor.Call) error {
 	case !w.ledger.DiskAllows(diskspace.Write):
 		w.env.Note("disk too full to call")
 		return errReadOnly
-	case !t.full(len(e.Calls), c.Body) && w.hasRoom(s, c, e.Sent, t.message.Kind == sandbox.KindOutcome && len(e.Calls) == 0):
+	case !t.full(len(e.Calls), c.Body) && w.hasRoom(s, c, e.Sent, t.retriesWeight()):
 		return nil
 	case w.tooBusy(&w.host.rows[to], c.Deadline):
 		w.countRefusal(to, control.Refused_BACKLOG)
@@ -97,19 +97,33 @@ func (t *handler) full(made int, body []byte) bool {
 	return l.MaxEffects.Reached(made) || l.MaxEffectBytes.Exceeded(t.staged().Bytes+len(body))
 }
 
-// hasRoom is asked when a handler makes a call, with what the handler has sent before it. Outcomes that await a retry
-// count as unanswered calls. But a call that only takes the place of one that has ended is not held to them, or
-// those whose handlers make calls would keep each other waiting for ever.
-func (w *shard) hasRoom(s *service, c *executor.Call, sent calls.Tally, replaces bool) bool {
+// fullWeight is that of outcomes which await a retry, when they count like unanswered calls.
+const fullWeight = 4
+
+// retriesWeight returns how much the service's outcomes that await a retry count against this handler's next call. They hold back new work.
+// But if they held back their own handlers too, those that make calls would keep each other waiting for ever. An outcome's first call
+// only takes the place of one that has ended. Its further ones can add to them without end, so those have a bound, though a far higher one.
+func (t *handler) retriesWeight() int {
+	if t.message.Kind != sandbox.KindOutcome {
+		return fullWeight
+	}
+	return min(len(t.staged().Calls), 1)
+}
+
+// hasRoom is asked when a handler makes a call, with what the handler has sent before it.
+func (w *shard) hasRoom(s *service, c *executor.Call, sent calls.Tally, retriesWeight int) bool {
 	a, r, bytes := &s.account, &w.host.rows[c.Callee], int(c.Bytes)
-	kind, part, retries := a.Held(budgets.Calls)+sent.Charge(), 2*sent.Charge(), a.Held(budgets.Retries)
+	kind, part := a.Held(budgets.Calls)+sent.Charge(), 2*sent.Charge()
 	if owed := s.outgoing.Callee(c.Callee); owed != nil {
 		part += owed.Charge()
 	}
-	if replaces {
-		part -= retries
-	} else if kind, part = kind+retries, part+retries; retries > 0 && (w.limits.StoredBytes.Exceeded(s.retries.BodyBytes()) || s.keepsTooMuch()) {
-		return false
+	if retries := a.Held(budgets.Retries); retries > 0 {
+		weighed := func(bytes int64) int64 { return bytes * int64(retriesWeight) / fullWeight }
+		if retriesWeight > 0 && (w.limits.StoredBytes.Exceeded(weighed(s.retries.BodyBytes())) || s.keepsTooMuch(weighed(s.tenant.kept))) {
+			return false
+		}
+		counted := int(weighed(int64(retries)))
+		kind, part = kind+counted, part+2*counted-retries // the account's total has them once
 	}
 	fits := false
 	if more := budgets.CallBytes + bytes; w.stalled(r.Owner) {

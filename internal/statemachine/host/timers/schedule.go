@@ -1,8 +1,6 @@
 package timers
 
 import (
-	"strings"
-
 	"github.com/tidwall/btree"
 
 	"meridian/internal/protocol/grid"
@@ -141,7 +139,7 @@ func (s *schedule[K, V]) count(name K, v V, sign int) {
 	s.account.Reserve(s.kind, sign*v.Charge(name))
 	s.counted(name, v, sign)
 	if _, f := v.due(); f != nil {
-		if s.failed += sign; strings.Contains(f.Reason, budgets.ErrNoRoomToReply.Error()) {
+		if s.failed += sign; f.Reason == lackOfRoom {
 			s.account.CountLackOfRoom(sign)
 		}
 	}
