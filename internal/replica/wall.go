@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 )
@@ -16,9 +17,11 @@ import (
 //   - the median of the gateways' clocks, which come with their probes;
 //   - the kept time: the wall time in the log, carried forward by steady time. That is early after an outage.
 //
-// It takes the first if that is within MaxOwnStep of the kept time, and otherwise the middle one of the three. So a
-// large jump needs both the replicas and the gateways, as after an outage or a correction of all clocks, and a group
-// that hears no gateway makes none. Other groups aren't asked: they often share this group's machines.
+// It takes the middle one. So any change needs both the replicas and the gateways, as after an outage or a correction of all
+// clocks, and a group that hears no gateway makes none. Other groups aren't asked: they often share this group's machines.
+//
+// The kept time gathers small errors of its own: it loses each brief outage, and drifts with its leader's machine. So that it
+// doesn't side with wrong clocks for good, a small correction needs fewer witnesses: see clockMedians.correction.
 // journal/wrong-clocks.md has the designs that were rejected.
 
 // A wallEstimate is what a leader knows of the wall time.
@@ -39,7 +42,9 @@ type wallEstimate struct {
 
 // clockMedians sums up readings of clocks.
 type clockMedians struct {
-	replicas time.Duration
+	replicas         time.Duration
+	earliest, latest time.Duration // of the replicas
+	gateways         int
 	// The gateways' median. If their number is even, one replica's clock is counted with theirs, so the median
 	// is early with the earliest replica and late with the latest. A tie among gateways therefore
 	// lets the group jump only as far as all of its replicas agree.
@@ -47,15 +52,29 @@ type clockMedians struct {
 }
 
 func mediansOf(replicas, gateways []time.Duration) clockMedians {
+	m := clockMedians{replicas: median(replicas), earliest: slices.Min(replicas), latest: slices.Max(replicas), gateways: len(gateways)}
 	if len(gateways)%2 == 1 {
-		return clockMedians{median(replicas), median(gateways), median(gateways)}
+		m.early, m.late = median(gateways), median(gateways)
+	} else {
+		m.early, m.late = median(append(gateways, m.earliest)), median(append(gateways, m.latest))
 	}
-	return clockMedians{median(replicas), median(append(gateways, slices.Min(replicas))), median(append(gateways, slices.Max(replicas)))}
+	return m
 }
 
 // middle returns the middle one of the three estimates.
 func (m clockMedians) middle(kept time.Duration) time.Duration {
 	return min(max(kept, min(m.replicas, m.early)), max(m.replicas, m.late))
+}
+
+// correction returns the time to take when the two medians disagree, if one that is near the kept time has enough witnesses.
+func (m clockMedians) correction(kept time.Duration, l *limits.Clock) (time.Duration, bool) {
+	gateways := min(max(kept, m.early), m.late)
+	if l.MaxCorrection.Exceeded((gateways - kept).Abs()) { // the gateways are far off, and the replicas may not be
+		return m.replicas, !l.MaxCorrection.Exceeded((m.replicas - kept).Abs())
+	}
+	// Several gateways outweigh most of the replicas, but not all.
+	nearestReplica := min(max(gateways, m.earliest), m.latest)
+	return gateways, m.gateways > 1 && l.MaxDrift.Exceeded(max(m.early-m.replicas, m.replicas-m.late)) && !l.MaxDrift.Exceeded((gateways - nearestReplica).Abs())
 }
 
 func (w *wallEstimate) noteLogged(offset time.Duration) { w.logged, w.kept = offset, offset }
@@ -110,20 +129,20 @@ func median(values []time.Duration) time.Duration {
 // wallOffset returns the wall time less steady time.
 func (l *leader) wallOffset() time.Duration {
 	w, steady := &l.observations.wall, l.observations.steady.offset
-	switch {
-	case !l.needsGatewayClock():
-		return w.heard.replicas - steady
-	case !w.hearsGateways:
+	if !w.hearsGateways {
 		return cmp.Or(w.kept, w.heard.replicas-steady) // a new group has no time to keep
+	}
+	if corrected, ok := w.heard.correction(w.kept+steady, &l.r.cfg.Limits.Clock); ok {
+		return corrected - steady
 	}
 	return w.heard.middle(w.kept+steady) - steady
 }
 
-// needsGatewayClock reports whether following the replicas' clocks would be a large jump. For a new group it always
+// needsGatewayClock reports whether following the replicas' clocks would be a jump. For a new group it always
 // is, since a kept time of 0 is long ago. So that group starts with the earlier of the two medians.
 func (l *leader) needsGatewayClock() bool {
 	w := &l.observations.wall
-	return l.r.cfg.Limits.Clock.MaxOwnStep.Exceeded((w.heard.replicas - l.observations.steady.offset - w.kept).Abs())
+	return l.r.cfg.Limits.Clock.MaxDrift.Exceeded((w.heard.replicas - l.observations.steady.offset - w.kept).Abs())
 }
 
 // awaitsClocks reports whether a new leader should wait for more readings before it stamps an entry. It waits for the
@@ -133,7 +152,7 @@ func (l *leader) needsGatewayClock() bool {
 func (l *leader) awaitsClocks() bool {
 	w, limits := &l.observations.wall, &l.r.cfg.Limits.Clock
 	kept := w.kept + l.observations.steady.offset
-	return l.needsGatewayClock() && (!w.hearsGateways || limits.MaxOwnStep.Exceeded((w.heard.middle(kept) - w.all.middle(kept)).Abs())) &&
+	return l.needsGatewayClock() && (!w.hearsGateways || limits.MaxDrift.Exceeded((w.heard.middle(kept) - w.all.middle(kept)).Abs())) &&
 		!limits.ReadingTTL.Exceeded(l.r.world.Elapsed()-l.since)
 }
 

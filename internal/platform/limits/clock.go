@@ -8,9 +8,9 @@ type Clock struct {
 	// MaxDrift is the largest change of a wall clock that is not taken for a step. A step gets an entry of its own.
 	// Below the jitter of the network, an idle group would never stop making entries.
 	MaxDrift Duration `default:"1s" draw:"200ms.."`
-	// MaxOwnStep is the largest jump that a group's wall time takes on the word of its replicas alone. A larger one
-	// needs that of the gateways too. It covers an ordinary restart, and is far below Client.MaxStampLead.
-	MaxOwnStep Duration `default:"10s" draw:"200ms.."`
+	// MaxCorrection is the largest jump that a group's wall time takes though most replicas and most gateways disagree.
+	// It covers an ordinary restart, and is far below Client.MaxStampLead.
+	MaxCorrection Duration `default:"10s" draw:"200ms.."`
 	// WallPrecision is how far the wall time in the log may be from the leader's before the next entry corrects it.
 	WallPrecision Duration `default:"1ms" draw:"1us..100ms"`
 	// ReadingTTL is how long a leader counts another node's reading of its clock, since a dead node can't correct

@@ -59,11 +59,14 @@ func (s *simulation) setClocks(skew time.Duration, clocks ...*simworld.Hardware)
 	for _, g := range s.gateways {
 		s.mayLead = max(s.mayLead, g.hardware.Skew)
 	}
-	s.mayLead += time.Duration(len(clocks)) * limits.Default().Clock.MaxOwnStep.Get()
+	s.gatewayStepped = s.gatewayStepped || slices.ContainsFunc(s.gateways, func(g *gateway) bool { return g.hardware.Skew != 0 })
+	if s.gatewayStepped {
+		s.mayLead += time.Duration(len(clocks)) * limits.Default().Clock.MaxCorrection.Get()
+	}
 }
 
 // Saw implements testservice.Observer. However wrong the replicas' clocks are, no handler's time may be further ahead
-// than a gateway's clock has been, but for the small steps that a group takes on its replicas' word.
+// than a gateway's clock has been, but for the small steps that a group takes on its replicas' word while gateways are wrong.
 func (m *member) Saw(service string, now int64) {
 	s := m.s
 	if s.lastLead = grid.Time(now).Sub(s.TrueTime()); s.lastLead > s.mayLead+time.Second && m.running() {

@@ -151,6 +151,51 @@ func TestAGroupTakesNoJumpOnItsReplicasWordAlone(t *testing.T) {
 	}
 }
 
+// expectExactTime makes a call that must be served by a group, and a handler, with the true time.
+func (s *simulation) expectExactTime(c *service, g *group) {
+	s.expectOnTime(c, 0)
+	health := g.leader().ask(&control.Question{Kind: &control.Question_Health{Health: true}}).GetHealth()
+	off := grid.Time(health.GetGroupTime()).Sub(s.TrueTime())
+	s.expect(off.Abs() < 200*time.Millisecond, "the group's time is %v ahead", off)
+}
+
+// L826
+func TestReplicasSmallStepsAndDriftCostNothing(t *testing.T) {
+	t.Parallel()
+	for _, wrong := range []int{2, 3} {
+		for _, sign := range []time.Duration{1, -1} {
+			t.Run(fmt.Sprintf("%d replicas, direction %d", wrong, sign), func(t *testing.T) {
+				scenario(t, calm(1, 3), func(s *simulation) {
+					c, g := s.deployOn(0)[0], s.groups[0]
+					clocks := clocksOf(g.members[:wrong]...)
+					s.setClocks(sign*8*time.Second, clocks...)
+					s.pass(believed)
+					s.expectExactTime(c, g)
+					for skew := 8 * time.Second; skew < 70*time.Second; skew += time.Second / 4 {
+						s.setClocks(sign*skew, clocks...)
+						s.pass(400 * time.Millisecond)
+					}
+					s.expectExactTime(c, g)
+				})
+			})
+		}
+	}
+}
+
+// The time that the group has kept is behind too after the outage, and so sides with the wrong clocks.
+func TestReplicasThatAreBehindDoNotHoldAGroupBackAfterARestart(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		s.setClocks(-8*time.Second, clocksOf(g.members[:2]...)...)
+		s.outcomeOf(s.ask(c, testservice.Task{}))
+		restart := s.cutPower(g.members)
+		s.pass(5 * time.Second)
+		restart()
+		s.pass(5 * time.Second)
+		s.expectExactTime(c, g)
+	})
+}
+
 // Three wrong clocks are a minority of the group, and most of the first four that a new leader may hear from.
 func TestThreeWrongClocksDoNotMisleadANewLeader(t *testing.T) {
 	scenario(t, calm(1, 7), func(s *simulation) {

@@ -141,9 +141,11 @@ type simulation struct {
 	repairs   []*repair     // undo the faults that have
 	steppedAt grid.Time     // the true time at which a clock was first stepped, or 0
 	mayLead   time.Duration // how far ahead of the true time the steps so far may have put a handler's
-	lastLead  time.Duration // how far ahead the last handler's time was
-	diskShort bool          // a disk has been nearly full
-	readyAt   time.Duration // when settle last found the replicas ready, or 0
+
+	gatewayStepped bool          // some gateway's clock has been wrong
+	lastLead       time.Duration // how far ahead the last handler's time was
+	diskShort      bool          // a disk has been nearly full
+	readyAt        time.Duration // when settle last found the replicas ready, or 0
 
 	unclocked  time.Duration   // that handlers have lasted since a stopwatch was last read
 	restsUntil time.Duration   // see noteRest

@@ -211,8 +211,8 @@ var mutants = []mutant{
 	}}},
 	{"jump-on-the-replicas-word-alone", []edit{{
 		"internal/replica/wall.go",
-		"	case !l.needsGatewayClock():",
-		"	case true:",
+		"	return w.heard.middle(w.kept+steady) - steady",
+		"	return w.heard.replicas - steady",
 	}}},
 	{"expire-calls-by-an-unsettled-clock", []edit{{
 		"internal/statemachine/host/sessions/judge.go",
