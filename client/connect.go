@@ -20,12 +20,16 @@ import (
 	"connectrpc.com/connect"
 
 	"meridian/api/v1/apiv1connect"
+	"meridian/internal/platform/dial"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
 )
 
-// connectTimeout covers a connection and its handshakes, with a gateway that is never silent for long.
+// connectTimeout covers a connection, and then its handshakes, with a gateway that is never silent for long.
 const connectTimeout = 3 * time.Second
+
+// dialer is shared, so that a new client knows the addresses that an earlier one has found.
+var dialer dial.Dialer
 
 // A connection is a pipeline to one gateway.
 type connection struct {
@@ -40,12 +44,12 @@ type connection struct {
 func (c *connection) Close() error { return c.socket.Close() }
 
 func (c *Client) connect(ctx context.Context, gateway *url.URL, silence time.Duration) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	socket, err := (&net.Dialer{Timeout: silence}).DialContext(ctx, "tcp", net.JoinHostPort(gateway.Hostname(), cmp.Or(gateway.Port(), gateway.Scheme)))
+	socket, err := dialer.Dial(ctx, net.JoinHostPort(gateway.Hostname(), cmp.Or(gateway.Port(), gateway.Scheme)), min(silence, connectTimeout))
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
 	w := &watch{silence: silence, began: time.Now(), uplink: uplinkOf(socket)}
 	conn := &connection{Conn: watchedSocket{socket, w}, socket: socket, watch: w}
 	if gateway.Scheme == "https" {

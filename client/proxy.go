@@ -91,10 +91,12 @@ type route struct {
 }
 
 func newRoute(c *Client) *route {
-	dialer := &net.Dialer{Timeout: longestSilence}
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+		return dialer.Dial(ctx, address, longestSilence)
+	}
 	transport := func() *http.Transport {
 		return &http.Transport{
-			DialContext: dialer.DialContext, TLSClientConfig: c.tls.Clone(), TLSHandshakeTimeout: longestSilence,
+			DialContext: dial, TLSClientConfig: c.tls.Clone(), TLSHandshakeTimeout: longestSilence,
 			IdleConnTimeout: time.Minute, Protocols: new(http.Protocols),
 			HTTP2: &http.HTTP2Config{SendPingTimeout: longestSilence, PingTimeout: 2 * longestSilence},
 		}
@@ -104,7 +106,7 @@ func newRoute(c *Client) *route {
 	r.negotiating.Protocols.SetHTTP2(true)
 	r.plainHTTP2.Protocols.SetUnencryptedHTTP2(true)
 	r.plainHTTP2.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dialer.DialContext(ctx, network, address)
+		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}

@@ -20,6 +20,7 @@ func (s *Server) Backup(ctx context.Context, r *connect.Request[apiv1.BackupRequ
 	if err == nil { // a gateway reaches only replicas of its own formats
 		response.Msg.Replicas, response.Msg.Formats = uint32(s.cfg.Replicas), formats.Current.String()
 		response.Msg.HoldsAnswers = true
+		s.learnMembers(watching(ctx))
 	}
 	return response, err
 }

@@ -72,6 +72,15 @@ func (s *Server) learn(listed *apiv1.DirectoryResponse) error {
 	return nil
 }
 
+// learnMembers comes before any count of replicas: a machine that has been replaced says that it is ready until it hears of that.
+// Without the registry, the members are those that this gateway last knew.
+func (s *Server) learnMembers(ctx context.Context) {
+	listed := new(apiv1.DirectoryResponse)
+	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, glanceTimeout); err == nil {
+		_ = s.learn(listed) // what can't be saved is kept in memory
+	}
+}
+
 // SetReplica records a replica's new machine, which ends the old one. It refuses if the group can't spare that.
 func (s *Server) SetReplica(ctx context.Context, r *connect.Request[apiv1.SetReplicaRequest]) (*connect.Response[apiv1.SetReplicaResponse], error) {
 	if replica := r.Msg.Replica; replica.GetGroup() != grid.Gateways.String() && int(replica.GetIndex()) >= s.cfg.Replicas {
@@ -100,14 +109,13 @@ func (s *Server) SetReplica(ctx context.Context, r *connect.Request[apiv1.SetRep
 	return respond(response.Msg, s.spread(ctx, r.Msg.Replica, listed))
 }
 
-// spread ends a gateway's old machine, whose key is an operator's, without waiting for each node to ask the registry. Nodes take a
-// gateway's word about gateways, and it tells them ahead of any frame. So one that answers a question has heard.
+// spread ends a node's old machine without waiting for each node to ask the registry. A replica's is told as this gateway hangs up on it.
+// A gateway's has an operator's key, so all nodes must know. They take a gateway's word about gateways, and it tells them ahead of any
+// frame. So one that answers a question has heard.
 func (s *Server) spread(ctx context.Context, replica *apiv1.Replica, listed *apiv1.DirectoryResponse) error {
-	if replica.GetGroup() != grid.Gateways.String() {
-		return nil
-	}
 	// The directory has the addresses of the groups that were added.
-	if err := s.learn(&apiv1.DirectoryResponse{Replicas: append(slices.Clone(listed.Replicas), replica)}); err != nil {
+	err := s.learn(&apiv1.DirectoryResponse{Replicas: append(slices.Clone(listed.Replicas), replica)})
+	if err != nil || replica.GetGroup() != grid.Gateways.String() {
 		return err
 	}
 	nodes := s.replicasOf(grid.Registry)

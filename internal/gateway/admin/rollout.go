@@ -40,6 +40,9 @@ func (s *Server) Rollout(ctx context.Context, r *connect.Request[apiv1.RolloutRe
 	}
 	if r.Msg.Step == nil || r.Msg.GetStage() != nil {
 		state := s.rolloutState(ctx)
+		if state != nil { // which has confirmed the leader
+			s.learnMembers(watching(ctx))
+		}
 		return connect.NewResponse(&apiv1.RolloutResponse{Registry: orderOf(state), Nodes: s.cfg.Upgrader.Survey(ctx, r.Msg.GetStage())}), nil
 	}
 	step, err := s.rolloutStep(ctx, r.Msg)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -75,7 +76,16 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 	}
 	rollout := make(chan string, 1)
 	go func() { rollout <- s.describeRollout(ctx) }()
+	var learning sync.WaitGroup
+	learning.Go(func() {
+		if r.Msg.ProveDisks && Caller(ctx).Tenant == "" {
+			s.learnMembers(ctx)
+		} else {
+			s.learnMembers(watching(ctx))
+		}
+	})
 	groups, survey := s.knownGroups(ctx)
+	learning.Wait()
 	refused := refusedOf(s.backlogs(ctx))
 	observed := inParallel(append(slices.Clip(groups), &apiv1.Group{Group: uint32(grid.Registry)}), func(g *apiv1.Group) health.Observation {
 		o := s.observeBy(ctx, g, &control.Question{Kind: healthQuestion.Kind, ProveDisks: r.Msg.ProveDisks && Caller(ctx).Tenant == ""})

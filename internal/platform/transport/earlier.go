@@ -78,7 +78,7 @@ func (l *link) exchangeOnce(ctx context.Context, config *tls.Config, question []
 	if !known {
 		return nil, errUnknown
 	}
-	socket, err := (&net.Dialer{Timeout: t.allow(connectTimeout), KeepAlive: -1}).DialContext(ctx, "tcp", member.Address)
+	socket, err := t.dial(ctx, member.Address)
 	if err != nil {
 		return nil, err
 	}

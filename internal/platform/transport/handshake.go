@@ -27,6 +27,9 @@ var (
 
 // ordinary reports whether an error is what a peer's restart or a bad network looks like.
 func ordinary(err error) bool {
+	if errors.As(err, new(*net.DNSError)) {
+		return false
+	}
 	var number syscall.Errno
 	for _, known := range []error{errCrossed, errUnknown, io.EOF, io.ErrUnexpectedEOF, net.ErrClosed, os.ErrDeadlineExceeded, context.DeadlineExceeded} {
 		if errors.Is(err, known) {
@@ -87,6 +90,14 @@ func (l *link) connected() bool {
 	return l.conn != nil
 }
 
+func (t *Transport) dial(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := t.dialer.Dial(ctx, address, t.allow(connectTimeout))
+	if err == nil {
+		_ = socket.(*net.TCPConn).SetKeepAlive(false) // sweeps do that work
+	}
+	return socket, err
+}
+
 func (l *link) connect() (err error) {
 	t := l.transport
 	member, known := t.config.Directory.Find(l.peer)
@@ -96,8 +107,7 @@ func (l *link) connect() (err error) {
 	if l.connected() {
 		return errCrossed
 	}
-	dialer := net.Dialer{Timeout: t.allow(connectTimeout), KeepAlive: -1}
-	socket, err := dialer.DialContext(t.ctx, "tcp", member.Address)
+	socket, err := t.dial(t.ctx, member.Address)
 	if err != nil {
 		return err
 	}

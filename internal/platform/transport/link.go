@@ -175,6 +175,8 @@ func (l *link) deliver(c *conn, p packet) error {
 		}
 	case kindMembers:
 		return t.hearMembers(c, c.peer.Node.Group, p.data)
+	case kindReplaced:
+		return t.hearMembers(c, t.self.Group, p.data)
 	case kindPing:
 		c.onPing(p.data)
 	case kindPong:

@@ -25,6 +25,7 @@ import (
 	"meridian/internal/identity/pki"
 	"meridian/internal/identity/topology"
 	"meridian/internal/platform/connlimit"
+	"meridian/internal/platform/dial"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/versions"
@@ -90,6 +91,7 @@ type Transport struct {
 	config     Config
 	self       grid.NodeID
 	tls        *tls.Config
+	dialer     dial.Dialer
 	cut        atomic.Pointer[topology.Cut]
 	fenced     atomic.Bool
 	complaints rate.Sometimes
@@ -206,6 +208,10 @@ func (t *Transport) Refresh() {
 	news := t.config.Directory.Replacements(t.self.Group)
 	for _, l := range t.allLinks() {
 		l.mu.Lock()
+		if c := l.conn; c != nil && t.replaced(c.peer) && !c.writing { // or it would call itself ready until it next asks the registry
+			newest, _ := t.config.Directory.Find(l.peer)
+			_, _ = c.writeNow(c.membersPacket(kindReplaced, newest))
+		}
 		if c := l.conn; c != nil && (t.replaced(c.peer) || t.retired(c.peer) || t.fences(c) || len(news) > 0 && !l.enqueue(c.membersPacket(kindMembers, news...))) {
 			l.detach()
 		}
