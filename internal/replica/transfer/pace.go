@@ -26,6 +26,7 @@ type end struct {
 	pace    time.Duration // when the copies that follow that rate may fetch again
 	strain  control.Strain
 	latency time.Duration // from a fetch to a page, of the last page
+	link    link
 	// avoidedUntil is for each replica that has lately given no page. An order's many short copies would each lose that time again.
 	avoidedUntil [grid.MaxReplicas]time.Duration
 }

@@ -229,7 +229,7 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 	if w.inFlight == before {
 		return
 	}
-	if before == 0 {
+	if w.askedAt = now; before == 0 {
 		w.silentSince = now
 	}
 	if w.nonce == 0 {
@@ -376,6 +376,7 @@ func (p *Puller) Receive(from grid.NodeID, frame []byte) {
 	got.memory = frame
 	if got.verdict == served && len(p.pulls) > 0 { // a page that is too late to be taken shows best what the link is like
 		p.end(from.Group).latency = p.World.Elapsed() - got.askedAt
+		p.noteArrival(from, got)
 	}
 	i := slices.IndexFunc(p.pulls, func(l *pull) bool {
 		return p.senders(l) == from.Group && (l.expects(got) || l.ahead != nil && l.ahead.expects(got))

@@ -48,7 +48,7 @@ func (p *Puller) mayAskAhead(l *pull) bool {
 	if s == nil || s.taken > 0 && s.endsAt(s.next) {
 		return false
 	}
-	return !p.Limits.PagesAhead.Exceeded(len(s.pages)+s.inFlight) && (s.inFlight == 0 || s.taken > 0)
+	return !p.Limits.PagesAhead.Exceeded(len(s.pages)+s.inFlight) && (s.inFlight == 0 || s.taken > 0 && p.linkHasRoom(l, &s.window))
 }
 
 // receiveAhead takes a page from the second sender.

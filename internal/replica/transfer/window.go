@@ -27,6 +27,7 @@ type window struct {
 	inFlight    int           // pages that have been asked for after those
 	charged     int64         // bytes, for the pages in flight
 	silentSince time.Duration // when the last page came, or when one was asked for with none in flight
+	askedAt     time.Duration // of the last fetch
 	latencies   time.Duration // of the pages taken, from their fetches, in all
 }
 
@@ -109,6 +110,9 @@ func (p *Puller) hasRoom(l *pull) bool {
 	if l.inFlight == 0 || l.taken == 0 {
 		return l.inFlight == 0
 	}
+	if !p.linkHasRoom(l, &l.window) {
+		return false
+	}
 	ahead := 0
 	for _, other := range p.pulls {
 		if other.active() {
@@ -125,9 +129,12 @@ func (p *Puller) closeWindow(l *pull) {
 	l.window = window{}
 }
 
-// timeoutAt returns when a copy gives up the pages in flight, unless one comes. On a slow link, or behind the pages of other
-// copies, a page may take longer than FetchTimeout, so it is given twice as long as the last from that group took.
+// timeoutAt returns when a copy gives up the pages in flight, unless one comes. Behind the pages of other copies, a page may take
+// longer than FetchTimeout, so it is given twice as long as the last from that group took. A slow link may need yet more: see link.go.
 func (p *Puller) timeoutAt(l *pull) time.Duration {
-	usual := p.Limits.FetchTimeout.Get()
-	return l.silentSince + min(max(usual<<min(3, l.refusals/p.Replicas), 2*p.end(p.senders(l)).latency), usual<<3)
+	e := p.end(p.senders(l))
+	usual := min(max(p.Limits.FetchTimeout.Get()<<min(3, l.refusals/p.Replicas), 2*e.latency), p.longestUsualWait())
+	return l.silentSince + max(usual, 2*p.pageTime(&e.link))
 }
+
+func (p *Puller) longestUsualWait() time.Duration { return p.Limits.FetchTimeout.Get() << 3 }

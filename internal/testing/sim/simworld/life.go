@@ -27,6 +27,8 @@ type Hardware struct {
 	Skew time.Duration
 	// Drag is the most that is added to the service time of each kind of work.
 	Drag [world.Background + 1]time.Duration
+	// Floor is the least service time of each kind of work.
+	Floor [world.Background + 1]time.Duration
 	// Throttle, unless it is 0, is a period of which the process runs only for the first tenth.
 	Throttle time.Duration
 	// Latency is added to each frame that it sends.
@@ -177,7 +179,7 @@ func (n *lane) serviceTime() (d time.Duration) {
 	if drag := n.life.hardware.Drag[n.work]; drag > 0 {
 		d += time.Duration(u.Rand.Int64N(int64(drag)))
 	}
-	return d
+	return max(d, n.life.hardware.Floor[n.work])
 }
 
 func (n *lane) runNext() {

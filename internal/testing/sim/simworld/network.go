@@ -17,6 +17,7 @@ type Weather struct {
 	Stray  float64 // of being held up, so that later frames pass
 
 	PeersByte time.Duration // that a byte takes within a group, if those links are slow
+	BulkByte  time.Duration // the same for the copies, on any link
 }
 
 // Calm is a healthy network in one building.
@@ -94,6 +95,9 @@ func (u *Universe) send(sender *Life, l link, frame []byte) {
 	perByte := time.Duration(nanosPerByte)
 	if l.from.Group == l.to.Group {
 		perByte = max(perByte, u.Weather.PeersByte)
+	}
+	if l.channel == grid.Bulk {
+		perByte = max(perByte, u.Weather.BulkByte)
 	}
 	at := max(u.now+delay, u.links[l]) + time.Duration(len(frame))*perByte
 	u.links[l] = at
