@@ -143,7 +143,15 @@ func (a *applier) waitsForCopy(entry machine.Opened) bool {
 		a.tellControl(func() { r.discardCopy(awaited.Space) })
 	default:
 		r.cfg.Event("waited for a copy")
-		r.puller.Lane.Do(func() { r.puller.Need(awaited.Move) })
+		generation := a.generation
+		r.puller.Lane.Do(func() {
+			r.puller.Need(awaited.Move)
+			r.control.Do(func() { // behind the puller's report
+				if r.state.generation == generation {
+					r.state.sought = awaited.Move
+				}
+			})
+		})
 	}
 	return true
 }
@@ -167,7 +175,7 @@ func (r *Replica) missedCopy() bool {
 	// Until the takeover is stable it may take no state, and its group may be unable to go on without it.
 	r.store.SetCopiesUrgent(s.awaited != 0 && r.node.Stable() <= s.applied)
 	unavailable := func(c transfer.Status) bool { return c.Move == s.awaited && c.Unavailable }
-	if s.awaited == 0 || !slices.ContainsFunc(s.copies, unavailable) {
+	if s.awaited == 0 || s.sought != s.awaited || !slices.ContainsFunc(s.copies, unavailable) {
 		return false
 	}
 	r.inquire()

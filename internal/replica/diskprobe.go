@@ -174,10 +174,5 @@ func (r *Replica) hangsOn() string {
 			return hung(p.name, p.silentFor(now))
 		}
 	}
-	// One file may hang, or only reads, while the probes pass.
-	if s := &r.state; r.fit() && s.committed > s.applied && timeout.Reached(now-s.appliedAt) &&
-		r.cfg.Limits.Consensus.CaughtUpEntries.Exceeded(r.node.Commit()-min(r.node.Commit(), s.applied)) {
-		return fmt.Sprintf("its store: it has applied no entry in %v, while its group went on", (now - s.appliedAt).Truncate(time.Second))
-	}
-	return ""
+	return r.lagsFor() // one file may hang, or only reads, or the link for entries, while the probes pass
 }

@@ -514,5 +514,5 @@ func (f *observations) furthest(able func(*control.ReplicaStatus) bool) (best in
 }
 
 func (f *observations) maySucceed(index int, able func(*control.ReplicaStatus) bool) bool {
-	return index != int(f.r.cfg.Self.Index) && able(f.statuses[index]) && f.r.node.Live(index) && !f.slow(index)
+	return index != int(f.r.cfg.Self.Index) && able(f.statuses[index]) && f.r.node.Live(index) && f.r.node.TakesEntries(index) && !f.slow(index)
 }

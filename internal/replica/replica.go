@@ -72,6 +72,7 @@ type Replica struct {
 	disk       diskState
 	probes     diskProbes
 	delays     delays
+	trail      trail
 	recovery   recovery
 	leaving    bool
 	lastAtTick uint64 // the log's last index
@@ -97,6 +98,7 @@ type state struct {
 	checkpoint   uint64
 	halted       *halted     // nil unless it has stopped for the next build
 	awaited      grid.MoveID // the move whose copy the next entry is waiting for, or 0
+	sought       grid.MoveID // the last of those that the puller has heard of. Its earlier word may be from before any peer had the copy
 	unread       uint64      // see progress
 	tasks        host.Tasks
 	tasksAt      time.Duration // when they changed
@@ -434,6 +436,7 @@ func (r *Replica) tick() {
 		return
 	}
 	r.measureDelay()
+	r.trail.follow(r.world.Elapsed(), r.state.applied, r.node.GroupApplied(), &r.limits.DiskTimeout)
 	r.noteFitness()
 	r.applier.catchUp.noteCommit(r.world.Elapsed(), r.node.Commit())
 	awaited := len(r.state.tasks.Reached)+len(r.state.tasks.Checks) > 0 || r.world.Elapsed()-r.state.tasksAt < r.tickInterval()

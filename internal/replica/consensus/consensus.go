@@ -66,6 +66,7 @@ type Node struct {
 	batching batching
 	relays   relays
 	growth   growth
+	applied  appliedIndices
 
 	role     raft.StateType
 	term     uint64
@@ -86,6 +87,7 @@ type Node struct {
 	flushing  bool
 	flushedAt time.Duration // when the last flush began
 	flushTime time.Duration // smoothed
+	lastFlush time.Duration // how long the last took
 	waiting   []*pb.Message // to be delivered once all that is now in the log's view is on disk
 }
 
@@ -115,6 +117,7 @@ type peer struct {
 	toldCommit uint64
 	hashed     uint64 // the last entry of which it has sent a hash
 	backfill
+	intake
 }
 
 // Raft's ids are indices plus one. A leader tracks a replica that doesn't count yet as a learner.
@@ -282,8 +285,9 @@ func (n *Node) noteFullWindow(p *tracker.Progress) {
 func (n *Node) findFloor() {
 	match := n.matches()
 	n.floor = n.commit
-	for i := range n.others {
+	for i, p := range n.others {
 		n.floor = min(n.floor, match[i])
+		p.intake.follow(n.World.Elapsed(), match[i], n.commit)
 	}
 }
 
@@ -299,8 +303,9 @@ func (n *Node) Drive() {
 			continue
 		}
 		ready := n.raft.Ready()
-		if ready.HardState != nil {
+		if ready.HardState != nil && ready.HardState.GetTerm() != n.term {
 			n.term = ready.HardState.GetTerm()
+			n.vote.slow.beginTerm(n.World.Elapsed())
 		}
 		for _, m := range ready.Messages {
 			if m.GetTo() == raft.LocalAppendThread {
@@ -373,7 +378,8 @@ func (n *Node) flush() bool {
 		n.Timeline.Add(span)
 		n.Lane.Do(func() {
 			n.flushing, n.trust.healing = false, n.trust.healing && !heals
-			n.flushTime += (n.World.Elapsed() - n.flushedAt - n.flushTime) / 8
+			n.lastFlush = n.World.Elapsed() - n.flushedAt
+			n.flushTime += (n.lastFlush - n.flushTime) / 8
 			n.acknowledged = span.Entry
 			n.deliver(responses)
 			n.admit()

@@ -21,6 +21,7 @@ type election struct {
 	leased       bool
 	tookOfficeAt time.Duration
 	waited       bool // the last round that we won relied on OldDisks
+	slow         slowVotes
 
 	// While we lead:
 	committedAt time.Duration // when it last committed something, or had nothing to commit
@@ -47,6 +48,7 @@ type grant struct {
 
 func (n *Node) heardLeader() {
 	n.vote.ledAt, n.vote.leased = n.World.Elapsed(), true
+	n.vote.slow = slowVotes{}
 	n.postpone()
 }
 
@@ -121,7 +123,9 @@ func (n *Node) maybeCampaign() {
 	if slow && now < n.vote.ledAt+2*n.electionTimeout()+n.electionSpread() {
 		return
 	}
-	n.postpone()
+	if n.postpone(); n.awaitsSlowVotes() {
+		return
+	}
 	n.vote.round = round{}
 	if n.Log.Last() == 0 { // an empty disk never founds a group
 		_ = n.raft.ForgetLeader()
@@ -230,7 +234,7 @@ func (n *Node) checkQuorum() {
 			}
 		}
 	}
-	n.vote.ledAt, n.vote.leased = now, false
+	n.vote.ledAt, n.vote.leased, n.vote.slow = now, false, slowVotes{}
 	n.postpone()
 	if answering >= grid.Majority(n.Replicas) {
 		n.checkProgress(answering == n.Replicas, voters >= grid.Majority(n.Replicas))
@@ -255,7 +259,7 @@ func (n *Node) StepDown() {
 // one may have restarted, or lack a state or space, and a follower may reach the rest. To step down instead would leave
 // the group with no leader to catch up from, in the usual case that the rest are dead.
 //
-// If those who answer could commit, one of them may only be slow. Its vote would be as slow, and too late for any election.
+// If those who answer could commit, one of them may only be slow. Its vote would be as slow, so an election would only add to the wait.
 func (n *Node) checkProgress(allAnswer, couldCommit bool) {
 	v, now := &n.vote, n.World.Elapsed()
 	if n.commit != v.commit || n.commit == n.Log.Last() {

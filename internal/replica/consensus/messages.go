@@ -41,6 +41,8 @@ func fromLeader(t pb.MessageType) bool {
 
 func (n *Node) transmit(to int, m *pb.Message) {
 	p := &n.peers[to]
+	n.tellVoteTime(m)
+	n.tellApplied(m)
 	e := envelope{lifeStatus: n.trust.lifeStatus, toLife: p.life, stable: n.Stable(), message: m}
 	if n.Leading() {
 		e.floor, e.admitted = n.floor, p.admissible(n.trust.proven, n.trust.match[to])
@@ -101,6 +103,7 @@ func (n *Node) take(from int, e *envelope) {
 		return
 	}
 	m.From, m.To = new(voterID(from)), new(n.id())
+	n.hearVoteTime(from, m)
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		p.deaf = true
@@ -125,6 +128,7 @@ func (n *Node) take(from int, e *envelope) {
 	default:
 		if m.GetTerm() >= n.term {
 			n.heardLeader()
+			n.hearApplied(m)
 			n.floor = e.floor
 			if e.admitted && e.toLife == n.trust.life {
 				n.becomeAdmitted()

@@ -195,7 +195,7 @@ func (n *Node) greet() {
 // enough: one of them may need the copy of a service that an old disk lacks, and that only a peer's state still has.
 func (n *Node) SetState(applied uint64, fit bool) {
 	t := &n.trust
-	t.fit, t.lag = fit, n.commit-min(n.commit, applied)
+	t.fit, t.lag, n.applied.own = fit, n.commit-min(n.commit, applied), applied
 	if n.Leading() && t.proven >= t.fence {
 		n.becomeAdmitted()
 	}
@@ -396,6 +396,8 @@ func (n *Node) WaitingFor() string {
 	case stranded && !n.enough(present, true):
 		return fmt.Sprintf("more replicas: %d of %d are in touch, but %d have restarted and a disk may be old. "+
 			"Start or mend the others, or if their disks are current run: meridian trust-disks %v", disks, n.Replicas, present.restarted, n.Self.Group)
+	case n.lead == raft.None && n.awaitsSlowVotes():
+		return fmt.Sprintf("an election, in which a vote takes %.1f s: some replica's disk or link is slow", n.voteTime().Seconds())
 	case n.lead == raft.None:
 		return "an election"
 	case !n.Trusted():

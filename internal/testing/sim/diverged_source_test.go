@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +21,9 @@ func (s *simulation) keepsStrayValue(c *service) bool {
 	s.command(&request.Command{Kind: &request.Command_Where{Where: &apiv1.WhereRequest{Address: c.address}}}, where, func(error) { answered = true })
 	s.await(waitLimit, func() string { return unless(answered, "the registry doesn't say where the service is") })
 	g, stray := s.groups[where.Group], 0
+	s.await(waitLimit, func() string { // one may have been outvoted meanwhile
+		return unless(!slices.ContainsFunc(g.members, func(m *member) bool { return m.replica.Holdings().Host == nil }), "a replica has no state")
+	})
 	for _, m := range g.members {
 		held := m.replica.Holdings()
 		if space, runs := held.Host.SpaceOf(grid.ServiceID(where.Service.Id)); runs {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/sim/testservice"
@@ -145,5 +146,39 @@ func TestReplicasThatLackDifferentCopiesCatchUpAfterTheHolderHasRestarted(t *tes
 		s.pass(waitLimit)
 		s.expect(s.unreadyReplicas() == "", "the group still waits for a source")
 		s.awaitMoves(waitLimit)
+	})
+}
+
+// U1: a replica has asked everybody in vain before the commit. It comes to the takeover when that is stable, and its peers could give it
+// the copy. The lane that fetches copies is busy just then.
+func TestAReplicaAsksItsPeersAgainBeforeItGivesUpItsState(t *testing.T) {
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Transfer.UnavailableAfter.Set(100 * time.Millisecond)
+		l.Transfer.FetchTimeout.Set(100 * time.Millisecond)
+	}
+	scenario(t, shape, func(s *simulation) {
+		services, g := s.deployOn(0, 1), s.groups[1]
+		lacking := s.follower(g)
+		id, allowFreeze := s.checkWithout(services[0], lacking)
+		var hear func()
+		s.watch.promptly = phasePrepared
+		s.when(phasePrepared, func(*sighting) { hear = s.cutLinks(grid.Registry, g.id) })
+		s.Forge = func(from, _ grid.NodeID, frame []byte) []byte {
+			if from == lacking.id && grid.FrameKind(frame[0]) == grid.FrameFetch {
+				return nil
+			}
+			return frame
+		}
+		allowFreeze()
+		s.awaitPhase(id, phaseCommitted)
+		s.pass(15 * time.Second)
+
+		lacking.hardware.Hung, s.Forge = []string{"pull"}, nil
+		hear()
+		s.expectEvent("waited for a copy")
+		s.pass(300 * time.Millisecond)
+		s.expect(s.reached["event: catch-up begun"] == 0, "a replica gave up its state, and has not asked for the copy since the takeover")
+		lacking.hardware.Hung = nil
 	})
 }
