@@ -894,8 +894,10 @@ func (x *UpgradeResponse) GetMigratedBefore() bool {
 }
 
 type DeleteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// In place of the address, so that a grid which doesn't know this field deletes nothing.
+	Exported      *Exported `protobuf:"bytes,2,opt,name=exported,proto3" json:"exported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +939,74 @@ func (x *DeleteRequest) GetAddress() string {
 	return ""
 }
 
+func (x *DeleteRequest) GetExported() *Exported {
+	if x != nil {
+		return x.Exported
+	}
+	return nil
+}
+
+// Exported names a service that is to be deleted only if an export still has all of it. Otherwise the answer is FAILED_PRECONDITION.
+type Exported struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`                    // see ExportEnd
+	DataOnly      bool                   `protobuf:"varint,3,opt,name=data_only,json=dataOnly,proto3" json:"data_only,omitempty"` // delete it even if it has work under way
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exported) Reset() {
+	*x = Exported{}
+	mi := &file_api_v1_services_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exported) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exported) ProtoMessage() {}
+
+func (x *Exported) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_services_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exported.ProtoReflect.Descriptor instead.
+func (*Exported) Descriptor() ([]byte, []int) {
+	return file_api_v1_services_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Exported) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Exported) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Exported) GetDataOnly() bool {
+	if x != nil {
+		return x.DataOnly
+	}
+	return false
+}
+
 type DeleteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -946,7 +1016,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[13]
+	mi := &file_api_v1_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1028,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[13]
+	mi := &file_api_v1_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1041,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteResponse) GetVersion() uint64 {
@@ -996,7 +1066,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[14]
+	mi := &file_api_v1_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1078,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[14]
+	mi := &file_api_v1_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1091,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListServicesRequest) GetSearch() string {
@@ -1085,7 +1155,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[15]
+	mi := &file_api_v1_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1167,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[15]
+	mi := &file_api_v1_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1180,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListServicesResponse) GetServices() []*Service {
@@ -1152,7 +1222,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1234,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1247,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExportRequest) GetAddress() string {
@@ -1209,7 +1279,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1291,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1304,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExportResponse) GetPart() isExportResponse_Part {
@@ -1305,7 +1375,7 @@ type ExportHead struct {
 
 func (x *ExportHead) Reset() {
 	*x = ExportHead{}
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1387,7 @@ func (x *ExportHead) String() string {
 func (*ExportHead) ProtoMessage() {}
 
 func (x *ExportHead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1400,7 @@ func (x *ExportHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHead.ProtoReflect.Descriptor instead.
 func (*ExportHead) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportHead) GetAddress() string {
@@ -1373,7 +1443,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1455,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1468,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Unfinished) GetTimers() uint32 {
@@ -1435,7 +1505,7 @@ type ExportEnd struct {
 
 func (x *ExportEnd) Reset() {
 	*x = ExportEnd{}
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1517,7 @@ func (x *ExportEnd) String() string {
 func (*ExportEnd) ProtoMessage() {}
 
 func (x *ExportEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1530,7 @@ func (x *ExportEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportEnd.ProtoReflect.Descriptor instead.
 func (*ExportEnd) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExportEnd) GetDigest() uint64 {
@@ -1505,7 +1575,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1587,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1600,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportRequest) GetAddress() string {
@@ -1569,7 +1639,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1651,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1664,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{23}
 }
 
 var File_api_v1_services_proto protoreflect.FileDescriptor
@@ -1673,9 +1743,14 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\v2\x14.meridian.v1.ServiceR\aservice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
 	"\x0fprevious_module\x18\xa4\x03 \x01(\fR\x0epreviousModule\x12(\n" +
-	"\x0fmigrated_before\x18\xa5\x03 \x01(\bR\x0emigratedBefore\")\n" +
+	"\x0fmigrated_before\x18\xa5\x03 \x01(\bR\x0emigratedBefore\"\\\n" +
 	"\rDeleteRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"*\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x121\n" +
+	"\bexported\x18\x02 \x01(\v2\x15.meridian.v1.ExportedR\bexported\"Y\n" +
+	"\bExported\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1b\n" +
+	"\tdata_only\x18\x03 \x01(\bR\bdataOnly\"*\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xee\x01\n" +
 	"\x13ListServicesRequest\x12\x16\n" +
@@ -1737,7 +1812,7 @@ func file_api_v1_services_proto_rawDescGZIP() []byte {
 	return file_api_v1_services_proto_rawDescData
 }
 
-var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_v1_services_proto_goTypes = []any{
 	(*Service)(nil),              // 0: meridian.v1.Service
 	(*Module)(nil),               // 1: meridian.v1.Module
@@ -1752,20 +1827,21 @@ var file_api_v1_services_proto_goTypes = []any{
 	(*UpgradeRequest)(nil),       // 10: meridian.v1.UpgradeRequest
 	(*UpgradeResponse)(nil),      // 11: meridian.v1.UpgradeResponse
 	(*DeleteRequest)(nil),        // 12: meridian.v1.DeleteRequest
-	(*DeleteResponse)(nil),       // 13: meridian.v1.DeleteResponse
-	(*ListServicesRequest)(nil),  // 14: meridian.v1.ListServicesRequest
-	(*ListServicesResponse)(nil), // 15: meridian.v1.ListServicesResponse
-	(*ExportRequest)(nil),        // 16: meridian.v1.ExportRequest
-	(*ExportResponse)(nil),       // 17: meridian.v1.ExportResponse
-	(*ExportHead)(nil),           // 18: meridian.v1.ExportHead
-	(*Unfinished)(nil),           // 19: meridian.v1.Unfinished
-	(*ExportEnd)(nil),            // 20: meridian.v1.ExportEnd
-	(*ImportRequest)(nil),        // 21: meridian.v1.ImportRequest
-	(*ImportResponse)(nil),       // 22: meridian.v1.ImportResponse
-	(*Audience)(nil),             // 23: meridian.v1.Audience
+	(*Exported)(nil),             // 13: meridian.v1.Exported
+	(*DeleteResponse)(nil),       // 14: meridian.v1.DeleteResponse
+	(*ListServicesRequest)(nil),  // 15: meridian.v1.ListServicesRequest
+	(*ListServicesResponse)(nil), // 16: meridian.v1.ListServicesResponse
+	(*ExportRequest)(nil),        // 17: meridian.v1.ExportRequest
+	(*ExportResponse)(nil),       // 18: meridian.v1.ExportResponse
+	(*ExportHead)(nil),           // 19: meridian.v1.ExportHead
+	(*Unfinished)(nil),           // 20: meridian.v1.Unfinished
+	(*ExportEnd)(nil),            // 21: meridian.v1.ExportEnd
+	(*ImportRequest)(nil),        // 22: meridian.v1.ImportRequest
+	(*ImportResponse)(nil),       // 23: meridian.v1.ImportResponse
+	(*Audience)(nil),             // 24: meridian.v1.Audience
 }
 var file_api_v1_services_proto_depIdxs = []int32{
-	23, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
+	24, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
 	3,  // 1: meridian.v1.CallRequest.identity:type_name -> meridian.v1.CallIdentity
 	0,  // 2: meridian.v1.WhereResponse.service:type_name -> meridian.v1.Service
 	1,  // 3: meridian.v1.DeployRequest.module:type_name -> meridian.v1.Module
@@ -1773,16 +1849,17 @@ var file_api_v1_services_proto_depIdxs = []int32{
 	0,  // 5: meridian.v1.DeployResponse.services:type_name -> meridian.v1.Service
 	1,  // 6: meridian.v1.UpgradeRequest.module:type_name -> meridian.v1.Module
 	0,  // 7: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
-	0,  // 8: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
-	18, // 9: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
-	20, // 10: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
-	1,  // 11: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
-	19, // 12: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 8: meridian.v1.DeleteRequest.exported:type_name -> meridian.v1.Exported
+	0,  // 9: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
+	19, // 10: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
+	21, // 11: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
+	1,  // 12: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
+	20, // 13: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_services_proto_init() }
@@ -1794,20 +1871,20 @@ func file_api_v1_services_proto_init() {
 	file_api_v1_services_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[17].OneofWrappers = []any{
+	file_api_v1_services_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[18].OneofWrappers = []any{
 		(*ExportResponse_Head)(nil),
 		(*ExportResponse_Page)(nil),
 		(*ExportResponse_End)(nil),
 	}
-	file_api_v1_services_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_services_proto_rawDesc), len(file_api_v1_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

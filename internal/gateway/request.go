@@ -116,7 +116,7 @@ func (a *apiRequest) sending(message any) error {
 	return nil
 }
 
-// accounting passes every message of the API by its apiRequest.
+// accounting passes every message of the API by its apiRequest, and has every request wait for its turn.
 type accounting struct{}
 
 func (accounting) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
@@ -125,6 +125,11 @@ func (accounting) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if err := a.received(r.Any()); err != nil {
 			return nil, err
 		}
+		ctx, done, err := a.gateway.admin.Admit(ctx, r.Spec().Procedure)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
 		response, err := next(ctx, r)
 		if err == nil {
 			err = a.sending(response.Any())
@@ -138,7 +143,13 @@ func (accounting) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (accounting) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return next(ctx, accountedStream{conn, apiRequestOf(ctx)})
+		a := apiRequestOf(ctx)
+		ctx, done, err := a.gateway.admin.Admit(ctx, conn.Spec().Procedure)
+		if err != nil {
+			return err
+		}
+		defer done()
+		return next(ctx, accountedStream{conn, a})
 	}
 }
 

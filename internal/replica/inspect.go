@@ -139,7 +139,7 @@ func (r *Replica) answer(q *control.Question, done func(*control.Report)) {
 			q.GetLoad().SteadyTime = int64(r.steady.now())
 		}
 		asItIs := r.answersAsItIs(q)
-		a.lane.Do(func() {
+		answer := func() {
 			if a.machine == nil {
 				done(catchingUp())
 				return
@@ -148,11 +148,12 @@ func (r *Replica) answer(q *control.Question, done func(*control.Report)) {
 				done = a.onceVerified(done)
 			}
 			if q.GetExport() != nil {
-				a.export(q.GetExport(), done)
+				a.export(q.GetExport(), q.Asker.GetAccount(), done)
 			} else {
 				done(a.answer(q))
 			}
-		})
+		}
+		a.lane.Do(func() { a.questions.add(q, answer, done) })
 	}
 }
 
@@ -221,7 +222,7 @@ func (c *streamSender) backlogs() (backlogs []*control.Backlog) {
 
 // export reads a page of a service from a pinned checkpoint that is no older than the first question. Each page says
 // in which space the next begins, since the service may have left by then, or have come back into another.
-func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) {
+func (a *applier) export(q *control.ExportQuestion, account string, done func(*control.Report)) {
 	if q.GiveUp {
 		a.r.server.Lane.Do(func() { a.r.server.Release(q.Reader, q.Image) })
 		done(new(control.Report))
@@ -247,7 +248,11 @@ func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) 
 	read = func() {
 		id, pinned := q.Image, q.Image != 0
 		if !pinned {
-			if id, pinned = server.Pin(q.Reader, index); !pinned && !a.r.limits.ExportWait.Reached(a.r.world.Elapsed()-began) {
+			if !server.MayPin(q.Reader, account) {
+				done(&control.Report{Error: grid.TooManyExports})
+				return
+			}
+			if id, pinned = server.Pin(q.Reader, account, index); !pinned && !a.r.limits.ExportWait.Reached(a.r.world.Elapsed()-began) {
 				server.Lane.After(a.r.limits.ExportPoll.Use(), read)
 				return
 			}

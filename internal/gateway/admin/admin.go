@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"slices"
 	"strconv"
@@ -127,12 +128,12 @@ type Config struct {
 // A Server has the methods of apiv1connect.GridHandler, but for Call.
 type Server struct {
 	cfg        Config
-	founded    atomic.Bool   // the registry has all of Config.Groups
-	checks     chan struct{} // a place for each module that is being compiled
-	explaining chan struct{} // and for each request that holds timelines
-	tallying   chan struct{} // or the groups' lists of usage
+	founded    atomic.Bool // the registry has all of Config.Groups
+	admitted   *turns      // see Admit
+	checks     *turns      // a place for each module that is being compiled
+	explaining *turns      // and for each request that holds timelines
+	tallying   *turns      // or the groups' lists of usage
 	lateNotes  chan note
-	readers    readers
 	funcNames  funcNames
 
 	// seen is the furthest that the registry's log has been seen to reach. Queries are refused by a replica
@@ -146,8 +147,9 @@ func New(cfg Config) *Server {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{cfg: cfg, checks: make(chan struct{}, max(2, runtime.NumCPU()/4)), explaining: make(chan struct{}, maxExplainers), lateNotes: make(chan note, maxLateNotes)}
-	s.tallying = make(chan struct{}, maxTallying)
+	s := &Server{cfg: cfg, admitted: newTurns(math.MaxInt, turnsPerAccount), lateNotes: make(chan note, maxLateNotes)}
+	compilers := max(2, runtime.NumCPU()/4)
+	s.checks, s.explaining, s.tallying = newTurns(compilers, compilers), newTurns(maxExplainers, maxExplainers), newTurns(maxTallying, maxTallying)
 	var groups []*apiv1.Group
 	for _, g := range cfg.Groups {
 		groups = append(groups, &apiv1.Group{Group: uint32(g)})
@@ -255,6 +257,14 @@ func WithHold(ctx context.Context, hold func() (letGo func())) context.Context {
 	return context.WithValue(ctx, holdKey{}, hold)
 }
 
+// holdOf is the inverse of WithHold.
+func holdOf(ctx context.Context) func() (letGo func()) {
+	if hold, ok := ctx.Value(holdKey{}).(func() func()); ok {
+		return hold
+	}
+	return func() func() { return func() {} }
+}
+
 // await turns one of the router's calls into one that blocks.
 func await[T any](ctx context.Context, start func(done func(T, error))) (value T, err error) {
 	type result struct {
@@ -262,10 +272,7 @@ func await[T any](ctx context.Context, start func(done func(T, error))) (value T
 		err   error
 	}
 	results := make(chan result, 1)
-	letGo := func() {}
-	if hold, ok := ctx.Value(holdKey{}).(func() func()); ok {
-		letGo = hold()
-	}
+	letGo := holdOf(ctx)()
 	start(func(value T, err error) {
 		letGo()
 		results <- result{value, err}
@@ -362,7 +369,7 @@ func (s *Server) ask(ctx context.Context, group grid.GroupID, q *control.Questio
 	why := "see meridian status"
 	for {
 		report, err := await(ctx, func(done func(*control.Report, error)) {
-			s.cfg.Router.Ask(group, scoped(ctx, q), within(ctx, timeout), done)
+			s.cfg.Router.Ask(group, onBehalf(ctx, scoped(ctx, q), timeout), within(ctx, timeout), done)
 		})
 		if err == nil && report.Error == "" {
 			return visible(ctx, report), nil
@@ -386,6 +393,7 @@ func (s *Server) askNode(ctx context.Context, node grid.NodeID, q *control.Quest
 		}
 		timeout = max(timeout-time.Since(began), time.Millisecond)
 	}
+	q = onBehalf(ctx, q, timeout)
 	return await(ctx, func(done func(*control.Report, error)) { s.cfg.Router.AskNode(node, q, within(ctx, timeout), done) })
 }
 

@@ -2,10 +2,8 @@ package admin
 
 import (
 	"context"
-	"sync"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/identity/token"
@@ -16,30 +14,10 @@ import (
 	"meridian/internal/statemachine/registry/request"
 )
 
-// A page of Inspect or Logs takes its group's time, and no service is charged for that. So each tenant's are paced.
-const (
-	pagesPerSecond = 50
-	pagesAtOnce    = 10
-)
-
-// readers has a limiter for each tenant that has read a page.
-type readers struct{ byTenant sync.Map }
-
-func (r *readers) wait(ctx context.Context) error {
-	limiter, _ := r.byTenant.LoadOrStore(Caller(ctx).Tenant, rate.NewLimiter(pagesPerSecond, pagesAtOnce))
-	if limiter.(*rate.Limiter).Wait(ctx) != nil {
-		return errorf(connect.CodeResourceExhausted, "a tenant may read %d pages of logs and state a second", pagesPerSecond)
-	}
-	return nil
-}
-
 // locate returns a service's owners from an epoch on. The registry refuses a caller who may not change the service.
 func (s *Server) locate(ctx context.Context, address string, from uint32) (*request.Owners, error) {
 	if len(address) > grid.MaxAddressBytes {
 		return nil, invalid("an address has at most %d bytes", grid.MaxAddressBytes)
-	}
-	if err := s.readers.wait(ctx); err != nil {
-		return nil, err
 	}
 	caller, owners := Caller(ctx), new(request.Owners)
 	q := &request.OwnersQuery{Address: address, FromEpoch: from, Subject: caller.Subject, Tenant: caller.Tenant, Operator: caller.Role.Allows(token.Operate)}

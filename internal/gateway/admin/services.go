@@ -131,12 +131,11 @@ func (s *Server) storeModule(ctx context.Context, m *apiv1.Module) (hash []byte,
 
 // check takes turns, so that compiling can't crowd out the gateway's calls.
 func (s *Server) check(ctx context.Context, code []byte) error {
-	select {
-	case s.checks <- struct{}{}:
-		defer func() { <-s.checks }()
-	case <-ctx.Done():
-		return ctx.Err()
+	done, err := s.checks.take(ctx)
+	if err != nil {
+		return err
 	}
+	defer done()
 	if err := s.cfg.Check(code); errors.Is(err, sandbox.ErrInvalidModule) {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	} else if err != nil {

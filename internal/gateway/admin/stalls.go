@@ -71,12 +71,7 @@ func (s *Server) Explain(ctx context.Context, r *connect.Request[apiv1.ExplainRe
 // turnToExplain bounds the requests that are worked on. The timelines that one fetches are charged to no token, and
 // a thousand at once would crowd out the gateway's calls.
 func (s *Server) turnToExplain(ctx context.Context) (done func(), err error) {
-	select {
-	case s.explaining <- struct{}{}:
-		return func() { <-s.explaining }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return s.explaining.take(ctx)
 }
 
 // SlowCalls finds the slowest calls to and from a service, and explains each.

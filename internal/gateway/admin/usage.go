@@ -24,12 +24,11 @@ func (s *Server) Usage(ctx context.Context, r *connect.Request[apiv1.UsageReques
 	if err != nil || len(listed.Msg.Tenants) == 0 {
 		return respond(response, err)
 	}
-	select { // each answer takes the time of the lane that runs a group's calls
-	case s.tallying <- struct{}{}:
-		defer func() { <-s.tallying }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	done, err := s.tallying.take(ctx) // the groups' lists are charged to no token
+	if err != nil {
+		return nil, err
 	}
+	defer done()
 	tallies, q := map[string]*tally{}, new(control.UsageQuestion)
 	for _, t := range listed.Msg.Tenants {
 		if tallies[t.Name] = newTally(); len(listed.Msg.Tenants) == 1 {

@@ -82,6 +82,8 @@ type Replica struct {
 	FeedBytes Bytes `default:"1MiB" draw:"1B.."`
 	// RunTime is how long the applier keeps its lane to itself, if it has more entries.
 	RunTime Duration `default:"2ms" draw:"1us.."`
+	// MaxQuestionCharge is the most time that one answer counts for, against the tenants' share of that lane.
+	MaxQuestionCharge Duration `default:"250ms" draw:"1us.."`
 	// GiveWayFor is how far a replica that catches up in spare time may fall behind its schedule.
 	GiveWayFor Duration `default:"5s" draw:"1ms.."`
 	// PressedAfter is how long calls must have been waiting for a group to count as overloaded.

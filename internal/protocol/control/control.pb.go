@@ -333,7 +333,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -392,7 +392,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68, 0}
 }
 
 type BlockedService_Cause int32
@@ -447,7 +447,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -1669,6 +1669,7 @@ type Migrate struct {
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Module        []byte                 `protobuf:"bytes,3,opt,name=module,proto3" json:"module,omitempty"`
 	Method        string                 `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
+	DeleteIf      *v1.Exported           `protobuf:"bytes,5,opt,name=delete_if,json=deleteIf,proto3" json:"delete_if,omitempty"` // in place of the last two: delete the service, if it is as it was exported
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1729,6 +1730,13 @@ func (x *Migrate) GetMethod() string {
 		return x.Method
 	}
 	return ""
+}
+
+func (x *Migrate) GetDeleteIf() *v1.Exported {
+	if x != nil {
+		return x.DeleteIf
+	}
+	return nil
 }
 
 type Migrated struct {
@@ -4195,7 +4203,8 @@ type Question struct {
 	// a log entry. An export always begins so.
 	Confirmed bool `protobuf:"varint,20,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// Answer only once each of the replica's disks has finished a write that began after the question.
-	ProveDisks    bool `protobuf:"varint,110,opt,name=prove_disks,json=proveDisks,proto3" json:"prove_disks,omitempty"`
+	ProveDisks    bool   `protobuf:"varint,110,opt,name=prove_disks,json=proveDisks,proto3" json:"prove_disks,omitempty"`
+	Asker         *Asker `protobuf:"bytes,71,opt,name=asker,proto3" json:"asker,omitempty"` // set by a gateway's API
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4368,6 +4377,13 @@ func (x *Question) GetProveDisks() bool {
 	return false
 }
 
+func (x *Question) GetAsker() *Asker {
+	if x != nil {
+		return x.Asker
+	}
+	return nil
+}
+
 type isQuestion_Kind interface {
 	isQuestion_Kind()
 }
@@ -4454,6 +4470,67 @@ func (*Question_Inspect) isQuestion_Kind() {}
 
 func (*Question_Fate) isQuestion_Kind() {}
 
+// An Asker says for whom a question is put, so that a replica can share its time: see replica/questions.go.
+type Asker struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`                                   // see request.Account
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`                                           // the same in all copies of the question
+	PatienceNanos int64                  `protobuf:"varint,3,opt,name=patience_nanos,json=patienceNanos,proto3" json:"patience_nanos,omitempty"` // after which nobody waits for the answer
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Asker) Reset() {
+	*x = Asker{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Asker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Asker) ProtoMessage() {}
+
+func (x *Asker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Asker.ProtoReflect.Descriptor instead.
+func (*Asker) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Asker) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Asker) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Asker) GetPatienceNanos() int64 {
+	if x != nil {
+		return x.PatienceNanos
+	}
+	return 0
+}
+
 // A FateQuestion asks a service's owner what has become of some calls whose callers the service doesn't admit.
 type FateQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4465,7 +4542,7 @@ type FateQuestion struct {
 
 func (x *FateQuestion) Reset() {
 	*x = FateQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4477,7 +4554,7 @@ func (x *FateQuestion) String() string {
 func (*FateQuestion) ProtoMessage() {}
 
 func (x *FateQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4490,7 +4567,7 @@ func (x *FateQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion.ProtoReflect.Descriptor instead.
 func (*FateQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FateQuestion) GetService() uint32 {
@@ -4517,7 +4594,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4529,7 +4606,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4542,7 +4619,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -4571,7 +4648,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4660,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4673,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -4632,7 +4709,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +4721,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4657,7 +4734,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -4707,7 +4784,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4719,7 +4796,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4732,7 +4809,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -4814,7 +4891,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4826,7 +4903,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4839,7 +4916,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -4861,7 +4938,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4873,7 +4950,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4886,7 +4963,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -4924,7 +5001,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4936,7 +5013,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4949,7 +5026,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -5003,7 +5080,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5015,7 +5092,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5028,7 +5105,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -5051,7 +5128,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5063,7 +5140,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5076,7 +5153,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -5117,7 +5194,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5129,7 +5206,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5142,7 +5219,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -5169,7 +5246,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5181,7 +5258,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5194,7 +5271,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -5225,7 +5302,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5237,7 +5314,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5250,7 +5327,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -5309,7 +5386,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5321,7 +5398,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5334,7 +5411,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -5396,7 +5473,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5408,7 +5485,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5421,7 +5498,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Report) GetError() string {
@@ -5560,7 +5637,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5572,7 +5649,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5585,7 +5662,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Health) GetZone() string {
@@ -5762,7 +5839,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5774,7 +5851,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5787,7 +5864,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -5828,7 +5905,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5840,7 +5917,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5853,7 +5930,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -5883,7 +5960,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5895,7 +5972,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5908,7 +5985,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -5982,7 +6059,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5994,7 +6071,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6007,7 +6084,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -6204,7 +6281,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6216,7 +6293,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6229,7 +6306,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -6272,7 +6349,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6284,7 +6361,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6297,7 +6374,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -6376,7 +6453,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6388,7 +6465,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6401,7 +6478,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -6444,7 +6521,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6456,7 +6533,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6469,7 +6546,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -6506,7 +6583,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6518,7 +6595,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6531,7 +6608,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Refused) GetAddress() string {
@@ -6574,7 +6651,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6586,7 +6663,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6599,7 +6676,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -6637,7 +6714,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6649,7 +6726,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6662,7 +6739,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -6721,7 +6798,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6733,7 +6810,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6746,7 +6823,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -6852,7 +6929,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6864,7 +6941,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6877,7 +6954,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -6956,7 +7033,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6968,7 +7045,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6981,7 +7058,7 @@ func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion_Call.ProtoReflect.Descriptor instead.
 func (*FateQuestion_Call) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *FateQuestion_Call) GetCaller() []byte {
@@ -7023,7 +7100,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\"\xa2\f\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x15api/v1/services.proto\"\xa2\f\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -7109,12 +7186,13 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04code\x18\x02 \x01(\fR\x04code\"k\n" +
+	"\x04code\x18\x02 \x01(\fR\x04code\"\x9f\x01\n" +
 	"\aMigrate\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06module\x18\x03 \x01(\fR\x06module\x12\x16\n" +
-	"\x06method\x18\x04 \x01(\tR\x06method\"g\n" +
+	"\x06method\x18\x04 \x01(\tR\x06method\x122\n" +
+	"\tdelete_if\x18\x05 \x01(\v2\x15.meridian.v1.ExportedR\bdeleteIf\"g\n" +
 	"\bMigrated\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -7355,7 +7433,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xfb\x05\n" +
+	"fallBehind\"\xaa\x06\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -7373,8 +7451,13 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04fate\x18\xae\x03 \x01(\v2\x1e.meridian.control.FateQuestionH\x00R\x04fate\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12\x1f\n" +
 	"\vprove_disks\x18n \x01(\bR\n" +
-	"proveDisksB\x06\n" +
-	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"\xff\x01\n" +
+	"proveDisks\x12-\n" +
+	"\x05asker\x18G \x01(\v2\x17.meridian.control.AskerR\x05askerB\x06\n" +
+	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"X\n" +
+	"\x05Asker\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12%\n" +
+	"\x0epatience_nanos\x18\x03 \x01(\x03R\rpatienceNanos\"\xff\x01\n" +
 	"\fFateQuestion\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x129\n" +
 	"\x05calls\x18\x02 \x03(\v2#.meridian.control.FateQuestion.CallR\x05calls\x1a\x99\x01\n" +
@@ -7661,7 +7744,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                 // 0: meridian.control.Strain
 	(Fate)(0),                   // 1: meridian.control.Fate
@@ -7714,40 +7797,42 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*Squeeze)(nil),             // 48: meridian.control.Squeeze
 	(*SpaceAdvice)(nil),         // 49: meridian.control.SpaceAdvice
 	(*Question)(nil),            // 50: meridian.control.Question
-	(*FateQuestion)(nil),        // 51: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),     // 52: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),         // 53: meridian.control.LogQuestion
-	(*LogPage)(nil),             // 54: meridian.control.LogPage
-	(*LogRecord)(nil),           // 55: meridian.control.LogRecord
-	(*UsageQuestion)(nil),       // 56: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),         // 57: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),        // 58: meridian.control.ServiceUsage
-	(*Lives)(nil),               // 59: meridian.control.Lives
-	(*TimelineQuestion)(nil),    // 60: meridian.control.TimelineQuestion
-	(*Timeline)(nil),            // 61: meridian.control.Timeline
-	(*Addresses)(nil),           // 62: meridian.control.Addresses
-	(*LoadQuestion)(nil),        // 63: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),      // 64: meridian.control.ExportQuestion
-	(*Report)(nil),              // 65: meridian.control.Report
-	(*Health)(nil),              // 66: meridian.control.Health
-	(*Clock)(nil),               // 67: meridian.control.Clock
-	(*GatewayClock)(nil),        // 68: meridian.control.GatewayClock
-	(*Backlog)(nil),             // 69: meridian.control.Backlog
-	(*Load)(nil),                // 70: meridian.control.Load
-	(*ApplyTotals)(nil),         // 71: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),          // 72: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 73: meridian.control.LongWait
-	(*Pool)(nil),                // 74: meridian.control.Pool
-	(*Refused)(nil),             // 75: meridian.control.Refused
-	(*CalendarLead)(nil),        // 76: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 77: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 78: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 79: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),   // 80: meridian.control.FateQuestion.Call
-	(*v1.SnapshotRequest)(nil),  // 81: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),   // 82: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil), // 83: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),  // 84: meridian.v1.InspectResponse
+	(*Asker)(nil),               // 51: meridian.control.Asker
+	(*FateQuestion)(nil),        // 52: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),     // 53: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),         // 54: meridian.control.LogQuestion
+	(*LogPage)(nil),             // 55: meridian.control.LogPage
+	(*LogRecord)(nil),           // 56: meridian.control.LogRecord
+	(*UsageQuestion)(nil),       // 57: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),         // 58: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),        // 59: meridian.control.ServiceUsage
+	(*Lives)(nil),               // 60: meridian.control.Lives
+	(*TimelineQuestion)(nil),    // 61: meridian.control.TimelineQuestion
+	(*Timeline)(nil),            // 62: meridian.control.Timeline
+	(*Addresses)(nil),           // 63: meridian.control.Addresses
+	(*LoadQuestion)(nil),        // 64: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),      // 65: meridian.control.ExportQuestion
+	(*Report)(nil),              // 66: meridian.control.Report
+	(*Health)(nil),              // 67: meridian.control.Health
+	(*Clock)(nil),               // 68: meridian.control.Clock
+	(*GatewayClock)(nil),        // 69: meridian.control.GatewayClock
+	(*Backlog)(nil),             // 70: meridian.control.Backlog
+	(*Load)(nil),                // 71: meridian.control.Load
+	(*ApplyTotals)(nil),         // 72: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),          // 73: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 74: meridian.control.LongWait
+	(*Pool)(nil),                // 75: meridian.control.Pool
+	(*Refused)(nil),             // 76: meridian.control.Refused
+	(*CalendarLead)(nil),        // 77: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 78: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 79: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 80: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),   // 81: meridian.control.FateQuestion.Call
+	(*v1.Exported)(nil),         // 82: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),  // 83: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),   // 84: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil), // 85: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),  // 86: meridian.v1.InspectResponse
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	9,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -7779,74 +7864,76 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	10, // 26: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	11, // 27: meridian.control.Row.access:type_name -> meridian.control.Access
 	12, // 28: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	2,  // 29: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	31, // 30: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	31, // 31: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	31, // 32: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	3,  // 33: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	39, // 34: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	0,  // 35: meridian.control.Observations.strain:type_name -> meridian.control.Strain
-	32, // 36: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	42, // 37: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	41, // 38: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	39, // 39: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	42, // 40: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	45, // 41: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	46, // 42: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	49, // 43: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	48, // 44: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	44, // 45: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
-	4,  // 46: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	45, // 47: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	62, // 48: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	63, // 49: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	64, // 50: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	81, // 51: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	59, // 52: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	60, // 53: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	56, // 54: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	53, // 55: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	52, // 56: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	51, // 57: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	80, // 58: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	82, // 59: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	58, // 60: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	5,  // 61: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	9,  // 62: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	66, // 63: meridian.control.Report.health:type_name -> meridian.control.Health
-	70, // 64: meridian.control.Report.load:type_name -> meridian.control.Load
-	79, // 65: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	83, // 66: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	61, // 67: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	57, // 68: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	54, // 69: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	84, // 70: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	1,  // 71: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	69, // 72: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	67, // 73: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	68, // 74: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	73, // 75: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	47, // 76: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	47, // 77: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	73, // 78: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	67, // 79: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	78, // 80: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	77, // 81: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	76, // 82: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	74, // 83: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	74, // 84: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	74, // 85: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	75, // 86: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	73, // 87: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	72, // 88: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	71, // 89: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	6,  // 90: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	7,  // 91: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	82, // 29: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	2,  // 30: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	31, // 31: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	31, // 32: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	31, // 33: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	3,  // 34: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	39, // 35: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	0,  // 36: meridian.control.Observations.strain:type_name -> meridian.control.Strain
+	32, // 37: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	42, // 38: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	41, // 39: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	39, // 40: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	42, // 41: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	45, // 42: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	46, // 43: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	49, // 44: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	48, // 45: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	44, // 46: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
+	4,  // 47: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	45, // 48: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	63, // 49: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	64, // 50: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	65, // 51: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	83, // 52: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	60, // 53: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	61, // 54: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	57, // 55: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	54, // 56: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	53, // 57: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	52, // 58: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	51, // 59: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	81, // 60: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	84, // 61: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	59, // 62: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	5,  // 63: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	9,  // 64: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	67, // 65: meridian.control.Report.health:type_name -> meridian.control.Health
+	71, // 66: meridian.control.Report.load:type_name -> meridian.control.Load
+	80, // 67: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	85, // 68: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	62, // 69: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	58, // 70: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	55, // 71: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	86, // 72: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	1,  // 73: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	70, // 74: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	68, // 75: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	69, // 76: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	74, // 77: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	47, // 78: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	47, // 79: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	74, // 80: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	68, // 81: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	79, // 82: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	78, // 83: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	77, // 84: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	75, // 85: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	75, // 86: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	75, // 87: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	76, // 88: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	74, // 89: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	73, // 90: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	72, // 91: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	6,  // 92: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	7,  // 93: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -7905,17 +7992,17 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Inspect)(nil),
 		(*Question_Fate)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[47].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[55].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[62].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[65].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[48].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[56].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[63].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[66].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   73,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

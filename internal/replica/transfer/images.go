@@ -21,8 +21,17 @@ type image struct {
 	id        store.ImageID
 	identical []store.SpaceID // in order
 	used      bool            // a catch-up has read it or renewed its lease
-	readers   []uint64        // the operators' exports that have yet to finish with it, and may be slow
+	readers   []exportReader  // that have yet to finish with it, and may be slow
 	renewedAt time.Duration
+}
+
+type exportReader struct {
+	name    uint64
+	account string // see request.Account
+}
+
+func (m *image) readerNamed(name uint64) int {
+	return slices.IndexFunc(m.readers, func(r exportReader) bool { return r.name == name })
 }
 
 func (m *image) isIdentical(space store.SpaceID) bool {
@@ -106,15 +115,36 @@ func (s *Server) pinConfirmed(atLeast uint64) (m *image, v verdict) {
 	return m, served
 }
 
+// keptImages is the part of MaxImages that is kept for catch-ups and operators: one in so many.
+const keptImages = 4
+
+// MayPin reports whether an account may begin another export, on Lane. It may read half of the images that the others have left.
+func (s *Server) MayPin(reader uint64, account string) bool {
+	most := s.Limits.MaxImages.Get()
+	held, free := 0, most-max(1, most/keptImages)
+	for _, m := range s.images {
+		if reader != 0 && m.readerNamed(reader) >= 0 {
+			return true
+		}
+		if slices.ContainsFunc(m.readers, func(r exportReader) bool { return r.account == account }) {
+			held++
+		}
+		if slices.ContainsFunc(m.readers, func(r exportReader) bool { return r.account != "" }) {
+			free--
+		}
+	}
+	return account == "" || held < free
+}
+
 // Pin pins the last checkpoint for an export, on Lane, if that is at an index or later. Otherwise it asks for one.
 // A reader that has a name, and an image already, keeps to that.
-func (s *Server) Pin(reader, atLeast uint64) (pin uint64, ok bool) {
-	m := s.find(func(m *image) bool { return reader != 0 && slices.Contains(m.readers, reader) })
+func (s *Server) Pin(reader uint64, account string, atLeast uint64) (pin uint64, ok bool) {
+	m := s.find(func(m *image) bool { return reader != 0 && m.readerNamed(reader) >= 0 })
 	if m == nil {
 		if m, _ = s.pin(atLeast); m == nil {
 			return 0, false
 		}
-		m.readers = append(m.readers, reader)
+		m.readers = append(m.readers, exportReader{reader, account})
 	}
 	return m.id.Pin, true
 }
@@ -123,7 +153,7 @@ func (s *Server) Pin(reader, atLeast uint64) (pin uint64, ok bool) {
 // page may have to be sent again.
 func (s *Server) Release(reader, pin uint64) {
 	if m := s.pinned(pin); m != nil {
-		if i := slices.Index(m.readers, reader); i >= 0 {
+		if i := m.readerNamed(reader); i >= 0 {
 			m.readers = slices.Delete(m.readers, i, i+1)
 		}
 	}

@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/testing/slow"
+)
+
+// floodConnections is nearly all that a tenant may have open at a gateway.
+const floodConnections = 1000
+
+// flood repeats a request until stop is called, and returns once each connection has sent one.
+func (p party) flood(u user, procedure, body string) (stop func()) {
+	url, kind := u.manifest().Gateways[0]+"/meridian.v1.Grid/"+procedure, "application/json"
+	if procedure == "Export" { // a stream's messages have an envelope
+		kind, body = "application/connect+json", string([]byte{0, 0, 0, 0, byte(len(body))})+body
+	}
+	ctx, cancel := context.WithCancel(u.Context())
+	transport := &http.Transport{MaxIdleConnsPerHost: floodConnections}
+	var senders sync.WaitGroup
+	var sent atomic.Int64
+	for range floodConnections {
+		senders.Go(func() {
+			for ctx.Err() == nil {
+				request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+				request.Header = http.Header{"Authorization": {"Bearer " + p.token}, "Content-Type": {kind}}
+				sent.Add(1)
+				if response, err := transport.RoundTrip(request); err == nil {
+					io.Copy(io.Discard, response.Body)
+					response.Body.Close()
+				}
+			}
+		})
+	}
+	u.waitUntil("the flood has begun", func() bool { return sent.Load() > floodConnections })
+	return func() {
+		cancel()
+		senders.Wait()
+		transport.CloseIdleConnections()
+	}
+}
+
+func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
+	slow.Only(t)
+	u := newWarmUser(t)
+	u.must(os.CopyFS(filepath.Join(u.home, "notebook"), os.DirFS("testdata/notebook")))
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	acme, zeta, hash := party{tenant: "acme", address: "acme:0"}, party{tenant: "zeta", address: "zeta:vault"}, ""
+	for _, p := range []*party{&acme, &zeta} {
+		u.run("tenant create %s", p.tenant)
+		p.token = u.run("token create ann --role deploy --tenant %s", p.tenant)
+		hash = decoded[struct{ Module string }](u, "%s", p.line("deploy ./notebook --address %s --group 0", p.address)).Module
+	}
+	many := make([]string, 4000)
+	for i := range many {
+		many[i] = fmt.Sprint("acme:", i+1)
+	}
+	u.run("%s", acme.line("deploy %s --address %s", hash, strings.Join(many, ",")))
+	u.run("%s", zeta.line("deploy %s --address zeta:mover --group 0", hash))
+	sum, err := hex.DecodeString(hash)
+	u.must(err)
+
+	// These cost more than the doors do.
+	bodies := map[string]string{
+		"Top": `{"by":"BY_REFUSED"}`, "ListServices": `{"limit":50000}`, "Export": `{"address":"ADDRESS"}`, "Delete": `{"address":"acme:1"}`,
+		"IssueToken": `{"subject":"visitor","role":"call"}`, "SetTenant": `{"name":"acme"}`, "ListMoves": `{"changedSince":"1","order":"1","wait":"30s"}`,
+	}
+	fill := strings.NewReplacer("ADDRESS", acme.address, "HASH", base64.StdEncoding.EncodeToString(sum))
+	methods := apiv1.File_api_v1_grid_proto.Services().Get(0).Methods()
+	for i := range methods.Len() {
+		name := string(methods.Get(i).Name())
+		u.step(name, func(u user) {
+			leaked := party{token: u.run("%s", zeta.line("token create clerk"))}
+			body := "{}"
+			for _, known := range []string{doors[name], bodies[name]} {
+				if known != "" {
+					body = known
+				}
+			}
+			defer acme.flood(u, name, fill.Replace(body))()
+			began := time.Now()
+			for range 10 {
+				u.contains(zeta.request(u, "/v1/call/zeta:vault/who", ""), "200 ")
+			}
+			if took := time.Since(began); took > 10*time.Second {
+				u.Errorf("ten calls of another tenant took %v", took)
+			}
+			u.contains(zeta.request(u, "/meridian.v1.Grid/ListServices", "{}"), "200 ")
+			u.contains(zeta.request(u, "/meridian.v1.Grid/Inspect", `{"address":"zeta:vault"}`), "200 ")
+			u.contains(zeta.request(u, "/meridian.v1.Grid/SetAudience", `{"address":"zeta:vault"}`), "200 ")
+			u.run("move zeta:mover --to %d", (i+1)%2)
+			u.run("token revoke %s", leaked.token)
+			u.waitUntil("the revoked token is refused", func() bool {
+				return strings.HasPrefix(leaked.request(u, "/v1/call/zeta:vault/who", ""), "401 ")
+			})
+		})
+	}
+}

@@ -1,0 +1,41 @@
+# Sharing the API among tenants
+
+**The problem.** Calls were shared fairly, and requests of the API were charged to nobody. Within its own limits one tenant could stop the registry ([H800](H800-listing-tokens-takes-the-registry-down.md)),
+stall a group ([H801](H801-a-view-token-stalls-calls.md)), or push others' records out ([L808](L808-another-tenant-pushes-out-a-key.md)).
+
+**The rule.** A request has an *account*: its tenant, or its subject if it has none. Operators and the grid's own work have the empty one. It is admitted once, at the gateway.
+Whatever it can reach from there refuses or evicts the account that holds most, and keeps room for the empty one.
+
+## What was rejected
+
+- **A rate for each procedure,** as `Inspect` had. A question costs from microseconds to tens of milliseconds, by the size of the grid, so no rate is right. A new procedure would have none.
+- **Only the gateway's turns.** They bound how many wait, but 16 questions from each gateway can still take all of a lane.
+- **Only the replica's queue.** Commands go through the log, where nothing can be dropped or reordered.
+- **A turn that lasts as long as its request.** Sixteen slow exports, or deletions on a dead group, would shut their tenant out of everything. So a turn ends after a second.
+
+None of these was measured. The scripts of H800 and H801, and the test below, were run on the design that was chosen.
+
+## What a tenant's request can reach
+
+| where | what | shared how |
+|---|---|---|
+| gateway | open requests, memory, connections, unread responses | by tenant, as before: `gateway/auth.go` |
+| | requests under way, and with them the router's exchanges | 16 for each account: `admin/admission.go` |
+| | places to compile, to explain and to tally usage | the account that holds fewest goes first: `admin/turns.go` |
+| | two places to decode large requests | **in order of arrival.** Each is bounded by 400,000 values, and waiters by their tenant's memory |
+| | notes that wait for the registry | **1,024 for all.** An export or import makes one only just after the registry has answered |
+| replica | the machine lane, for questions | accounts take turns and have a quarter of the time; copies and expired questions are dropped: `replica/questions.go` |
+| | questions that wait for an entry, answers that wait to be verified, and commands that wait for the log | **16 MiB each, for all.** Only the gateways' turns bound a tenant's part |
+| | images for exports | half of what is left, and a quarter is kept: `transfer/images.go` |
+| | the queue of modules to compile | **in order of arrival,** bounded by the tenant's half of the budget. Waiting there [aborts nothing](P800-moves-aborted-while-modules-wait.md) |
+| registry | pending commands | an `admission.Pool`, and a quarter is kept: `registry/shares.go` |
+| | answers for requests and for keys, and the audit trail | `record.Ring` |
+| | addresses, tokens, modules in use, a group's budget for modules | a part of what is left, as before |
+| | modules that no service uses | **1 GiB for all, oldest out first.** A tenant can push out the code that another would go back to by its hash |
+| | the history of the table | **no bound** but the disks' credit. Each `open` or `upgrade` adds a row |
+
+The rows in bold have no share by tenant yet.
+
+**What it costs.** A tenant's seventeenth request waits for an earlier one. While tenants ask without pause, their answers take four times as long. Operators are not limited.
+
+**The test.** `TestOthersGoOnWhileATenantFloodsEachProcedure` in `e2e` takes the procedures from the API's own description, so a new one is flooded too.
