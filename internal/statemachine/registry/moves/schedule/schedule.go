@@ -1,7 +1,7 @@
 // Package schedule says which moves run. It is one pure function of the moves, so it can't drift from them.
 //
 // A group has room for some moves of each class to leave it, and for some to arrive. The classes keep small moves from
-// waiting for large ones, and those that bring relief from waiting for either. The rules:
+// waiting for large ones or for staged ones, and those that bring relief from waiting for any. The rules:
 //
 //   - A small move is mirrored for as long as it runs, so only as many run as take a moment to copy. Each that ends lets another start.
 //   - At first, and for as long as a group's callers are delayed, they also start a few at a time. The next few don't wait for those to end,
@@ -66,6 +66,7 @@ type class uint8
 const (
 	express class = iota // small or precopied, and brings relief
 	small
+	spare // small, and only staged
 	large
 )
 
@@ -75,18 +76,24 @@ func classOf(l *limits.Registry, j *Job) class {
 		return express
 	case l.SmallMoveBytes.Exceeded(j.Bytes):
 		return large
+	case j.Staged:
+		return spare
 	case j.hot():
 		return express
 	}
 	return small
 }
 
-// A Queue is the same for the jobs that need the same two rooms.
+// A Queue is the same for the jobs that need the same two rooms, and take them in order.
 type Queue uint64
 
 // QueueOf returns a job's.
 func QueueOf(l *limits.Registry, j *Job) Queue {
-	return Queue(j.Source)<<34 | Queue(j.Destination)<<2 | Queue(classOf(l, j))
+	q := Queue(j.Source)<<35 | Queue(j.Destination)<<3 | Queue(classOf(l, j))<<1
+	if j.Staged { // a large one lets later moves pass
+		q++
+	}
+	return q
 }
 
 func (j *Job) hot() bool { return j.Load >= hotLoad && !j.Staged }
@@ -234,8 +241,8 @@ func claims(l *limits.Registry, jobs []Job) (groups []group) {
 			if int(id) >= len(groups) {
 				groups = append(groups, make([]group, int(id)+1-len(groups))...)
 			}
-			if g := &groups[id]; !j.Staged && !j.Throttled && !j.Halting && j.State != Settling {
-				g.largeOrdered = g.largeOrdered || classOf(l, j) == large
+			g, ordered := &groups[id], !j.Staged && !j.Halting && j.State != Settling
+			if g.largeOrdered = g.largeOrdered || ordered && classOf(l, j) == large; ordered && !j.Throttled {
 				if g.hotOrdered = g.hotOrdered || j.hot(); j.hot() && classOf(l, j) == large {
 					g.largeRelief = max(g.largeRelief, j.relief())
 				} else if j.hot() && j.Urgent {
