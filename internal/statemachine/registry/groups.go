@@ -247,30 +247,48 @@ func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) error {
 				r.moves.Unstage(m.Service, "its destination is being drained")
 			}
 		}
-		r.moveDeleted(c, g.Id, heirs[0].Id)
+		if err := r.moveDeleted(c, g, heirs); err != nil {
+			return err
+		}
 		if !g.Draining {
 			r.audit(c, 0, "drain", "%d", g.Id)
 		}
 	}
 	g.DrainingAsOf = max(g.DrainingAsOf, c.AsOf)
 	if g.Draining == d.Undo {
-		g.Draining = !d.Undo
+		g.Draining, g.FailedHeirs, g.HeirsFailure = !d.Undo, nil, ""
 		r.state.DirectoryVersion++
 	}
 	return nil
 }
 
 // moveDeleted orders a group's deleted services elsewhere, since someone has to reject their calls after
-// the group has gone. No operator's order can name them.
-func (r *Registry) moveDeleted(c *request.Command, from, to uint32) {
+// the group has gone. No operator's order can name them, so it tries each heir in turn. When all have failed it says why, and
+// the next drain begins again.
+func (r *Registry) moveDeleted(c *request.Command, from *record.Group, heirs []*record.Group) error {
+	i := slices.IndexFunc(heirs, func(heir *record.Group) bool { return !slices.Contains(from.FailedHeirs, heir.Id) })
 	var moves []*record.Move
-	for _, s := range r.deletedOn(from) {
-		if r.moves.Of(s.Id) == nil && !r.limits.MaxActiveMoves.Reached(r.moves.Len()+len(moves)) {
-			moves = append(moves, &record.Move{Service: s.Id, View: &apiv1.Move{Address: s.Address, Source: from, Destination: to}})
+	for _, s := range r.deletedOn(from.Id) {
+		if r.moves.Of(s.Id) != nil || r.limits.MaxActiveMoves.Reached(r.moves.Len()+len(moves)) {
+			continue
 		}
+		if i < 0 {
+			from.FailedHeirs = nil
+			return conflict("group %d is still draining, and no other has taken the record of the deleted service %q: %s", from.Id, s.Address, from.HeirsFailure)
+		}
+		moves = append(moves, &record.Move{Service: s.Id, View: &apiv1.Move{Address: s.Address, Source: from.Id, Destination: heirs[i].Id}})
 	}
 	if len(moves) > 0 {
 		r.launch(c, new(record.Order), moves)
+	}
+	return nil
+}
+
+// noteFailedHeir is told of each move that has ended.
+func (r *Registry) noteFailedHeir(v *apiv1.Move) {
+	s, _ := r.addresses.Get(v.Address)
+	if g := r.group(v.Source); s.Deleted && g.Draining && v.Phase == apiv1.Phase_PHASE_ABORTED && !slices.Contains(g.FailedHeirs, v.Destination) {
+		g.FailedHeirs, g.HeirsFailure = append(g.FailedHeirs, v.Destination), v.AbortReason
 	}
 }
 

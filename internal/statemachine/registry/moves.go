@@ -16,7 +16,10 @@ func (g gridOfMoves) Compiled(group uint32, module []byte) bool { return g.r.com
 func (g gridOfMoves) SinceCompiled(group uint32) time.Duration  { return g.r.sinceCompiled(group) }
 func (g gridOfMoves) SendModule(group uint32, module []byte)    { g.r.sendModule(group, module) }
 func (g gridOfMoves) SendRows()                                 { g.r.sendRows() }
-func (g gridOfMoves) MoveEnded(v *apiv1.Move)                   { g.r.autopilotMoveEnded(v) }
+func (g gridOfMoves) MoveEnded(v *apiv1.Move) {
+	g.r.autopilotMoveEnded(v)
+	g.r.noteFailedHeir(v)
+}
 
 func (g gridOfMoves) Reassign(s *record.Service, v *apiv1.Move) {
 	r := g.r

@@ -382,8 +382,9 @@ type Group struct {
 	DrainingAsOf     uint64                 `protobuf:"varint,13,opt,name=draining_as_of,json=drainingAsOf,proto3" json:"draining_as_of,omitempty"`      // see registry/overtaking.go
 	ModuleBudget     int64                  `protobuf:"varint,55,opt,name=module_budget,json=moduleBudget,proto3" json:"module_budget,omitempty"`        // 0 for the default
 	ModuleBudgetAsOf uint64                 `protobuf:"varint,56,opt,name=module_budget_as_of,json=moduleBudgetAsOf,proto3" json:"module_budget_as_of,omitempty"`
-	CompiledAt       int64                  `protobuf:"varint,57,opt,name=compiled_at,json=compiledAt,proto3" json:"compiled_at,omitempty"` // the clock when it last said that it had compiled a module
-	TriedHeirs       uint32                 `protobuf:"varint,58,opt,name=tried_heirs,json=triedHeirs,proto3" json:"tried_heirs,omitempty"` // how often its deleted services have been ordered elsewhere
+	CompiledAt       int64                  `protobuf:"varint,57,opt,name=compiled_at,json=compiledAt,proto3" json:"compiled_at,omitempty"`           // the clock when it last said that it had compiled a module
+	FailedHeirs      []uint32               `protobuf:"varint,59,rep,packed,name=failed_heirs,json=failedHeirs,proto3" json:"failed_heirs,omitempty"` // the groups to which a move of one of its deleted services has been aborted,
+	HeirsFailure     string                 `protobuf:"bytes,60,opt,name=heirs_failure,json=heirsFailure,proto3" json:"heirs_failure,omitempty"`      // and the last reason
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -544,11 +545,18 @@ func (x *Group) GetCompiledAt() int64 {
 	return 0
 }
 
-func (x *Group) GetTriedHeirs() uint32 {
+func (x *Group) GetFailedHeirs() []uint32 {
 	if x != nil {
-		return x.TriedHeirs
+		return x.FailedHeirs
 	}
-	return 0
+	return nil
+}
+
+func (x *Group) GetHeirsFailure() string {
+	if x != nil {
+		return x.HeirsFailure
+	}
+	return ""
 }
 
 // A Delivery is a module that has been sent to a group.
@@ -1919,7 +1927,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\bSlowdown\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\rR\apercent\x12\x16\n" +
-	"\x06needed\x18\x03 \x01(\x03R\x06needed\"\xe4\x04\n" +
+	"\x06needed\x18\x03 \x01(\x03R\x06needed\"\x8b\x05\n" +
 	"\x05Group\x12\x17\n" +
 	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
 	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\x12\x0e\n" +
@@ -1943,9 +1951,9 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\rmodule_budget\x187 \x01(\x03R\fmoduleBudget\x12-\n" +
 	"\x13module_budget_as_of\x188 \x01(\x04R\x10moduleBudgetAsOf\x12\x1f\n" +
 	"\vcompiled_at\x189 \x01(\x03R\n" +
-	"compiledAt\x12\x1f\n" +
-	"\vtried_heirs\x18: \x01(\rR\n" +
-	"triedHeirs\"P\n" +
+	"compiledAt\x12!\n" +
+	"\ffailed_heirs\x18; \x03(\rR\vfailedHeirs\x12#\n" +
+	"\rheirs_failure\x18< \x01(\tR\fheirsFailure\"P\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
