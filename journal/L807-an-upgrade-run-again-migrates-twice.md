@@ -14,3 +14,6 @@ A plain `--force` would have brought the bug back for whoever needs it. So `--ag
 **What it costs.** A program that ran one migration repeatedly with one module now needs a new label each time. Migrations from before format 26 are not on the list. A build that differs by a byte is another module.
 
 **The test.** `TestAnUpgradeThatIsGivenAgainMigratesOnce` in `registry`.
+
+**The same mistake.** `swap` that was run again swapped back, and `move --busiest` moved further services. The grid can't tell that from a second command, since only the command
+knows whether it had its answer. So it keeps its key in a file until it has seen the order end: `TestASwapThatIsRunAgainAfterATimeoutIsTheSameOrder` in `cli`. That doesn't reach a run on another machine, which needs `--key`.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +24,8 @@ type ordering struct {
 	stage  bool
 	key    string
 	rate   sizeFlag
+
+	intent intent // holds the key that was made up, if that is kept
 }
 
 func (o *ordering) addFlags(cmd *cobra.Command) {
@@ -134,9 +137,12 @@ func countTrue(conditions ...bool) (n int) {
 func swapCommand() *cobra.Command {
 	var o ordering
 	cmd := &cobra.Command{
-		Use:               "swap A B",
-		Short:             "Make two services exchange groups",
-		Long:              "Swap orders two moves, which are both accepted or both refused. From then on each goes its own way.",
+		Use:   "swap A B",
+		Short: "Make two services exchange groups",
+		Long: `Swap orders two moves, which are both accepted or both refused. From then on each goes its own way.
+
+If it times out or is interrupted, run it again within a day: it then goes on with the same order,
+and doesn't swap them back. To do that from another machine, give both runs one --key.`,
 		Example:           "  meridian swap alice bob",
 		Args:              arguments("A", "B"),
 		ValidArgsFunction: completeAddresses,
@@ -177,11 +183,32 @@ func goalName(goal message) string {
 
 // give sends an order, or its dry run, and sees it through.
 func (o *ordering) give(ctx context.Context, r *remote, request *apiv1.OrderRequest) error {
+	o.keepKey(r, request)
 	answer, err := o.send(ctx, r, request)
-	if err != nil {
+	if code := connect.CodeOf(err); mayHaveHappened(err) || refusedByProxy(err) || code == connect.CodeUnauthenticated || code == connect.CodeInternal {
 		return err
+	} else if err != nil { // which would be the answer to its key from now on
+		return errors.Join(err, o.intent.end())
 	}
 	return o.conclude(ctx, r, answer)
+}
+
+// keepKey is for an order that doesn't name where its services end up, so that giving it again would swap them back, or move
+// further ones. A run that hasn't seen the order end leaves its key for the next.
+func (o *ordering) keepKey(r *remote, request *apiv1.OrderRequest) {
+	if o.key != "" || o.forecasts() || len(request.Swaps) == 0 && request.Goal == "" {
+		return
+	}
+	o.intent = intentIn(r.dir, r.config.Gateways, cmp.Or(request.Goal, goalName(request)), int64(o.rate), o.stage)
+	if o.key = o.intent.recall(); o.key != "" {
+		r.note("The last run of this command did not see its order end, so this run goes on with that one.")
+	} else if len(request.Moves)+len(request.Swaps) > 0 {
+		o.key = rand.Text()
+		if err := o.intent.begin(o.key); err != nil {
+			r.note("If you run this again, add --key %s. It could not be saved: %v", o.key, err)
+			o.intent = ""
+		}
+	}
 }
 
 func (o *ordering) send(ctx context.Context, r *remote, request *apiv1.OrderRequest) (*apiv1.OrderResponse, error) {
@@ -203,12 +230,18 @@ func (o *ordering) conclude(ctx context.Context, r *remote, answer *apiv1.OrderR
 	if o.forecasts() {
 		return o.showForecast(r, answer)
 	}
-	if answer.Repeated && answer.Order != 0 && len(answer.Moves) == 0 {
+	forgotten := answer.Repeated && answer.Order != 0 && len(answer.Moves) == 0
+	if !forgotten {
+		if err := o.await(ctx, r, answer); err != nil {
+			return err
+		}
+	}
+	if err := o.intent.end(); err != nil {
+		return err
+	}
+	if forgotten {
 		return advise(fmt.Errorf("this order was given before, as number %d, and how its moves ended is no longer kept", answer.Order),
 			`Nothing was moved now. "meridian where" says where a service is.`)
-	}
-	if err := o.await(ctx, r, answer); err != nil {
-		return err
 	}
 	if err := r.print(answer, func(w io.Writer) { writeOutcome(w, answer) }); err != nil {
 		return err
