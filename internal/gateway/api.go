@@ -99,12 +99,15 @@ func (a api) call(ctx context.Context, r *apiv1.CallRequest, header http.Header)
 		Session: []byte(id.GetSession()), Number: id.GetNumber(), FirstSent: uint64(id.GetFirstSentUnixMs()),
 		UsesEras: id != nil && id.Era != nil, Era: grid.Era(id.GetEra()),
 	}
+	malformed := parseRequestHeaders(header, &c)
+	takeForAck(&c, len(c.Body) == 0)
 	if deadline, ok := ctx.Deadline(); ok {
-		c.Timeout = uint64(max(1, time.Until(deadline).Milliseconds()))
+		left := uint64(max(1, time.Until(deadline).Milliseconds()))
+		c.Timeout = min(left, cmp.Or(c.Timeout, left))
 	}
 	room := roomFor(len(c.Body))
 	r.Body = nil // only one copy is charged
-	d := cmp.Or(strayHeader(header, id != nil), check(b, &c, id != nil))
+	d := cmp.Or(malformed, strayHeader(header, id != nil), check(b, &c, id != nil))
 	if d == nil {
 		d = a.gateway.reserveAlone(b, room)
 	}
