@@ -45,6 +45,7 @@ func goCaller(t *testing.T, to target, method, body string, sessions int) []stri
 		case err == nil:
 			return "reply"
 		case errors.Is(err, client.ErrRefused):
+			t.Log(err)
 			return "refusal"
 		default:
 			return err.Error()

@@ -42,7 +42,7 @@ func (t *tracker) takeAnswer(from *group, a *grid.Answer) {
 	} else {
 		t.takeCarried(s, from, a)
 	}
-	if from == s.group && (a.Status < grid.Expired || a.Status == grid.Taken) {
+	if from == s.group && (a.Status <= grid.Expired || a.Status == grid.Taken) { // an acknowledgement alone is told Expired
 		s.answeredAt = t.now // also if it has only answered a call again: it is working through its queue
 		t.pace(s, a.Wait, s.backlog() < backlog)
 	}
