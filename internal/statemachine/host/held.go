@@ -35,10 +35,24 @@ func (e *sourceEnd) copyHeld(d *departure) {
 			d.copied.add(box.Borrow())
 		}
 	}
+	for range s.untilLastShutOut() {
+		d.copied.add(s.mail.Clients.Borrow())
+	}
 	if fresh := d.copied.messages[sent:]; len(fresh) > 0 {
 		e.env.Note("held messages copied")
 		e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: fresh}}})
 	}
+}
+
+// untilLastShutOut counts the waiting clients' calls up to the last whose caller the service has since been closed to. Those are
+// copied whatever their size, for the destination would refuse a resend.
+func (s *service) untilLastShutOut() (n int) {
+	for n = s.mail.Clients.Len(); n > 0; n-- {
+		if _, _, _, fields := grid.Header(s.mail.Clients.At(n - 1)); !s.shard.host.rows[s.id].access.admitsCaller(grid.CallerOf(fields)) {
+			break
+		}
+	}
+	return n
 }
 
 // dropOriginals is the source's part after a commit.
@@ -105,7 +119,7 @@ func (e *destinationEnd) deliverCopies(move grid.MoveID) {
 	for _, message := range copies.messages {
 		if !isClientCall(message) || !e.strays(move, message) {
 			e.env.Note("copy delivered")
-			e.host.Deliver(message)
+			e.host.deliver(message, true)
 		}
 	}
 	if c.ended {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"crypto/sha256"
 	"testing"
 
 	"meridian/internal/protocol/control"
@@ -75,4 +76,32 @@ func TestADestinationKeepsCopiesThroughARestartAndAnswersNoneAfterAnAbort(t *tes
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Abort{Abort: &control.Abort{Move: 1}}}).Encode())
 	g.stream(1, held)
 	g.expect([]any{g.host.waitingPool().Used, len(g.answers), g.host.ExpectsCopies()}, "[0 0 false]")
+}
+
+var closedToAll = &control.Access{Tenant: "acme"}
+
+// P932.
+func TestASourceTurnsBackNoCallWhoseResendWouldBeShutOut(t *testing.T) {
+	g := withFrozen(t)
+	g.attempt(1, defaults.Move.HeldCopyBytes.Get())
+	g.attempt(2, 0)
+	g.host.tenants.setAccess(&g.host.rows[a], closedToAll)
+	g.wait(0)
+	g.rows(&control.Row{Service: uint32(a), Owner: 1, Epoch: 2, Move: 1})
+	g.expect(g.attemptsTold(grid.Moved), "[0]")
+}
+
+// P932.
+func TestADestinationRunsTheCopiesOfAClosedServicesCalls(t *testing.T) {
+	g, module := newBench(t), sha256.Sum256([]byte("code"))
+	g.rows(&control.Row{Service: 10, Address: "acme:10", Module: module[:], Owner: 1, Epoch: 1, Access: closedToAll})
+	attempt := (&grid.ClientCall{To: 10, Epoch: 1, Caller: grid.NewCaller("zeta", "bob", false), Number: 1, FirstSent: g.now, Method: []byte("set")}).Append(nil)
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Expect{Expect: &control.Expect{Move: 1, Service: 10, Source: 1}}}).Encode())
+	g.stream(1,
+		(&control.Message{Kind: &control.Message_Mirror{Mirror: &control.Mirror{Move: 1, NoCopy: true, Start: &control.Seal{SourceIndex: 9}}}}).Encode(),
+		encodeChanges(&control.Changes{Move: 1, Seal: &control.Seal{}}),
+		(&control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: 1, Messages: [][]byte{attempt}}}}).Encode())
+	g.host.Verified(1, true)
+	g.rows(&control.Row{Service: 10, Module: module[:], Epoch: 2, Move: 1, Access: closedToAll})
+	g.expect(g.told(), "1 replied")
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -54,4 +55,31 @@ func TestOutcomesThatAwaitARetryStayWithinTheTenantsQuota(t *testing.T) {
 	broken = false
 	g.passSeconds(2 * time.Minute)
 	g.expect(fetch(10), "true")
+}
+
+// S930.
+func TestKeptOutcomesFarBeyondTheQuotaDoNotKeepEachOtherWaiting(t *testing.T) {
+	g := newBench(t)
+	g.farIsUp = true
+	g.deployFor("acme", 10, 1)
+	g.rows(&control.Row{Service: uint32(far), Address: "far", Owner: 1, Epoch: 1, Access: &control.Access{OpenToAll: true}})
+	g.setQuota(&control.Quota{Bytes: 1 << 20})
+	broken := true
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if m.Kind == sandbox.KindOutcome && broken {
+			return sandbox.ErrTrap
+		}
+		return errors.Join(h.Call([]byte("far"), []byte("fetch"), nil, []byte("heard"), nil, 0), h.Call([]byte("far"), []byte("fetch"), nil, []byte("heard"), nil, 0))
+	}
+	for range 20 {
+		g.callAs(ann, 10, "fetch", "")
+	}
+	for _, c := range g.sent {
+		g.stream(1, (&grid.Message{Kind: grid.KindOutcome, To: 10, Epoch: 1, From: far, Number: c.Number, Status: grid.Replied, Body: make([]byte, 500_000)}).Append(nil))
+	}
+	g.passSeconds(time.Second)
+	g.expect(g.host.rows[10].service.retries.Len(), "40")
+	broken = false
+	g.passSeconds(2 * time.Minute)
+	g.expect(g.host.rows[10].service.retries.Len(), "0")
 }

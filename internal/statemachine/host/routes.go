@@ -21,7 +21,10 @@ type row struct {
 func (h *Host) knows(id grid.ServiceID) bool { return int(id) < len(h.rows) && h.rows[id].Epoch != 0 }
 
 // Deliver implements machine.Logic. It is the one way into a mailbox: calls to self come through it too.
-func (h *Host) Deliver(message []byte) {
+func (h *Host) Deliver(message []byte) { h.deliver(message, false) }
+
+// deliver is told whether the service has accepted the message already, in the group that it has just left.
+func (h *Host) deliver(message []byte, accepted bool) {
 	kind, to, epoch, rest := grid.Header(message)
 	switch kind {
 	case grid.KindMigrate: // only the registry may order one
@@ -62,7 +65,7 @@ func (h *Host) Deliver(message []byte) {
 		case kind == grid.KindCall && !small && s.nearlyFull(h.waitingPool()):
 			h.desk().send(&grid.Message{Kind: grid.KindBacklog, To: from, From: to, Backlog: s.backlog(true, grid.Beyond{})})
 		}
-	} else if !h.admitsClient(r, message, rest) {
+	} else if !accepted && !h.admitsClient(r, message, rest) {
 		return
 	}
 	if kind == grid.KindBacklog {

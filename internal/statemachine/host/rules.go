@@ -80,7 +80,7 @@ func (t *handler) Call(address []byte, c *executor.Call) error {
 	case !w.ledger.DiskAllows(diskspace.Write):
 		w.env.Note("disk too full to call")
 		return errReadOnly
-	case !t.full(len(e.Calls), c.Body) && w.hasRoom(s, c, e.Sent, t.retriesWeight()):
+	case !t.full(len(e.Calls), c.Body) && !t.keepsTooManyBodies(c) && w.hasRoom(s, c, e.Sent, t.retriesWeight()):
 		return nil
 	case w.tooBusy(&w.host.rows[to], c.Deadline):
 		w.countRefusal(to, control.Refused_BACKLOG)
@@ -110,6 +110,18 @@ func (t *handler) retriesWeight() int {
 	return min(len(t.staged().Calls), 1)
 }
 
+// keepsTooManyBodies reports whether those of the outcomes that await a retry forbid a call, whose own could be added to them. Its
+// callee is then told to send only small ones. So a retry may ask for as many as fit in the body that it frees.
+func (t *handler) keepsTooManyBodies(c *executor.Call) bool {
+	s, l := t.service, t.service.shard.limits
+	if s.account.Held(budgets.Retries) == 0 || c.Handler == 0 ||
+		t.source == fromRetries && len(t.staged().Calls)*l.SmallReplyBytes.Get() <= len(t.message.Body) {
+		return false
+	}
+	weight := int64(t.retriesWeight())
+	return weight > 0 && (l.StoredBytes.Exceeded(s.retries.BodyBytes()*weight/fullWeight) || s.keepsTooMuch(s.tenant.kept*weight/fullWeight))
+}
+
 // hasRoom is asked when a handler makes a call, with what the handler has sent before it.
 func (w *shard) hasRoom(s *service, c *executor.Call, sent calls.Tally, retriesWeight int) bool {
 	a, r, bytes := &s.account, &w.host.rows[c.Callee], int(c.Bytes)
@@ -118,11 +130,7 @@ func (w *shard) hasRoom(s *service, c *executor.Call, sent calls.Tally, retriesW
 		part += owed.Charge()
 	}
 	if retries := a.Held(budgets.Retries); retries > 0 {
-		weighed := func(bytes int64) int64 { return bytes * int64(retriesWeight) / fullWeight }
-		if retriesWeight > 0 && (w.limits.StoredBytes.Exceeded(weighed(s.retries.BodyBytes())) || s.keepsTooMuch(weighed(s.tenant.kept))) {
-			return false
-		}
-		counted := int(weighed(int64(retries)))
+		counted := retries * retriesWeight / fullWeight
 		kind, part = kind+counted, part+2*counted-retries // the account's total has them once
 	}
 	fits := false

@@ -156,13 +156,13 @@ func (t *transaction) Call(address, method, body, onOutcome, context []byte, dea
 	e.Calls = slices.Grow(e.Calls, 1)
 	c := &e.Calls[:n+1][n] // in its place, but not yet among the effects
 	*c = Call{Deadline: grid.Time(deadline), Method: method, Body: body}
-	c.Bytes = int32(len(method) + len(body) + len(onOutcome) + len(context))
+	c.Bytes, c.Handler = int32(len(method)+len(body)+len(onOutcome)+len(context)), int32(len(onOutcome))
 	if err := t.rules.Call(address, c); err != nil {
 		*c = Call{} // it points into the guest
 		return t.refused(err)
 	}
 	if c.Method, c.Body = t.keep(method), t.keep(body); len(onOutcome) > 0 {
-		c.Handler, c.Note = int32(len(onOutcome)), t.note(onOutcome, context)
+		c.Note = t.note(onOutcome, context)
 	}
 	e.Calls = e.Calls[:n+1]
 	e.Sent.Add(&c.Pending, +1)
