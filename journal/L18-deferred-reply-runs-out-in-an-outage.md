@@ -108,3 +108,14 @@ A timeout whose handler always traps keeps its call open, as a failing timer alr
 **The tests** are `host/timeouts_test.go`, `sdk/sdktest/timeouts_test.go`, `TestATimeoutGivesItsReplyThroughAMoveAndAPowerCut` in `sim`, whose seeds draw timeouts and excuse no "no reply" for them, and
 `TestATimeoutGivesItsReplyAfterAMoveARestartAndAnUpgrade` on real processes.
 Once, outside the tests, `meridian call` and `curl` each waited 11 minutes for such a reply on real processes, through two moves. Both got it to the second.
+
+## Pauses of the service's own group
+
+`DeferUntil` left plain `Defer` as it was: 3,000 pauses of a second still ended a reply, since each counted for 62 ms. The argument under "The limit" was too quick. A group whose entries each take a second doesn't write the same log as one that is paused, for its leader logs that work (`ReplayMicros`).
+
+**The fix.** A late pulse counts only up to the entry before it, plus the work that its own entry reports. `TestThousandsOfHitchesDoNotUseUpTheTimeForAReply` has its first body again, and passes.
+`TestAForgottenReplyEndsThoughEveryPulseIsLate` now reports its entries' work, and has the same limit. **It costs** this: while every entry is late for another cause than work, such as a slow disk, a forgotten reply hardly ages.
+
+**What is left can't be fixed.** A forgotten reply must end in a grid with no fault, after some finite log. Now pause the processes that are to bring a reply for 50 ms in every 51, or the client that is to call back. The service's group then writes that same log, and so must end the call.
+Whatever interval a group watches, shorter pauses pass for slow machines, on which a forgotten reply must end too. Today that interval is 62 ms for its own group, and 3 s for a group that it doesn't call. Each pause of a callee's group counts for 62 ms.
+`TestPausesTooShortToBeSeenDoNotUseUpTheTimeForAReply` shows it, and is expected to fail. Only `DeferUntil` is exact.

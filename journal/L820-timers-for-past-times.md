@@ -9,7 +9,7 @@ The record has a second form, marked by a time of 0, which no earlier record can
 
 **Options.** Raising the service's `timersWait` needs no new field, but lets only one timer run in each entry, and credits a reply with time before its timer was set. A mark in memory for "set in this entry" differs after a restart.
 
-**What it costs.** A chain of timers for a time long past now runs ahead of all others for as long as it lasts, as D21 says. The common case, one name that sets itself for 0, would starve them for ever. So that counts as set for now, as before.
+**What it costs.** A chain of timers for a time long past now runs ahead of all others for as long as it lasts, as D21 says. A timer that keeps being set for 0 would starve them for ever. The first guard against that was too narrow: [S931](S931-a-timer-for-the-time-0-starves-others.md).
 
 **The tests.** `TestTimersForPastTimesRunInTheirOrderAndInALaterEntry`, `TestAScheduleThatIsBehindIsNotPassedByALaterTimer`, and two that hold the dangers of the fix, in `host/timers_test.go`.
 

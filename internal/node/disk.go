@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -73,7 +74,7 @@ func replicaConfig(folder topology.Folder, config *topology.Config) replica.Conf
 	return replica.Config{
 		Self: config.ID(), Replicas: config.Grid.Replicas, OldDisks: config.Grid.OldDisks,
 		Zone: strings.ToLower(config.Zone), Preferred: config.Zone != "" && strings.EqualFold(config.Zone, config.LeaderZone),
-		FS: disk.FS(), Dir: folder.Path(config.Data), Log: slog.New(slog.DiscardHandler), Tuning: t,
+		FS: disk.FS(), Dir: folder.Path(config.Data), Log: slog.New(slog.DiscardHandler), Tuning: t, Secret: []byte(rand.Text()),
 	}
 }
 

@@ -31,6 +31,9 @@ type Config struct {
 	Zone      string
 	Preferred bool
 
+	// Secret, if set, is logged by each term's first entry. It keys the services' random bytes.
+	Secret []byte
+
 	FS  vfs.FS
 	Dir string
 	// Ballast, if set, holds the disk's reserve against other programs.
@@ -58,6 +61,7 @@ type Config struct {
 	Convert machine.Converter
 	// Formats, if set, take the place of this build's, and the first of them that of its entries. So a simulation plays later builds.
 	Formats versions.Set
+	Reloads bool // see machine.Build
 
 	Limits *limits.Set // nil for the defaults
 	Tuning
@@ -93,9 +97,9 @@ func DecodeMemory(encoded []byte) Memory { return consensus.DecodeMemory(encoded
 
 func (c *Config) build() *machine.Build {
 	if c.Formats == nil {
-		return &machine.Build{Formats: formats.Current, Convert: c.Convert}
+		return &machine.Build{Formats: formats.Current, Convert: c.Convert, Reloads: c.Reloads}
 	}
-	return &machine.Build{Formats: c.Formats, Convert: c.Convert, EntryFormat: byte(c.Formats[0])}
+	return &machine.Build{Formats: c.Formats, Convert: c.Convert, Reloads: c.Reloads, EntryFormat: byte(c.Formats[0])}
 }
 
 // Tuning holds the sizes that change a replica's speed and footprint, and never its answers.

@@ -29,6 +29,7 @@ type proposer struct {
 	replayCost  time.Duration       // of the entries that we have applied, and that is not yet in the log
 	overtime    []*control.Overtime // likewise
 	storeBehind bool
+	toldSecret  bool
 }
 
 // propose makes an entry if one is due and there is room for it, and reports whether it did.
@@ -80,7 +81,7 @@ func (p *proposer) propose() bool {
 	if observations.GetReplayMicros() > 0 {
 		p.replayCost = 0
 	}
-	p.overtime, p.said = nil, observations.VerifiedIndex
+	p.overtime, p.said, p.toldSecret = nil, observations.VerifiedIndex, true
 	p.l.observations.proposed()
 	p.l.streamSender.acksProposed()
 	p.l.recordProposal(last+1, len(batch))
@@ -171,6 +172,9 @@ func (p *proposer) gatherObservations(span time.Duration) *control.Observations 
 	}
 	if p.storeBehind {
 		f.StoreBehind = true
+	}
+	if !p.toldSecret {
+		f.Secret = p.r.cfg.Secret
 	}
 	f.Cut = p.l.streamSender.cut
 	f.NoGateway = !p.r.hearsGateway()

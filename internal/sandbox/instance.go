@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"runtime"
 	"strings"
@@ -46,11 +47,11 @@ type run struct {
 	failure  error    // the first reason to discard the run
 	aborted  bool     // an import has unwound the guest
 	deferred bool
-	random   uint64
-	accesses int      // of the store
-	owed     int64    // fuel for the host's work, not yet taken from the guest's counter
-	ticks    uint64   // readings of the monotonic clock
-	captured *capture // nil until the guest prints or traps
+	random   *rand.ChaCha8 // nil until the guest asks
+	accesses int           // of the store
+	owed     int64         // fuel for the host's work, not yet taken from the guest's counter
+	ticks    uint64        // readings of the monotonic clock
+	captured *capture      // nil until the guest prints or traps
 	scan     scan
 }
 
@@ -157,7 +158,7 @@ func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 		p.beginFootprint()
 	}
 	fuel = max(0, min(fuel, initFuel))
-	p.run = run{host: h, message: m, random: m.Seed, ticks: p.imageTicks, scan: scan{from: p.scan.from, to: p.scan.to}}
+	p.run = run{host: h, message: m, ticks: p.imageTicks, scan: scan{from: p.scan.from, to: p.scan.to}}
 	*p.fuel = fuel
 	err = p.deliver()
 	p.host, p.message = nil, nil

@@ -46,6 +46,7 @@ type Message struct {
 	Identity []byte // TENANT:SUBJECT of a client, or TENANT: of Caller; empty for a timer
 	Now      int64  // Unix nanoseconds
 	Seed     uint64 // of all the randomness that the handler sees
+	Secret   string // keys random_get. The handler never sees it
 	Uncached bool   // the service stores more than a cache holds, so each use of its store costs more fuel
 	Largest  int    // the size of the largest value that the service has ever stored, which seeks may have to read
 }

@@ -81,6 +81,10 @@ func TestTimeAndRandomnessAreTheMessages(t *testing.T) {
 	if len(first) != 6 || strings.Join(first[:4], " ") != "me you 1000 1000" || first[4] == second[4] || first[5] == second[5] {
 		t.Errorf("two seeds gave %q and %q", first, second)
 	}
+	m.Secret = "another"
+	if third := strings.Fields(runOn(p, newRecorder(), m).reply); third[4] != second[4] || third[5] == second[5] {
+		t.Errorf("two secrets gave %q and %q", second, third)
+	}
 }
 
 // A reject would end them, and an upgrade may bring their handlers.

@@ -1,8 +1,11 @@
 package sandbox
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 )
 
 // wasiImports let language runtimes start. They show a world with no arguments,
@@ -94,17 +97,16 @@ func (p *instance) clock(args []uint64) {
 	args[0] = errnoOK
 }
 
-// randomBytes draws from SplitMix64, stepping the other way than the SDK does
-// from the same seed, so that the two sequences don't meet.
+// randomBytes draws from a cipher, so that none of its bytes gives away another.
 func (p *instance) randomBytes(args []uint64) {
 	size := len(p.input(args))
 	p.charge(int64(size) * priceByteIn)
+	if m := cmp.Or(p.message, new(Message)); p.random == nil {
+		p.random = rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%x %d %s", m.Secret, m.Seed, m.Self)))
+	}
 	var word [8]byte
 	for b := p.output(args[0], size); len(b) > 0; b = b[copy(b, word[:]):] {
-		p.random -= 0x9e3779b97f4a7c15
-		z := (p.random ^ p.random>>30) * 0xbf58476d1ce4e5b9
-		z = (z ^ z>>27) * 0x94d049bb133111eb
-		binary.LittleEndian.PutUint64(word[:], z^z>>31)
+		binary.LittleEndian.PutUint64(word[:], p.random.Uint64())
 	}
 	args[0] = errnoOK
 }

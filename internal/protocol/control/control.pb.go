@@ -3123,7 +3123,9 @@ type Observations struct {
 	// The leader has lately heard from no gateway, so no client can call.
 	NoGateway bool `protobuf:"varint,71,opt,name=no_gateway,json=noGateway,proto3" json:"no_gateway,omitempty"`
 	// By how many percent small moves to and from this group should take longer, for the sake of its callers.
-	Slowdown      *uint32 `protobuf:"varint,490,opt,name=slowdown,proto3,oneof" json:"slowdown,omitempty"`
+	Slowdown *uint32 `protobuf:"varint,490,opt,name=slowdown,proto3,oneof" json:"slowdown,omitempty"`
+	// What keys the services' random bytes from now on.
+	Secret        []byte `protobuf:"bytes,362,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3338,6 +3340,13 @@ func (x *Observations) GetSlowdown() uint32 {
 		return *x.Slowdown
 	}
 	return 0
+}
+
+func (x *Observations) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
 }
 
 // Overtime is time that a service has taken beyond what it was charged.
@@ -7301,7 +7310,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\xac\a\n" +
+	"\x06STAGED\x10\xac\x02\"\xc5\a\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -7333,7 +7342,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\rverified_hash\x18\x10 \x01(\x06R\fverifiedHash\x12\x1d\n" +
 	"\n" +
 	"no_gateway\x18G \x01(\bR\tnoGateway\x12 \n" +
-	"\bslowdown\x18\xea\x03 \x01(\rH\x01R\bslowdown\x88\x01\x01B\a\n" +
+	"\bslowdown\x18\xea\x03 \x01(\rH\x01R\bslowdown\x88\x01\x01\x12\x17\n" +
+	"\x06secret\x18\xea\x02 \x01(\fR\x06secretB\a\n" +
 	"\x05_wallB\v\n" +
 	"\t_slowdownJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"\"u\n" +

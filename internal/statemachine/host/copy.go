@@ -229,6 +229,12 @@ func (e *destinationEnd) loadCopy(a *arrival, r *wire.Reader) {
 	for _, pairs := range a.copy.batches {
 		a.copy.heldBytes += int64(len(pairs))
 	}
+	if kept, reloading := e.host.keptCopies[a.move]; reloading {
+		if a.copy = kept; kept.state != copyFetching {
+			a.service.loadRecords()
+		}
+		return
+	}
 	if a.state.IsFollowing() && !e.openCopy(a) && !fetching {
 		e.env.Note("copy lost")
 		e.fetchAnew(a)

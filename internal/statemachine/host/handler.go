@@ -17,7 +17,6 @@ import (
 	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/host/tickets"
-	"meridian/internal/statemachine/host/timers"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
@@ -34,8 +33,7 @@ type handler struct {
 	heard    *row           // the service whose outcome it takes
 	serves   tickets.ID     // the deferred reply that waits for this timer or outcome, or 0
 	freed    int            // this timer's charge: the handler may always set timers of that size
-	fired    timers.Name    // this timer's name
-	firedAt  grid.Time      // and its time
+	firedAt  grid.Time      // this timer's time
 
 	timersAdded int              // less those that it has cancelled
 	timerBytes  int              // that they add to the service's records
@@ -78,7 +76,7 @@ func (w *shard) runCall(t *handler, deadline grid.Time) int64 {
 // run runs a handler and carries out its effects, or rejects its call. Every handler ends here, however it ends.
 func (w *shard) run(t *handler) *executor.Effects {
 	s, m, mirrored := t.service, &t.message, 0
-	m.Self, m.Now, m.Largest = w.host.rows[s.id].Address, int64(s.calendar), s.largest
+	m.Self, m.Now, m.Largest, m.Secret = w.host.rows[s.id].Address, int64(s.calendar), s.largest, w.host.secret
 	m.Seed, s.drawn[t.source] = cmp.Or(s.drawn[t.source], s.newSeed()), 0
 	m.Uncached = w.limits.CachedBytes.Exceeded(s.data.Bytes + s.data.Keys*store.CachedKeyBytes)
 	mirror := s.mirrored()
@@ -193,15 +191,16 @@ func (w *shard) commitCalls(s *service, e *executor.Effects, serves tickets.ID) 
 }
 
 func (w *shard) commitTimers(by *handler, e *executor.Effects, serves tickets.ID) {
-	s := by.service
+	s, queueing := by.service, by.queueingTimes(e)
 	for _, t := range e.Timers {
 		w.stateHash = machine.Mix(w.stateHash, xxh3.HashSeed(t.Body, xxh3.HashSeed(t.Method, xxh3.HashStringSeed(t.Name.Text, uint64(t.At)))))
 		if t.Cancel {
 			s.timers.Take(t.Name)
 			continue
 		}
-		if t.Serves = serves; by.source == fromTimers && t.Name == by.fired && t.At <= by.firedAt {
-			t.At = t.DueAt() // or it could stay ahead of all others for ever
+		if t.Serves = serves; t.NotBefore != 0 && queueing != nil {
+			place, _ := slices.BinarySearch(queueing, t.At)
+			t.At = t.NotBefore - grid.Time(len(queueing)-place)
 		}
 		s.timers.Set(t.Name, t.Timer)
 		w.ledger.Written += int64(len(t.Body))

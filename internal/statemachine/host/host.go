@@ -63,6 +63,27 @@ type Host struct {
 	limits *limits.Host
 	moves  *limits.Move
 
+	replicated
+
+	// The rest is this replica's own, and has no effect on the above.
+	programs        programs
+	parallelism     Parallelism
+	unyielded       int64 // fuel
+	tasksChanged    bool
+	tidied          int
+	savedMigrations bool // the store has some
+	meters          meters
+	logs            Logs
+	blocked         blockedServices
+	savedParts      mailbox.Parts             // during Save
+	keptCopies      map[grid.MoveID]localCopy // during Reload
+	foreseen        []*row                    // scratch
+	key, value      []byte                    // scratch for rows
+	message         []byte                    // scratch for forwarding
+}
+
+// replicated is the same on every replica. It is saved, or follows from what is.
+type replicated struct {
 	routes  routes.Index
 	rows    []row            // by ServiceID
 	own     []grid.ServiceID // of the rows that have a service here, in order
@@ -96,25 +117,11 @@ type Host struct {
 	doubts     doubts
 	lookups    lookups
 	migrations []waitingMigration
+	secret     string
 	roll       roll
 	residences residences
 	affinity   affinity
 	compiling  map[moduleHash]struct{}
-
-	// The rest is this replica's own, and has no effect on the above.
-	programs        programs
-	parallelism     Parallelism
-	unyielded       int64 // fuel
-	tasksChanged    bool
-	tidied          int
-	savedMigrations bool // the store has some
-	meters          meters
-	logs            Logs
-	blocked         blockedServices
-	savedParts      mailbox.Parts // during Save
-	foreseen        []*row        // scratch
-	key, value      []byte        // scratch for rows
-	message         []byte        // scratch for forwarding
 }
 
 // Control implements machine.Logic.
@@ -181,6 +188,7 @@ func (h *Host) Request(machine.Request) {}
 // Advance implements machine.Logic: it is the round that ends every entry.
 func (h *Host) Advance(observations *control.Observations) grid.Time {
 	if observations != nil {
+		h.onSecret(observations.Secret)
 		h.noteCompiled(observations)
 		h.advanceArrivals(observations)
 		for _, o := range observations.Overtime {

@@ -39,7 +39,7 @@ func TestAGroupThatAcknowledgesMayBeSentMoreThanAnEqualPart(t *testing.T) {
 }
 
 func TestServicesMayLeaveWhileTheyAreListed(t *testing.T) {
-	h := &Host{rows: make([]row, 10)}
+	h := &Host{replicated: replicated{rows: make([]row, 10)}}
 	for _, id := range []grid.ServiceID{7, 2, 9, 4, 5} {
 		h.setService(id, &service{id: id})
 	}

@@ -11,6 +11,7 @@ import (
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/testing/knownbug"
 )
 
 // passInTouch is passSeconds in which group 1 acknowledges all that it is sent.
@@ -227,9 +228,36 @@ func TestManyHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
 	}
 }
 
+func TestThousandsOfHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
+	g := newBenchWithoutRoll(t)
+	g.farIsUp = true
+	g.client(1, g.now, "defer")
+	for range 3000 {
+		g.wait(time.Second)
+		g.wait(time.Millisecond)
+	}
+	g.expect(g.told(), "")
+}
+
+// A sound group with 40 calls a second has the same log.
+func TestPausesTooShortToBeSeenDoNotUseUpTheTimeForAReply(t *testing.T) {
+	if knownbug.Open(t, "L18", `got 1 no reply, want`) {
+		return
+	}
+	g := newBenchWithoutRoll(t)
+	g.farIsUp = true
+	g.client(1, g.now, "defer")
+	for range 3000 {
+		g.wait(50 * time.Millisecond)
+		g.wait(time.Millisecond)
+	}
+	g.expect(g.told(), "")
+}
+
 func TestAForgottenReplyEndsThoughEveryPulseIsLate(t *testing.T) {
 	g := newBenchWithoutRoll(t)
 	g.farIsUp = true
+	g.observations = &control.Observations{ReplayMicros: 1e6} // as a leader logs when each entry takes a second
 	g.client(1, g.now, "defer")
 	for range grid.MaxReplyWait * 13 / 12 / (defaults.Host.ReplyGap.Get() / momentsPerGap) {
 		g.wait(time.Second)

@@ -126,25 +126,49 @@ func (h *Host) Totals() (totals []store.Total) {
 // Load returns a host as it was saved, or for nil a new one. The function compiles a module.
 func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
-		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, disk: unlimitedCredit, recheckAt: grid.Never, tasksChanged: true,
-		parked: map[grid.ServiceID]parked{}, overflows: map[grid.ServiceID]overflow{},
-		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
-		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, modules: map[moduleHash]*loadedModule{}, evicted: map[moduleHash]bool{}},
+		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, tasksChanged: true,
+		programs: programs{load: load, modules: map[moduleHash]*loadedModule{}, evicted: map[moduleHash]bool{}},
 	}
-	h.sourceEnd, h.destinationEnd = newSourceEnd(h), newDestinationEnd(h)
-	h.residences.byHash, h.residences.pinned, h.programs.allowed = map[moduleHash]*residence{}, map[grid.MoveID]moduleHash{}, map[moduleHash]int{}
 	h.programs.returned.L = &h.programs.mu
+	if err := h.load(saved); err != nil {
+		return nil, err
+	} else if saved != nil {
+		h.openLogs()
+	}
+	return h, nil
+}
+
+// Reload saves and loads all that is replicated, between two entries. That must change nothing, which a simulation checks.
+func (h *Host) Reload() error {
+	finals, tasksChanged := h.finals, h.tasksChanged
+	h.keptCopies = map[grid.MoveID]localCopy{}
+	for move, a := range h.arrivals { // Save would take their batches for written, and no checkpoint follows
+		h.keptCopies[move], a.copy.batches, a.copy.saved = a.copy, nil, 0
+	}
+	err := h.load(slices.Concat(h.Save()...))
+	h.finals, h.tasksChanged, h.keptCopies = finals, tasksChanged, nil
+	return err
+}
+
+func (h *Host) load(saved []byte) error {
+	env := h.env
+	h.replicated = replicated{
+		disk: unlimitedCredit, recheckAt: grid.Never, parked: map[grid.ServiceID]parked{}, overflows: map[grid.ServiceID]overflow{},
+		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(), compiling: map[moduleHash]struct{}{},
+		sourceEnd: newSourceEnd(h), destinationEnd: newDestinationEnd(h),
+	}
+	h.residences.byHash, h.residences.pinned, h.programs.allowed = map[moduleHash]*residence{}, map[grid.MoveID]moduleHash{}, map[moduleHash]int{}
 	for i := range h.shards {
 		h.shards[i] = &shard{host: h, env: env, limits: h.limits, store: env.Store, ledger: budgets.Ledger{Env: env, Limits: h.limits, Pools: &h.round.Pools}}
 		h.shards[i].changedTimers = map[timers.Name]int{}
 		h.shards[i].executor.Init(env.Store, h.limits)
 	}
 	if saved == nil {
-		return h, nil
+		return nil
 	}
 	r := wire.Read(saved)
 	if r.Uint() != savedFormat {
-		return nil, machine.ErrFormat
+		return machine.ErrFormat
 	}
 	h.routes.Version, h.pumpedAt, h.overdrawn, h.disk = r.Uint(), grid.Time(r.Uint()), int64(r.Uint()), readDiskCredit(&r)
 	h.loadRows()
@@ -153,7 +177,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		s.readState(&r)
 		// Save leaves every service with a head, and nothing erases one. If the store has failed, it reads as empty.
 		if s.loadRecords(); s.storedHead.Keys == 0 && r.Err() == nil {
-			return nil, cmp.Or(env.Store.Err(), fmt.Errorf("%w: the state of service %d is missing", store.ErrDamaged, id))
+			return cmp.Or(env.Store.Err(), fmt.Errorf("%w: the state of service %d is missing", store.ErrDamaged, id))
 		}
 		h.adopt(s)
 		h.countLiving(id, +1)
@@ -179,17 +203,17 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	h.doubts = readDoubts(&r)
 	h.loadLookups()
 	h.loadMigrations()
+	h.loadSecret()
 	h.roll.read(&r)
 	h.readOverflows(&r)
 	for h.readMoves(&r); r.More(); {
 		h.condemned = append(h.condemned, uint32(r.Uint()))
 	}
 	if r.Err() != nil {
-		return nil, fmt.Errorf("%w: the group's saved state: %w", store.ErrDamaged, r.Err())
+		return fmt.Errorf("%w: the group's saved state: %w", store.ErrDamaged, r.Err())
 	}
 	h.track()
-	h.openLogs()
-	return h, nil
+	return nil
 }
 
 func (h *Host) mustKnow(id grid.ServiceID, r *wire.Reader) bool {

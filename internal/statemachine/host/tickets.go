@@ -21,7 +21,7 @@ import (
 //
 //   - A service with tickets has a pulse: a step in each half of ReplyGap. If that is far too late, the service could not run, and the
 //     time since its last step doesn't count for any of its tickets. Nor does a freeze or an election, however short. If it is
-//     late at all, the time since the last pulse counts as a moment.
+//     late at all, the time since the last pulse counts as a moment at most.
 //   - Any outcome may be the one that brings the reply. So the time also stands still while the service waits for disk space, or for a callee
 //     that can't run. It asks after its callees at each pulse. A group that is down leaves the question unacknowledged, and one that is up
 //     answers only if the callee stands still, and says for how much longer. That only shrinks as it is passed on, so no circle keeps it up.
@@ -33,7 +33,7 @@ import (
 //     doesn't expire while such a call has yet to be heard of, or such a timer is overdue, and it gets that time back. A callee's
 //     ticket is younger than the one that waits for it, so no two wait for each other.
 //
-// Some of each short pause still counts. A ticket with a timeout of its own (timers.go) depends on none of this.
+// A pause of under a moment still counts, and so does some of another group's. A ticket with a timeout of its own (timers.go) depends on none of this.
 
 // replyClock is what tickets' deadlines are in.
 func (s *service) replyClock() grid.Time { return max(s.clock, s.countedTo).Add(-s.stoodStill) }
@@ -98,8 +98,8 @@ func pulsesAround(at, period grid.Time) pulses {
 	return pulses{in(n - 1), in(n)}
 }
 
-// excuseLateness is for a step at which a pulse is due. One that is late shows only that the service can run at this moment. That
-// has to count for something, or a group whose entries are always slow would never end a forgotten reply.
+// excuseLateness is for a step at which a pulse is due. One that is late counts only as far as the log shows that the group was running,
+// so that a pause counts for nothing, and a group that is always busy still ends a forgotten reply.
 func (s *service) excuseLateness(clock grid.Time) {
 	last, pulse := s.pulses()
 	late, moment := clock.Sub(pulse), s.shard.limits.ReplyGap.Get()/momentsPerGap
@@ -111,7 +111,7 @@ func (s *service) excuseLateness(clock grid.Time) {
 		s.excuse(s.clock, clock)
 	case late > moment:
 		s.shard.env.Note("pulse late")
-		s.excuse(min(max(last, s.countedTo).Add(moment), clock), clock)
+		s.excuse(min(max(last, s.countedTo).Add(moment), s.shard.env.RanUntil.Add(s.shift), clock), clock)
 	}
 }
 

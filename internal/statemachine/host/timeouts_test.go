@@ -47,7 +47,7 @@ func newPoller(t *testing.T, wait time.Duration) (*bench, *poller) {
 }
 
 // The group is up for a millisecond between pauses. About 2,000 of those end a reply that has no timeout of its own.
-func TestThousandsOfHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
+func TestThousandsOfHitchesDoNotEndAReplyThatHasItsOwnTimeout(t *testing.T) {
 	g, _ := newPoller(t, time.Hour)
 	g.client(1, g.now, "poll")
 	for range 3000 {

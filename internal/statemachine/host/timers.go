@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
@@ -32,7 +34,7 @@ func (w *shard) fireTimer(s *service) int64 {
 	name, _ := s.timers.Next()
 	timer := s.timers.Take(name)
 	t := w.prepare(s, fromTimers, sandbox.KindTimer, timer.Method, timer.Body)
-	t.fired, t.firedAt = name, timer.At
+	t.firedAt = timer.At
 	if t.serves, t.freed = timer.Serves, timer.Charge(name); name.Ticket != 0 {
 		t.message.Kind, t.message.Context = sandbox.KindTimeout, wire.Fixed(nil, uint64(name.Ticket))
 	}
@@ -50,4 +52,18 @@ func (w *shard) fireTimer(s *service) int64 {
 	}
 	s.timers.Set(name, timer)
 	return e.Fuel
+}
+
+// queueingTimes returns, in order, the times of a handler's timers that have passed, if those must go behind others that are due
+// already. Or timers for the time 0 could stay ahead for ever. A schedule that is catching up keeps its place, since that ends.
+func (t *handler) queueingTimes(e *executor.Effects) (times []grid.Time) {
+	for _, timer := range e.Timers {
+		if !timer.Cancel && timer.NotBefore != 0 {
+			times = append(times, timer.At)
+		}
+	}
+	if slices.Sort(times); times == nil || t.service.nextTimer() > t.service.calendar || t.source == fromTimers && times[0] > t.firedAt {
+		return nil
+	}
+	return times
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -79,6 +80,27 @@ func TestATimerThatKeepsSettingItselfForOneTimeHoldsUpNothing(t *testing.T) {
 	g.wait(time.Millisecond)
 	g.wait(time.Millisecond)
 	g.expect(g.ran, "[poll other poll]")
+}
+
+// S931. Each entry has a timer's step, and then a call's.
+func TestTimersThatCallsKeepSettingForTheTime0HoldUpNothing(t *testing.T) {
+	g := newBench(t)
+	g.withTimers(func(h sandbox.Host, m *sandbox.Message) error {
+		switch string(m.Method) {
+		case "begin":
+			return errors.Join(setTimer(h, "other", m.Now+1), setTimer(h, "flush", 0))
+		case "both":
+			return errors.Join(setTimer(h, "a", 2), setTimer(h, "flush", 1))
+		}
+		return setTimer(h, "flush", 0)
+	}, nil)
+	g.client(1, g.now, "begin")
+	g.now = g.now.Add(time.Millisecond)
+	g.stream(2, call(a, 1, 0, "one"), call(a, 2, 1, "both"), call(a, 3, 2, "both"))
+	g.expect(slices.Contains(g.ran, "other"), "true")
+	g.ran = nil
+	g.wait(time.Millisecond)
+	g.expect(g.ran, "[flush a]")
 }
 
 // The time before a timer was set is no wait of the reply that it serves.

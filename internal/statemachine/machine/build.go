@@ -41,6 +41,8 @@ type Build struct {
 	Convert Converter // nil if no layout has changed
 	// EntryFormat, if set, takes the place of the real one. With it a simulation plays a later build.
 	EntryFormat byte
+	// Reloads has the logic saved and loaded before every entry. It is off but in a simulation, where it finds what is not saved: see journal/reloading-twins.md.
+	Reloads bool
 }
 
 func (b *Build) entryFormat() byte { return cmp.Or(b.EntryFormat, entryFormat) }
@@ -118,6 +120,7 @@ func (b *Build) open(assumed *upgrade.Order, group grid.GroupID, s *store.Store,
 		return nil, err
 	}
 	m := newMachine(group, s, l, index)
+	m.reloads = b.Reloads
 	switch order = cmp.Or(order, assumed); {
 	case order == nil || index == 0:
 	case b.haltsAt(order):

@@ -12,6 +12,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
@@ -74,14 +75,15 @@ type Output struct {
 
 // Env is a Logic's whole view of its machine.
 type Env struct {
-	Group   grid.GroupID
-	Index   uint64    // of the entry being applied
-	Now     grid.Time // its stamp, in steady time: see clock.go
-	Before  grid.Time // that of the entry before it
-	Blank   bool      // the entry is an election's: no leader chose to make it, and it has nothing in it
-	Limits  *limits.Shared
-	Store   *store.Store
-	Streams stream.Set
+	Group    grid.GroupID
+	Index    uint64    // of the entry being applied
+	Now      grid.Time // its stamp, in steady time: see clock.go
+	Before   grid.Time // that of the entry before it
+	RanUntil grid.Time // Before, and the work that this entry reports. The group may have been paused since
+	Blank    bool      // the entry is an election's: no leader chose to make it, and it has nothing in it
+	Limits   *limits.Shared
+	Store    *store.Store
+	Streams  stream.Set
 	// Event, if set, is told the name of each rare thing that happens. The simulation counts them.
 	Event func(name string)
 
@@ -168,6 +170,7 @@ type Machine struct {
 	foreseer Foreseer                 // the same, or nil
 	foreseen [foreseenMessages][]byte // scratch
 
+	reloads    bool           // see Build
 	halted     *upgrade.Order // see build.go
 	conversion uint64         // a Converter's digest, until the next entry
 
@@ -307,6 +310,11 @@ func openBody(body []byte) (Opened, error) {
 // Apply runs the next entry. After an error the machine must be dropped, and not checkpointed.
 func (m *Machine) Apply(entry Opened) (Output, error) {
 	e := &m.env
+	if m.reloads {
+		if err := m.logic.(interface{ Reload() error }).Reload(); err != nil || e.Store.Err() != nil {
+			return Output{}, cmp.Or(e.Store.Err(), err)
+		}
+	}
 	e.Index++
 	if m.conversion != 0 {
 		e.AddToHash(m.conversion)
@@ -316,6 +324,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 		return m.halt(entry.Halt)
 	}
 	e.Before, e.Now, e.Blank = e.Now, max(e.Now, entry.Stamp), entry.Stamp == 0
+	e.RanUntil = e.Before.Add(time.Duration(entry.Observations.GetReplayMicros()) * time.Microsecond)
 	e.wall.advance(e.Now, entry.Observations, &e.Limits.Machine.SettlingTime)
 	e.passCut(entry.Observations.GetCut())
 	e.Streams.Begin(e.Now)

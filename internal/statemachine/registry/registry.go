@@ -73,15 +73,20 @@ type Registry struct {
 // Load is a machine.Loader.
 func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
 	r := &Registry{env: env, limits: &env.Limits.Registry}
+	return r, r.load(saved)
+}
+
+func (r *Registry) load(saved []byte) error {
+	env := r.env
 	r.state = &record.State{Format: stateFormat, Autopilot: newAutopilot()}
 	r.records = record.NewStore(env, &r.state.Written)
 	if len(saved) > 0 {
 		if err := proto.Unmarshal(saved, r.state); err != nil {
-			return nil, fmt.Errorf("%w: the registry's checkpoint: %w", store.ErrDamaged, err)
+			return fmt.Errorf("%w: the registry's checkpoint: %w", store.ErrDamaged, err)
 		}
 	}
 	if r.state.Format != stateFormat {
-		return nil, machine.ErrFormat
+		return machine.ErrFormat
 	}
 	for s := range record.Each[record.Service](r.records, record.Key(record.ServiceKeys), nil) {
 		r.services = append(r.services, s)
@@ -100,7 +105,7 @@ func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
 	for t := range record.Each[apiv1.Token](r.records, record.Key(record.TokenKeys), nil) {
 		r.tokens.Set(t.Id, t)
 	}
-	return r, nil
+	return nil
 }
 
 // Save implements machine.Logic.

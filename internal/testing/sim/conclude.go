@@ -159,7 +159,7 @@ func (s *simulation) leapForWaitingCalls(putOff time.Duration) {
 func (s *simulation) excusable(reason string) bool {
 	retired := s.deadGroupRetired() && strings.Contains(reason, "retired")
 	stumbled := s.setup.wide != nil && strings.Contains(reason, errStumble.Error())
-	return retired || stumbled || reason == grid.ReasonDeadline || s.diskFull(reason) || s.overHostLimit(reason)
+	return retired || stumbled || reason == grid.ReasonDeadline || s.diskFull(reason) || s.overQuota(reason) || s.overHostLimit(reason)
 }
 
 func (s *simulation) deadGroupRetired() bool { return s.reached["event: dead group retired"] > 0 }

@@ -95,7 +95,7 @@ func (m *member) config() replica.Config {
 		Zone: m.s.setup.zoneOf(m.id), Preferred: m.s.setup.preferred(m.id),
 		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Lockstep: m.s.lockstep(), Dir: simdisk.Dir, Load: m.compile, Cached: m.cached, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,
-		Upgrade: m.agent, Formats: m.installed.build.set(), Convert: m.convert,
+		Upgrade: m.agent, Formats: m.installed.build.set(), Convert: m.convert, Reloads: m.s.setup.reloads && m.id.Index == 1,
 		Observer:     m,
 		Event:        m.event,
 		NewStopwatch: func() host.Stopwatch { return stopwatch{m.s} },
@@ -378,6 +378,8 @@ func (m *member) Failed(address string, kind sandbox.Kind, err error) {
 		m.s.count("timer put off by a full disk")
 	} else if m.s.diskFull(err.Error()) {
 		m.s.count("outcome put off by a full disk")
+	} else if m.s.overQuota(err.Error()) {
+		m.s.count("timer or outcome put off by a quota")
 	} else if m.running() && m.stop.Load() == nil {
 		m.s.fail("promise 1: %s lost an outcome or a timer, whose handler was stopped: %w", address, err)
 	}

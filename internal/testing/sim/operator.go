@@ -312,6 +312,8 @@ func (s *simulation) meddle() {
 		s.export(c)
 	case n < 27:
 		s.squeezeModules(pick(s.Rand, s.groups...))
+	case n < 29 && len(s.operator.prefixes) > 1:
+		s.squeezeQuota()
 	case n < 30:
 		s.survey()
 	case n < 40:

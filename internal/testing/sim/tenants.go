@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"strings"
+	"time"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
@@ -10,13 +12,16 @@ import (
 	"meridian/internal/testing/sim/testservice"
 )
 
-// meteredTenant has quotas.
-const meteredTenant = "acme"
+const (
+	meteredTenant = "acme" // has quotas
+	ampleBytes    = 1 << 30
+	quotaLowered  = "quota of bytes lowered"
+)
 
 // foundTenants has the services of a run dealt out to two tenants, and to none. Their quotas are such that the groups report
 // on them, and that a burst of calls may be refused for CPU.
 func (s *simulation) foundTenants() {
-	s.createTenant(meteredTenant, &apiv1.Quotas{Bytes: new(int64(1 << 30)), Cpu: new(0.2)})
+	s.createTenant(meteredTenant, &apiv1.Quotas{Bytes: new(int64(ampleBytes)), Cpu: new(0.2)})
 	s.createTenant("zeta", nil)
 	s.operator.prefixes = []string{"", meteredTenant + ":", "zeta:"}
 }
@@ -25,6 +30,30 @@ func (s *simulation) createTenant(name string, quotas *apiv1.Quotas) {
 	create := &request.Command_CreateTenant{CreateTenant: &apiv1.CreateTenantRequest{Name: name, Quotas: quotas}}
 	s.command(&request.Command{Key: s.operator.key(), Kind: create}, nil, s.must("a tenant"))
 	s.await(waitLimit, s.operator.pending)
+}
+
+// squeezeQuota gives the metered tenant few bytes, for a while.
+func (s *simulation) squeezeQuota() {
+	s.count(quotaLowered)
+	s.setByteQuota(pick[int64](s.Rand, 1, 10<<10, 100<<10), func() {
+		s.later(s.Between(time.Millisecond, 3*time.Second), func() { s.setByteQuota(ampleBytes, func() {}) })
+	})
+}
+
+func (s *simulation) setByteQuota(bytes int64, done func()) {
+	set := &request.Command_SetTenant{SetTenant: &apiv1.SetTenantRequest{Name: meteredTenant, Quotas: &apiv1.Quotas{Bytes: &bytes}}}
+	s.command(&request.Command{Kind: set}, nil, func(err error) {
+		if s.must("a quota")(err); err != nil {
+			s.later(s.shared.Registry.TickEvery.Get(), func() { s.setByteQuota(bytes, done) })
+		} else {
+			done()
+		}
+	})
+}
+
+// overQuota reports whether an error is that of a quota of bytes which the run has lowered.
+func (s *simulation) overQuota(reason string) bool {
+	return s.reached[quotaLowered] > 0 && strings.Contains(reason, grid.OverQuotaOf(meteredTenant, "bytes"))
 }
 
 // newAddress returns that of the next service.

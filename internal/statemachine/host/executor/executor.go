@@ -144,7 +144,8 @@ func (x *Executor) Execute(m *sandbox.Message, s State) *Effects {
 	if e.Err != sandbox.ErrTooDeep { // which takes all the fuel, however far the handler got here
 		e.Fuel += int64(t.replaced) * budgets.UndoByteWork
 	}
-	if e.Err == nil {
+	succeeded := e.Err == nil
+	if succeeded {
 		e.Err = s.Rules.End()
 	}
 	if e.Verdict = Decided; e.Err == nil {
@@ -155,7 +156,7 @@ func (x *Executor) Execute(m *sandbox.Message, s State) *Effects {
 		for _, u := range slices.Backward(t.undo) {
 			t.store.Revert(t.space, u.key, u.old)
 		}
-		if p, ok := s.Program.(Undoable); ok && e.Verdict.Undone() {
+		if p, ok := s.Program.(Undoable); ok && (succeeded || e.Verdict.Undone()) {
 			p.Undone()
 		}
 	}
