@@ -25,7 +25,8 @@ import (
 
 const (
 	minReopenWait   = 50 * time.Millisecond
-	maxReopenWait   = 10 * time.Second
+	maxReopenWait   = 4200 * time.Millisecond // calls must end within 10 s of a fault
+	soundLife       = 10 * time.Second        // after which the waits begin anew
 	handOverTimeout = 3 * time.Second
 	admissionPoll   = 50 * time.Millisecond
 )
@@ -143,9 +144,11 @@ func (k *keeper) awaitAdmission(ctx context.Context) error {
 	}
 }
 
+func nextReopenWait(last time.Duration) time.Duration { return min(3*last, maxReopenWait) }
+
 func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
 	flushed := k.inherited.Switched // by the last program
-	for wait := minReopenWait; ctx.Err() == nil; wait = min(2*wait, maxReopenWait) {
+	for wait := minReopenWait; ctx.Err() == nil; wait = nextReopenWait(wait) {
 		began := time.Now()
 		err := k.whenSpace(ctx, k.reclaim)
 		if err == nil {
@@ -165,7 +168,7 @@ func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
 		if ctx.Err() != nil || errors.Is(err, replica.ErrFormat) {
 			return err
 		}
-		if time.Since(began) > maxReopenWait {
+		if time.Since(began) > soundLife {
 			wait = minReopenWait
 		}
 		k.reopens.Add(1)
