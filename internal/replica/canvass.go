@@ -10,11 +10,12 @@ import (
 
 // A leader logs the credit of the replicas that it hears. If too few of those have space, the others may be dead, or only cut off
 // from it. A hand-over in vain would stop the group while the next leader waits for their credits. So the followers ask
-// around, and the leader gives way only to one that a majority with space has just answered.
+// around, and the leader gives way only to one that a majority with space has just answered. standstill.go asks in the same way.
 
 type canvass struct {
 	askedAt   time.Duration
 	reachedAt [grid.MaxReplicas][grid.MaxReplicas]time.Duration // by follower, and by the roomy replica that answered it
+	beyondAt  [grid.MaxReplicas]time.Duration                   // when each follower was last answered by a replica that we don't hear
 }
 
 func roomy(c *control.DiskCredit) bool { return c != nil && usageOf(c).Allows(diskspace.Growth) }
@@ -39,12 +40,13 @@ func (f *observations) hearsTooLittleSpace() bool {
 // askAround is called at each tick.
 func (f *observations) askAround() {
 	r, now := f.r, f.r.world.Elapsed()
-	if now-f.canvass.askedAt < r.cfg.Limits.Consensus.ElectionTimeout.Get() || !f.hearsTooLittleSpace() {
+	if now-f.canvass.askedAt < r.cfg.Limits.Consensus.ElectionTimeout.Get() {
 		return
 	}
-	f.canvass.askedAt = now
+	forSpace := f.hearsTooLittleSpace()
 	for i := range f.statuses {
-		if f.mayLeadRoomier(i) {
+		if forSpace && f.mayLeadRoomier(i) || f.mayEndStandstill(i) {
+			f.canvass.askedAt = now
 			r.sendCanvass(i, control.Canvass_ASK_AROUND, 0)
 		}
 	}
@@ -81,8 +83,18 @@ func (r *Replica) onCanvass(from int, c *control.Canvass) {
 		r.sendCanvass(from, control.Canvass_ROOMY, 0)
 	case c.Step == control.Canvass_ROOMY && follows:
 		r.sendCanvass(int(r.known.Index), control.Canvass_REACHED, from)
-	case c.Step == control.Canvass_REACHED && r.leader != nil && c.Replica < uint32(r.cfg.Replicas):
-		r.leader.observations.canvass.reachedAt[from][c.Replica] = r.world.Elapsed()
+	case c.Step == control.Canvass_ASK && !r.state.restoring:
+		r.sendCanvass(from, control.Canvass_PRESENT, 0)
+	case c.Step == control.Canvass_PRESENT && follows:
+		r.sendCanvass(int(r.known.Index), control.Canvass_MET, from)
+	case (c.Step == control.Canvass_REACHED || c.Step == control.Canvass_MET) && r.leader != nil && c.Replica < uint32(r.cfg.Replicas):
+		heard, now := &r.leader.observations.canvass, r.world.Elapsed()
+		if c.Step == control.Canvass_REACHED {
+			heard.reachedAt[from][c.Replica] = now
+		}
+		if !r.node.Reaches(int(c.Replica)) {
+			heard.beyondAt[from] = now
+		}
 	}
 }
 

@@ -260,12 +260,13 @@ func (a *applier) write(checkpoint *store.Checkpoint, m *machine.Machine, saved 
 		a.run()
 	}
 	keepFinals := a.keepFinals(checkpoint.Index())
+	a.r.delays.store.begin(a.r.world.Elapsed(), float64(a.writingBytes)/float64(max(1, a.dirtyLimit())))
 	a.writer.Do(func() {
 		err := keepFinals()
 		if err == nil {
 			err = checkpoint.Write()
 		}
-		switch {
+		switch a.r.delays.store.end(a.r.world.Elapsed()); {
 		case errors.Is(err, store.ErrNoSpace) && a.r.store.Err() == nil:
 			a.lane.After(a.r.limits.SpaceRetry.Use(), retry)
 		case err != nil:

@@ -17,6 +17,7 @@ import (
 //	disk      how long its log's flushes take, or a probe is overdue.
 //	network   its round trip to a majority. Replicas ping each other only while their leader is slow.
 //	apply     for how much of the time it has entries to run. All run the same ones, so that tells their speeds: see succession.go.
+//	store     how long its checkpoints take: see storespeed.go.
 
 const (
 	// wakeUps is how often a call waits for its leader to be run: as it arrives, is committed, and is confirmed.
@@ -45,6 +46,7 @@ type delays struct {
 	pongs     [grid.MaxReplicas]pong
 	gaveWay   gaveWay
 	unrest    handover.Unrest
+	store     storeSpeed
 
 	busy      handover.Meter // as handover.Apply, the time of each window
 	busySince time.Duration  // 0 while it has no entry to run
@@ -55,7 +57,7 @@ type delays struct {
 type pong struct {
 	sentAt, roundTrip time.Duration
 	delay             handover.Delay // the peer's
-	busy              time.Duration
+	busy, checkpoint  time.Duration
 }
 
 // measureDelay is called at the start of each tick.
@@ -128,7 +130,7 @@ func (d *delays) offer() *control.Delay {
 	network, _ := d.majorityRoundTrip() // its mean is too low until pings have gone on for a whole window
 	return &control.Delay{
 		CpuNanos: max(now.CpuNanos, int64(d.usual[handover.CPU])), DiskNanos: max(now.DiskNanos, int64(d.usual[handover.Disk])), NetworkNanos: int64(network),
-		BusyNanos: int64(d.busyTime()),
+		BusyNanos: int64(d.busyTime()), CheckpointNanos: int64(d.store.checkpointTime(d.world.Elapsed())),
 	}
 }
 
@@ -166,6 +168,6 @@ func (d *delays) onPing(from int, fromLeader bool, ping *control.Ping) {
 			d.pingPeers(d.window.Get() / 2)
 		}
 	case sentAt > d.pongs[from].sentAt && sentAt <= d.pingedAt:
-		d.pongs[from] = pong{sentAt, max(now-sentAt, 1), delayOf(ping.Answer), time.Duration(ping.Answer.BusyNanos)}
+		d.pongs[from] = pong{sentAt, max(now-sentAt, 1), delayOf(ping.Answer), time.Duration(ping.Answer.BusyNanos), time.Duration(ping.Answer.CheckpointNanos)}
 	}
 }

@@ -91,6 +91,7 @@ func (l *leader) tick() {
 	l.slowdown.step(r.cfg.Limits, r.world.Elapsed(), l.waits.Strain(), r.state.tasks.Moving)
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
+	l.observations.followVerification()
 	l.observations.askAround()
 	l.proposer.tick()
 	faster, slow := l.fasterSuccessor()
@@ -107,8 +108,9 @@ func (l *leader) tick() {
 	} else if copier, ok := l.observations.quickerCopier(); ok {
 		r.cfg.Event("lead left to a replica that has the copy")
 		l.handOverTo(copier)
-	} else if copier, ok := l.observations.otherCopier(); ok {
-		l.handOverTo(copier)
+	} else if successor, ok := l.observations.betterConnected(); ok {
+		r.cfg.Event("lead left to a replica that reaches more")
+		l.handOverTo(successor)
 	} else if successor, ok := l.observations.reachesMoreSpace(); ok {
 		r.cfg.Log.Warn("this leader can't reach a majority with disk space, and a follower can", "follower", successor)
 		r.relievedAt[successor] = r.world.Elapsed()

@@ -138,6 +138,7 @@ type observations struct {
 	stalledAt    time.Duration
 	credits
 	canvass         canvass
+	standstill      standstill
 	unhinderedAt    time.Duration // when no takeover was last kept from being stable for the sake of holders
 	majorityApplied uint64
 }
@@ -394,25 +395,6 @@ func (f *observations) reportCopies() {
 	if stalled != f.stalled {
 		f.stalled, f.stalledAt = stalled, now
 	}
-}
-
-// otherCopier returns a follower that should try to lead, if a copy has long been stalled and the leader doesn't hear all
-// replicas. Those may have the copy too, and that follower may hear them. It is any one, since the first may be as cut off.
-func (f *observations) otherCopier() (follower int, ok bool) {
-	if f.stalled.move == 0 || f.r.world.Elapsed()-f.stalledAt < 2*f.r.cfg.Limits.Consensus.CommitTimeout.Get() {
-		return 0, false
-	}
-	var able []int
-	hearsAll := true
-	for i, s := range f.statuses {
-		if hearsAll = hearsAll && f.r.node.Live(i); s.GetSound() && f.maySucceed(i, reached(f.stalled.move, f.stalled.stage)) {
-			able = append(able, i)
-		}
-	}
-	if hearsAll || len(able) == 0 {
-		return 0, false
-	}
-	return able[f.r.world.Random()%uint64(len(able))], true
 }
 
 // copyingBytes returns how much a replica has of a copy that it is still fetching.

@@ -18,8 +18,10 @@ type succession struct {
 	tickedAt   time.Duration
 	troubledAt time.Duration                   // when calls last waited long enough for a comparison to be worth its pings
 	idleAt     [grid.MaxReplicas]time.Duration // when each replica was last seen with nothing to apply
-	queue      handover.Meter                  // the time for which calls wait to be applied
+	queue      handover.Meter                  // the time for which calls wait to be applied, or for the store
 	slow       [grid.MaxReplicas]slowness
+
+	storeKeptUpAt time.Duration
 }
 
 // slowness is a replica's, beside a majority of its group.
@@ -52,7 +54,10 @@ func (l *leader) fasterSuccessor() (successor int, ok bool) {
 	l.measureQueue()
 	in := handover.Inputs{Tenure: now - l.since, Own: r.delays.mean(), Latest: r.delays.meter.Latest(), Predecessor: l.predecessorsDelay()}
 	in.LeastBackoff = r.delays.unrest.Backoff(now, r.limits)
-	in.Own[handover.Apply], in.Latest[handover.Apply] = s.queue.Mean(window).Total(), s.queue.Latest().Total()
+	queued := s.queue.Mean(window)
+	for _, c := range []handover.Cause{handover.Apply, handover.Store} {
+		in.Own[c], in.Latest[c] = queued[c], s.queue.Latest()[c]
+	}
 
 	// A slow network shows in the commits. Its own measure would keep the pings going for ever.
 	mostToGain, _ := in.Own.Excess(handover.Delay{handover.Network: in.Own[handover.Network]})
@@ -61,7 +66,7 @@ func (l *leader) fasterSuccessor() (successor int, ok bool) {
 	}
 	if r.delays.fresh(s.troubledAt) {
 		r.delays.pingPeers(window / pingsPerWindow)
-		in.Followers = l.candidates(in.Own[handover.Apply])
+		in.Followers = l.candidates(in.Own)
 	}
 	d, ok := s.controller.Step(in, r.limits)
 	if ok {
@@ -108,7 +113,7 @@ func (l *leader) measureQueue() {
 	if r.state.applied < l.first && !overtaken { // while all replay their logs, none could serve
 		own = 0
 	}
-	s.queue.Add(handover.Delay{handover.Apply: own}, now-cmp.Or(s.tickedAt, l.since), window)
+	s.queue.Add(handover.Delay{handover.Apply: own, handover.Store: l.measureStoreWait()}, now-cmp.Or(s.tickedAt, l.since), window)
 	s.tickedAt = now
 }
 
@@ -130,7 +135,7 @@ func (l *leader) appliedBy(index int) uint64 {
 }
 
 // candidates returns the followers that could lead at once, and reach a majority. Those that have applied most come first.
-func (l *leader) candidates(ownQueue time.Duration) (followers []handover.Follower) {
+func (l *leader) candidates(own handover.Delay) (followers []handover.Follower) {
 	r, s := l.r, &l.succession
 	for i, p := range r.delays.pongs[:r.cfg.Replicas] {
 		if !r.delays.fresh(p.sentAt) || p.delay[handover.Network] == 0 || !l.observations.maySucceed(i, l.observations.keepsUp) {
@@ -139,7 +144,7 @@ func (l *leader) candidates(ownQueue time.Duration) (followers []handover.Follow
 		if s.predecessor == nil && l.observations.gaveBack(i) { // and not for being slow, which the backoff covers
 			continue
 		}
-		p.delay[handover.Apply] = l.queueAt(i, ownQueue)
+		p.delay[handover.Apply], p.delay[handover.Store] = l.queueAt(i, own[handover.Apply]), l.storeWaitAt(i, own)
 		followers = append(followers, handover.Follower{Index: i, Delay: p.delay})
 	}
 	slices.SortStableFunc(followers, func(a, b handover.Follower) int { return cmp.Compare(l.appliedBy(b.Index), l.appliedBy(a.Index)) })

@@ -239,6 +239,8 @@ const (
 	Canvass_ASK        Canvass_Step = 1 // from that follower to each peer
 	Canvass_ROOMY      Canvass_Step = 2 // back, from one on whose disk services may grow
 	Canvass_REACHED    Canvass_Step = 3 // from the follower to the leader
+	Canvass_PRESENT    Canvass_Step = 4 // in place of ROOMY, from any other that has a state
+	Canvass_MET        Canvass_Step = 5 // in place of REACHED, for such a one
 )
 
 // Enum value maps for Canvass_Step.
@@ -248,12 +250,16 @@ var (
 		1: "ASK",
 		2: "ROOMY",
 		3: "REACHED",
+		4: "PRESENT",
+		5: "MET",
 	}
 	Canvass_Step_value = map[string]int32{
 		"ASK_AROUND": 0,
 		"ASK":        1,
 		"ROOMY":      2,
 		"REACHED":    3,
+		"PRESENT":    4,
+		"MET":        5,
 	}
 )
 
@@ -3894,13 +3900,14 @@ func (x *Canvass) GetReplica() uint32 {
 
 // A Delay is how long calls would wait for a replica if it led.
 type Delay struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CpuNanos      int64                  `protobuf:"varint,1,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
-	DiskNanos     int64                  `protobuf:"varint,2,opt,name=disk_nanos,json=diskNanos,proto3" json:"disk_nanos,omitempty"`
-	NetworkNanos  int64                  `protobuf:"varint,3,opt,name=network_nanos,json=networkNanos,proto3" json:"network_nanos,omitempty"` // 0 unless a majority has lately answered its pings
-	BusyNanos     int64                  `protobuf:"varint,550,opt,name=busy_nanos,json=busyNanos,proto3" json:"busy_nanos,omitempty"`        // for how much of the last window it has had entries to run
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	CpuNanos        int64                  `protobuf:"varint,1,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
+	DiskNanos       int64                  `protobuf:"varint,2,opt,name=disk_nanos,json=diskNanos,proto3" json:"disk_nanos,omitempty"`
+	NetworkNanos    int64                  `protobuf:"varint,3,opt,name=network_nanos,json=networkNanos,proto3" json:"network_nanos,omitempty"`            // 0 unless a majority has lately answered its pings
+	BusyNanos       int64                  `protobuf:"varint,550,opt,name=busy_nanos,json=busyNanos,proto3" json:"busy_nanos,omitempty"`                   // for how much of the last window it has had entries to run
+	CheckpointNanos int64                  `protobuf:"varint,551,opt,name=checkpoint_nanos,json=checkpointNanos,proto3" json:"checkpoint_nanos,omitempty"` // how long its store takes for a full checkpoint, or 0
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Delay) Reset() {
@@ -3957,6 +3964,13 @@ func (x *Delay) GetNetworkNanos() int64 {
 func (x *Delay) GetBusyNanos() int64 {
 	if x != nil {
 		return x.BusyNanos
+	}
+	return 0
+}
+
+func (x *Delay) GetCheckpointNanos() int64 {
+	if x != nil {
+		return x.CheckpointNanos
 	}
 	return 0
 }
@@ -7409,23 +7423,26 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\tmay_erase\x18' \x01(\x06R\bmayErase\x123\n" +
 	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueeze\x123\n" +
 	"\acanvass\x18T \x01(\v2\x19.meridian.control.CanvassR\acanvassB\b\n" +
-	"\x06_reachJ\x04\bF\x10GJ\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\x13\x10\x14\"\x90\x01\n" +
+	"\x06_reachJ\x04\bF\x10GJ\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\x13\x10\x14\"\xa6\x01\n" +
 	"\aCanvass\x122\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1e.meridian.control.Canvass.StepR\x04step\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\rR\areplica\"7\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\"M\n" +
 	"\x04Step\x12\x0e\n" +
 	"\n" +
 	"ASK_AROUND\x10\x00\x12\a\n" +
 	"\x03ASK\x10\x01\x12\t\n" +
 	"\x05ROOMY\x10\x02\x12\v\n" +
-	"\aREACHED\x10\x03\"\x88\x01\n" +
+	"\aREACHED\x10\x03\x12\v\n" +
+	"\aPRESENT\x10\x04\x12\a\n" +
+	"\x03MET\x10\x05\"\xb4\x01\n" +
 	"\x05Delay\x12\x1b\n" +
 	"\tcpu_nanos\x18\x01 \x01(\x03R\bcpuNanos\x12\x1d\n" +
 	"\n" +
 	"disk_nanos\x18\x02 \x01(\x03R\tdiskNanos\x12#\n" +
 	"\rnetwork_nanos\x18\x03 \x01(\x03R\fnetworkNanos\x12\x1e\n" +
 	"\n" +
-	"busy_nanos\x18\xa6\x04 \x01(\x03R\tbusyNanos\"P\n" +
+	"busy_nanos\x18\xa6\x04 \x01(\x03R\tbusyNanos\x12*\n" +
+	"\x10checkpoint_nanos\x18\xa7\x04 \x01(\x03R\x0fcheckpointNanos\"P\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12/\n" +
 	"\x06answer\x18\x02 \x01(\v2\x17.meridian.control.DelayR\x06answer\"\x82\x01\n" +

@@ -198,8 +198,12 @@ func (n *Node) Live(index int) bool {
 	if index == int(n.Self.Index) {
 		return n.Trusted()
 	}
-	p := &n.peers[index]
-	return n.InTouch(index) && !p.recovering && !p.deaf
+	return n.Reaches(index) && !n.peers[index].recovering
+}
+
+// Reaches is Live, whether or not the replica counts.
+func (n *Node) Reaches(index int) bool {
+	return index == int(n.Self.Index) || n.InTouch(index) && !n.peers[index].deaf
 }
 
 // InTouch reports whether a peer has been heard from lately, whether or not it counts.

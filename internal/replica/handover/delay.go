@@ -13,11 +13,12 @@ const (
 	Disk                 // for a write
 	Network              // for a round trip to a majority
 	Apply                // for the entries ahead to be applied, whatever slows that
+	Store                // for a checkpoint, without which services may write no more
 	causes
 )
 
 func (c Cause) String() string {
-	return [...]string{"CPU time", "its disk", "its network", "entries to be applied"}[c]
+	return [...]string{"CPU time", "its disk", "its network", "entries to be applied", "its store's disk"}[c]
 }
 
 // A Delay is how long calls would wait for a replica if it led, by cause.
@@ -25,7 +26,7 @@ type Delay [causes]time.Duration
 
 // ratios say how many times as long a delay must be as another to be much worse. Leading is more work than following,
 // so a smaller difference would move with the lead. That is so most of all in applying, where only a leader makes replies.
-var ratios = [causes]time.Duration{CPU: 3, Disk: 3, Network: 3, Apply: 4}
+var ratios = [causes]time.Duration{CPU: 3, Disk: 3, Network: 3, Apply: 4, Store: 3}
 
 // Total adds up the causes.
 func (d Delay) Total() (total time.Duration) {

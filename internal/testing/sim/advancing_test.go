@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/sim/testservice"
 )
@@ -92,4 +94,74 @@ func TestAGroupElectsAfterAPowerCutThoughSomeReplicasAreFarAway(t *testing.T) {
 		s.cutPower(g.members)()
 		s.expectServed(c, testservice.Task{Writes: 1}, 40*time.Second)
 	})
+}
+
+// S812: the leader commits with two followers, of which one runs nothing. The other reaches everybody.
+func TestALeaderWhoseEntriesAreNotVerifiedGivesWay(t *testing.T) {
+	scenario(t, calm(1, 5), func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		leader := g.leader()
+		followers := except(g.members, leader)
+		s.sever(func(from, to grid.NodeID) bool {
+			return from == leader.id && among(followers[2:], to) || to == leader.id && among(followers[2:], from)
+		})
+		s.outcomeOf(s.ask(c, testservice.Task{Writes: 1}))
+		followers[0].hardware.Hung = []string{"machine"}
+		s.expectServed(c, testservice.Task{Writes: 1}, 8*time.Second)
+		followers[0].hardware.Hung = nil
+	})
+}
+
+// K78: a copy is stalled, nobody can abort its move, and the replicas that the leader doesn't hear are dead.
+func TestTheLeadDoesNotGoRoundForTheSakeOfDeadReplicas(t *testing.T) {
+	scenario(t, calm(2, 5), func(s *simulation) {
+		mover, g := s.deployOn(0)[0], s.groups[1]
+		s.fill(mover, 100<<10)
+		s.awaitCalls()
+		followers := except(g.members, g.leader())
+		followers[1].kill()
+		followers[2].kill()
+		s.sever(func(from, to grid.NodeID) bool { return from == followers[0].id && to.Group == 0 })
+		s.startMove(mover, g.id)
+		s.pass(2 * time.Second)
+		s.killGroup(s.registry)
+		s.pass(time.Minute)
+		s.expect(s.handOvers() == 0, "the lead was handed over %d times", s.handOvers())
+	})
+}
+
+// S813: with only one caller, the leader's cache never gets so full that its machine stops.
+func TestALeaderGivesWayOnlyIfItsStoreAloneHoldsWritersUp(t *testing.T) {
+	t.Parallel()
+	for _, alone := range []bool{true, false} {
+		t.Run(fmt.Sprint("alone ", alone), func(t *testing.T) {
+			shape := calm(1, 3)
+			shape.limits = func(l *limits.Set) {
+				l.Replica.MaxDirtyBytes.Set(256 << 10)
+				l.Host.WriteBurst.Set(time.Second)
+				l.Host.KiBWriteTime.Set(10 * time.Millisecond)
+			}
+			scenario(t, shape, func(s *simulation) {
+				c, g := s.deployOn(0)[0], s.groups[0]
+				first := g.leader()
+				for _, m := range g.members {
+					if m == first || !alone {
+						m.hardware.Floor[world.Background] = 2 * time.Second
+					}
+				}
+				for began := s.Now(); s.Now()-began < 15*time.Second; s.pass(20 * time.Millisecond) {
+					s.outcomeOf(s.ask(c, testservice.Task{Keys: 10000, Writes: 40, ValueBytes: 1000}))
+				}
+				why := first.ask(&control.Question{Kind: &control.Question_Health{Health: true}}).GetHealth().GetGaveWay().GetWaitsFor()
+				if alone {
+					s.expect(s.handOvers() == 1 && why == "its store's disk", "the lead was handed over %d times, for %q", s.handOvers(), why)
+				} else {
+					s.expect(s.handOvers() == 0, "the lead was handed over %d times, for %q", s.handOvers(), why)
+				}
+				for _, m := range g.members {
+					m.hardware.Floor[world.Background] = 0
+				}
+			})
+		})
+	}
 }

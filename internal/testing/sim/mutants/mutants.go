@@ -328,8 +328,8 @@ var wideMutants = []mutant{
 		"	if true {",
 	}}},
 	{"lead-on-with-too-few-copiers", []edit{{ // S140
-		"internal/replica/observations.go",
-		"	if hearsAll || len(able) == 0 {",
+		"internal/replica/standstill.go",
+		"	if len(able) == 0 {",
 		"	if true {",
 	}}},
 	{"call-without-a-lease", []edit{{ // L31, and the next three
