@@ -1,6 +1,6 @@
 # S641: moves outpace a follower whose copies take many seconds
 
-Open. No answer is wrong, but the group has one replica less to spare until the moves stop.
+No answer was wrong, but the group had one replica less to spare until the moves stopped.
 
 **How it showed.** Wide seeds 1000204 and 1201017 failed at `610bd599`: a replica with pages of 128 bytes was not ready after a minute in which moves kept arriving.
 The seeds were [given an excuse](seeds-that-lost-their-aim.md#replicas-that-moves-outpace), and then no test showed the fault.
@@ -14,6 +14,12 @@ How far a follower fell behind in the simulation, at ten moves a second:
 | 0.8 s | 9.2 s | 10.1 s |
 | 1.5 s | 18.2 s | 27.3 s |
 
-**What would mend it** is to read the log ahead of the machine, and begin those copies side by side. That was not built. To wait for such a replica would cost every move 10 s.
+**The fix** (`replica/readahead.go`). While its machine waits at a takeover, a replica reads on in the committed log, and begins the copies of the moves whose mirrors start there.
+The log does have all that a copy needs: its space follows from the move's number. With 1.5 s and 200 moves the follower now falls 3.8 s behind. In the case of S531 it falls 0.4 s behind, where it fell 3.5.
+To wait for such a replica instead would have cost every move 10 s.
 
-**The test.** `TestAFollowerWhoseCopiesTakeManySecondsDoesNotLoseGround` (`sim`, tag `slow`) is expected to fail. When it passes, `awaitReadyAmidMoves` can go.
+**What it costs.** Such a replica reads those entries twice. It holds up to 256 copies early, in at most half of the disk space that copies may use.
+
+**What is left.** A replica whose link or disk can't carry the moves' bytes still falls behind. It is not ready meanwhile.
+
+**The tests.** `sim`: `TestAFollowerWhoseCopiesTakeManySecondsDoesNotLoseGround` and `TestAReturningFollowerCatchesUpWhileMovesKeepComing`, both with the tag `slow`.

@@ -128,6 +128,7 @@ func (a *applier) waitsForCopy(entry machine.Opened) bool {
 		return false
 	}
 	r, awaited := a.r, a.host.Awaits(entry)
+	defer a.readOn()
 	if awaited == a.awaited {
 		return awaited.Move != 0
 	}

@@ -80,6 +80,8 @@ type Replica struct {
 	FeedEntries Entries `default:"16" draw:"1.."`
 	// FeedBytes is the same in bytes.
 	FeedBytes Bytes `default:"1MiB" draw:"1B.."`
+	// MaxLaterCopies is how many copies are fetched ahead of a machine that waits at a takeover.
+	MaxLaterCopies Count `default:"256" draw:"1.."`
 	// RunTime is how long the applier keeps its lane to itself, if it has more entries.
 	RunTime Duration `default:"2ms" draw:"1us.."`
 	// MaxQuestionCharge is the most time that one answer counts for, against the tenants' share of that lane.
@@ -132,8 +134,8 @@ type Replica struct {
 	// ReserveBytes is the size of the disk's reserve, unless both 64 MiB and an eighth of the disk are less. Package diskspace says who
 	// may use it. It must hold a few checkpoints, and several segments of the log.
 	ReserveBytes DiskBytes `default:"512MiB" draw:"1MiB.."`
-	// UnreadableOpenings is through how many openings a file must stay unreadable to be taken for damaged. A node waits twice
-	// as long before each, which makes 23 s.
+	// UnreadableOpenings is through how many openings a file must stay unreadable to be taken for damaged. A node's waits
+	// between them make 23 s.
 	UnreadableOpenings Count `default:"9" draw:"2.."`
 	// SpaceRetry is how long a checkpoint, or a spare segment of the log, waits after it was refused disk space.
 	SpaceRetry Duration `default:"250ms" draw:"10ms..1s"`

@@ -153,8 +153,14 @@ func (s *Set) Take(from grid.GroupID, number uint64) bool {
 }
 
 // HasTaken reports whether any slice has come from a group.
-func (s *Set) HasTaken(from grid.GroupID) bool {
-	return s.peers[from] != nil && s.peers[from].received > 0
+func (s *Set) HasTaken(from grid.GroupID) bool { return s.Taken(from) > 0 }
+
+// Taken returns the number of the last slice that has come from a group.
+func (s *Set) Taken(from grid.GroupID) uint64 {
+	if s.peers[from] == nil {
+		return 0
+	}
+	return s.peers[from].received
 }
 
 // Ack drops the slices up to number, which the group has taken.

@@ -8,7 +8,6 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/testservice"
 	"meridian/internal/testing/slow"
 )
@@ -27,10 +26,34 @@ func TestAStragglerIsGivenTheGraceForACopy(t *testing.T) {
 
 func TestAFollowerWhoseCopiesTakeManySecondsDoesNotLoseGround(t *testing.T) {
 	slow.Only(t)
-	if knownbug.Open(t, "S641", `the follower fell \S+ behind`) {
-		return
-	}
 	leaveAFollowerBehind(t, 200, 1500*time.Millisecond, 20*time.Second, func(*limits.Set) {})
+}
+
+// S641: no move waits for a replica that has yet to catch up after a restart.
+func TestAReturningFollowerCatchesUpWhileMovesKeepComing(t *testing.T) {
+	slow.Only(t)
+	const services, step = 300, 150 * time.Millisecond
+	shape := calm(2, 5)
+	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1 << 10) }
+	scenario(t, shape, func(s *simulation) {
+		g, movers := s.groups[1], s.deployOn(make([]grid.GroupID, services)...)
+		for _, c := range movers {
+			s.fill(c, 4<<10)
+			s.awaitCalls()
+		}
+		follower := s.follower(g)
+		follower.hardware.Latency = 400 * time.Millisecond
+		restart := s.killOne(follower)
+		for i, c := range movers {
+			s.After(time.Duration(i)*step, func() {
+				s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, g.id)}}, func(*apiv1.OrderResponse) {})
+			})
+		}
+		s.pass(5 * time.Second)
+		restart()
+		s.await(25*time.Second, s.unreadyReplicas)
+		s.pass(services * step)
+	})
 }
 
 func leaveAFollowerBehind(t *testing.T, services int, latency, most time.Duration, lower func(*limits.Set)) {

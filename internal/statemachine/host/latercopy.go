@@ -1,0 +1,24 @@
+package host
+
+import (
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/movestate"
+)
+
+// These are for a replica that fetches copies before its host asks for them. They change nothing.
+
+// CopyFor returns the copy that a host will ask for once the move's mirror has started, but for Until.
+func CopyFor(m *control.Expect) Copy {
+	move := grid.MoveID(m.Move)
+	return Copy{Move: move, Source: grid.GroupID(m.Source), Space: arrivedSpace(move), Bytes: m.Bytes, BytesPerSecond: m.BytesPerSecond, Load: m.Load}
+}
+
+// BeforeMirror is CopyFor for a move that is expected already, and whose mirror has yet to start.
+func (e *destinationEnd) BeforeMirror(move grid.MoveID) (Copy, bool) {
+	a := e.arrivals[move]
+	if a == nil || a.state >= movestate.FinishingCopy {
+		return Copy{}, false
+	}
+	return Copy{Move: move, Source: a.source, Space: a.service.space, Bytes: a.bytes, BytesPerSecond: a.bytesPerSecond, Load: a.load}, true
+}
