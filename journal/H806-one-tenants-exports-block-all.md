@@ -6,8 +6,10 @@
 
 **The cause.** Each export pins an image, and a replica had 16 for everybody, catch-ups included.
 
-**The fix.** A quarter is kept for catch-ups and operators. A tenant may read half of what the others have left of the rest. Beyond that its export waits, and then gets an error that says so.
+**The fix.** When no image is free, the account that reads most gives up its newest, if that leaves it no fewer than the one that asks. Catch-ups and operators come before all accounts.
 
-**What it costs.** One tenant reads at most 6 images of a group at once. Four tenants that all take their most leave a fifth none.
+The first fix gave each tenant half of what the others had left. Four tenants then left a fifth none, and one alone was refused beside ten free images.
 
-**The test.** `TestAnAccountsExportsLeaveImagesForOthers` in `transfer`.
+**What it costs.** An export that is under way can be ended, with an error that says to begin again. With 16 tenants that read one image each, a further one waits.
+
+**The test.** `TestTheAccountThatReadsMostImagesGivesOneUp` in `transfer`.

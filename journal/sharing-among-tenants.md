@@ -26,7 +26,7 @@ None of these was measured. The scripts of H800 and H801, and the test below, we
 | | notes that wait for the registry | **1,024 for all.** An export or import makes one only just after the registry has answered |
 | replica | the machine lane, for questions | accounts take turns and have a quarter of the time; copies and expired questions are dropped: `replica/questions.go` |
 | | questions that wait for an entry, answers that wait to be verified, and commands that wait for the log | **16 MiB each, for all.** Only the gateways' turns bound a tenant's part |
-| | images for exports | half of what is left, and a quarter is kept: `transfer/images.go` |
+| | images for exports | the account that reads most gives one up: `transfer/images.go` |
 | | the queue of modules to compile | **in order of arrival,** bounded by the tenant's half of the budget. Waiting there [aborts nothing](P800-moves-aborted-while-modules-wait.md) |
 | registry | pending commands | an `admission.Pool`, and a quarter is kept: `registry/shares.go` |
 | | answers for requests and for keys, and the audit trail | `record.Ring` |

@@ -248,10 +248,6 @@ func (a *applier) export(q *control.ExportQuestion, account string, done func(*c
 	read = func() {
 		id, pinned := q.Image, q.Image != 0
 		if !pinned {
-			if !server.MayPin(q.Reader, account) {
-				done(&control.Report{Error: grid.TooManyExports})
-				return
-			}
 			if id, pinned = server.Pin(q.Reader, account, index); !pinned && !a.r.limits.ExportWait.Reached(a.r.world.Elapsed()-began) {
 				server.Lane.After(a.r.limits.ExportPoll.Use(), read)
 				return
@@ -259,7 +255,7 @@ func (a *applier) export(q *control.ExportQuestion, account string, done func(*c
 		}
 		image := server.Image(id)
 		if image == nil {
-			done(&control.Report{Error: "the image for this export is not to be had: begin again"})
+			done(&control.Report{Error: "the image for this export is not to be had, perhaps because too many are under way: begin again"})
 			return
 		}
 		page, err := host.Export(image, space, from, a.r.limits.ExportPageBytes.Use())

@@ -96,12 +96,6 @@ type exportSource struct {
 func (s *Server) beginExport(ctx context.Context, address string) (source exportSource, page *control.ExportPage, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
-	var full error
-	defer func() {
-		if full != nil && connect.CodeOf(err) == connect.CodeUnavailable { // the last try was only cut short
-			err = full
-		}
-	}()
 	for {
 		where := new(apiv1.WhereResponse)
 		if err := s.submit(ctx, &request.Command{ToChange: true, Kind: &request.Command_Where{Where: &apiv1.WhereRequest{Address: address}}}, where, commandTimeout); err != nil {
@@ -115,9 +109,6 @@ func (s *Server) beginExport(ctx context.Context, address string) (source export
 			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id, random.Uint64() | 1, where.Service.Owner, where.Service.Tenant}
 			page, err = s.exportPage(ctx, source, 0, nil)
 		}
-		if connect.CodeOf(err) == connect.CodeResourceExhausted {
-			full = err
-		}
 		if err == nil || !process.Sleep(ctx, 200*time.Millisecond) {
 			return source, page, err
 		}
@@ -130,8 +121,6 @@ func (s *Server) exportPage(ctx context.Context, source exportSource, image uint
 	switch {
 	case err != nil:
 		return nil, unavailable("replica %v has not answered: export again", source.node)
-	case report.Error == grid.TooManyExports:
-		return nil, errorf(connect.CodeResourceExhausted, "group %v: %s: wait for some to end", source.node.Group, report.Error)
 	case report.Export == nil:
 		return nil, unavailable("replica %v: %s: export again", source.node, report.Error)
 	}

@@ -103,7 +103,7 @@ func (s *Server) newImage(f *fetch, shelf Shelf) (*image, verdict) {
 // pinConfirmed keeps to one image while it waits, as checkpoints may come faster than they are confirmed.
 func (s *Server) pinConfirmed(atLeast uint64) (m *image, v verdict) {
 	if m = s.pinned(s.waiting); m == nil || m.id.Index < atLeast {
-		if m, v = s.pin(atLeast); v != served {
+		if m, v = s.pin("", atLeast); v != served {
 			return nil, v
 		}
 	}
@@ -115,33 +115,12 @@ func (s *Server) pinConfirmed(atLeast uint64) (m *image, v verdict) {
 	return m, served
 }
 
-// keptImages is the part of MaxImages that is kept for catch-ups and operators: one in so many.
-const keptImages = 4
-
-// MayPin reports whether an account may begin another export, on Lane. It may read half of the images that the others have left.
-func (s *Server) MayPin(reader uint64, account string) bool {
-	most := s.Limits.MaxImages.Get()
-	held, free := 0, most-max(1, most/keptImages)
-	for _, m := range s.images {
-		if reader != 0 && m.readerNamed(reader) >= 0 {
-			return true
-		}
-		if slices.ContainsFunc(m.readers, func(r exportReader) bool { return r.account == account }) {
-			held++
-		}
-		if slices.ContainsFunc(m.readers, func(r exportReader) bool { return r.account != "" }) {
-			free--
-		}
-	}
-	return account == "" || held < free
-}
-
 // Pin pins the last checkpoint for an export, on Lane, if that is at an index or later. Otherwise it asks for one.
 // A reader that has a name, and an image already, keeps to that.
 func (s *Server) Pin(reader uint64, account string, atLeast uint64) (pin uint64, ok bool) {
 	m := s.find(func(m *image) bool { return reader != 0 && m.readerNamed(reader) >= 0 })
 	if m == nil {
-		if m, _ = s.pin(atLeast); m == nil {
+		if m, _ = s.pin(account, atLeast); m == nil {
 			return 0, false
 		}
 		m.readers = append(m.readers, exportReader{reader, account})
@@ -159,7 +138,7 @@ func (s *Server) Release(reader, pin uint64) {
 	}
 }
 
-func (s *Server) pin(atLeast uint64) (*image, verdict) {
+func (s *Server) pin(account string, atLeast uint64) (*image, verdict) {
 	shelf := s.stocked()
 	if shelf.Checkpoint < atLeast {
 		if shelf.Lacking && shelf.Waits.Index < atLeast {
@@ -171,7 +150,7 @@ func (s *Server) pin(atLeast uint64) (*image, verdict) {
 	if m := s.find(func(m *image) bool { return m.id.Index == shelf.Checkpoint }); m != nil {
 		return m, served
 	}
-	if !s.makeRoom() {
+	if !s.makeRoom(account) {
 		return nil, busy
 	}
 	snapshot, err := s.Store.Pin()
@@ -188,23 +167,53 @@ func (s *Server) pin(atLeast uint64) (*image, verdict) {
 // Share takes over a snapshot of a checkpoint that the other followers have cut too, on Lane. It is given a
 // digest of the state, and in order the spaces that are identical on all replicas.
 func (s *Server) Share(snapshot *store.Snapshot, stateHash uint64, identical []store.SpaceID) {
-	if !s.makeRoom() {
+	if !s.makeRoom("") {
 		snapshot.Close()
 		return
 	}
 	s.keep(&image{Snapshot: snapshot, id: store.ImageID{StateHash: max(stateHash, 1)}, identical: identical})
 }
 
-// makeRoom reports whether another image may be pinned. One that no catch-up has used, and no export is reading, gives way.
-func (s *Server) makeRoom() bool {
+// makeRoom reports whether another image may be pinned for an account. One that no catch-up has used, and no export is reading, gives way.
+func (s *Server) makeRoom(account string) bool {
 	if !s.Limits.MaxImages.Reached(len(s.images)) {
 		return true
 	}
 	unused := s.find(func(m *image) bool { return !m.used && len(m.readers) == 0 })
+	if unused == nil {
+		unused = s.surplus(account)
+	}
 	if unused != nil {
 		s.unpin(unused)
 	}
 	return unused != nil
+}
+
+// surplus returns the image whose exports must end so that an account can have one, or nil. That is the newest of the account
+// that reads most, if this leaves it no fewer than the other. Catch-ups and operators come before all accounts.
+func (s *Server) surplus(account string) (chosen *image) {
+	reads := func(account string) (n int) {
+		for _, m := range s.images {
+			if account != "" && slices.ContainsFunc(m.readers, func(r exportReader) bool { return r.account == account }) {
+				n++
+			}
+		}
+		return n
+	}
+	most := reads(account) + 2
+	if account == "" {
+		most = 1
+	}
+	for _, m := range s.images {
+		least := len(s.images) // that any of its readers has
+		for _, r := range m.readers {
+			least = min(least, reads(r.account))
+		}
+		if !m.used && least >= most {
+			chosen, most = m, least
+		}
+	}
+	return chosen
 }
 
 func (s *Server) keep(m *image) *image {

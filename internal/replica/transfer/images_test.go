@@ -2,22 +2,36 @@ package transfer
 
 import (
 	"slices"
+	"strings"
 	"testing"
-
-	"meridian/internal/platform/limits"
 )
 
-func TestAnAccountsExportsLeaveImagesForOthers(t *testing.T) {
-	s := &Server{Limits: &limits.Default().Transfer}
-	var got []int
-	for _, account := range []string{"acme", "zeta", "c", "d", "e"} {
-		before := len(s.images)
-		for name := uint64(before + 1); len(s.images) < s.Limits.MaxImages.Get() && s.MayPin(name, account); name++ {
-			s.images = append(s.images, &image{readers: []exportReader{{name, account}}})
+func TestTheAccountThatReadsMostImagesGivesOneUp(t *testing.T) {
+	for _, c := range []struct {
+		readers string // of each image: a letter for each account, and - for an operator
+		asker   string
+		want    int
+	}{
+		{"a a a b", "c", 2},
+		{"a a a b", "b", 2},
+		{"a a a b", "a", -1},
+		{"a a b", "b", -1},
+		{"a a ab a-", "c", 1},
+		{"ab ab ab", "c", 2},
+		{"a b c", "d", -1},
+		{"a b -", "", 1},
+		{"- -", "", -1},
+	} {
+		s := new(Server)
+		for _, accounts := range strings.Fields(c.readers) {
+			m := new(image)
+			for _, account := range accounts {
+				m.readers = append(m.readers, exportReader{account: strings.Trim(string(account), "-")})
+			}
+			s.images = append(s.images, m)
 		}
-		got = append(got, len(s.images)-before)
-	}
-	if !slices.Equal(got, []int{6, 3, 2, 1, 0}) || !s.MayPin(99, "") || !s.MayPin(1, "acme") {
-		t.Errorf("the tenants have %v images; an operator may begin: %t; a question may be repeated: %t", got, s.MayPin(99, ""), s.MayPin(1, "acme"))
+		if got := slices.Index(s.images, s.surplus(c.asker)); got != c.want {
+			t.Errorf("of %q, image %d gives way to %q, want %d", c.readers, got, c.asker, c.want)
+		}
 	}
 }
