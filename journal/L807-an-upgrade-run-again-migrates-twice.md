@@ -15,5 +15,4 @@ A plain `--force` would have brought the bug back for whoever needs it. So `--ag
 
 **The test.** `TestAnUpgradeThatIsGivenAgainMigratesOnce` in `registry`.
 
-**The same mistake.** `swap` that was run again swapped back, and `move --busiest` moved further services. The grid can't tell that from a second command, since only the command
-knows whether it had its answer. So it keeps its key in a file until it has seen the order end: `TestASwapThatIsRunAgainAfterATimeoutIsTheSameOrder` in `cli`. That doesn't reach a run on another machine, which needs `--key`.
+**The same mistake** was in [`swap`, `replace` and `add-group`](commands-that-are-run-again.md).

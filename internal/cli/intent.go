@@ -14,6 +14,8 @@ import (
 // intentLife is how long the same command counts as a second try at one that was left unfinished.
 const intentLife = 24 * time.Hour
 
+const goingOn = "The last run of this command did not finish, so this run goes on with what that one began."
+
 // An intent is the file in which a command that would do harm twice keeps what it has begun, until it has seen that end.
 // The grid can't tell a second try from a second command, since only this side knows whether the first had its answer.
 type intent string
@@ -54,4 +56,12 @@ func (i intent) end() error {
 		return err
 	}
 	return nil
+}
+
+// endUnless is given the error of a command's last step.
+func (i intent) endUnless(err error) error {
+	if err != nil {
+		return err
+	}
+	return i.end()
 }

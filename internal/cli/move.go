@@ -201,7 +201,7 @@ func (o *ordering) keepKey(r *remote, request *apiv1.OrderRequest) {
 	}
 	o.intent = intentIn(r.dir, r.config.Gateways, cmp.Or(request.Goal, goalName(request)), int64(o.rate), o.stage)
 	if o.key = o.intent.recall(); o.key != "" {
-		r.note("The last run of this command did not see its order end, so this run goes on with that one.")
+		r.note(goingOn)
 	} else if len(request.Moves)+len(request.Swaps) > 0 {
 		o.key = rand.Text()
 		if err := o.intent.begin(o.key); err != nil {

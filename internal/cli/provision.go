@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -122,7 +124,7 @@ func handOut(cmd *cobra.Command, plan *provision.Plan, members []topology.Member
 		}
 		if founder := m.Generation == 1 && m.Node.Group != grid.Gateways; founder && plan.Data != "" {
 			founding = "On a replica's first start, and never again, run it with --init before that.\n"
-		} else if founder {
+		} else if _, err := os.Stat(folder.Path(topology.FounderFile)); founder && !errors.Is(err, os.ErrNotExist) { // an earlier run may have
 			if err := node.Found(folder, config); err != nil {
 				return err
 			}
@@ -222,7 +224,9 @@ func addGroupCommand() *cobra.Command {
 
 For a provisioned one it takes two steps, so that no service is placed on a group that
 isn't running: --hosts writes the new nodes' folders, and once they run, --join lets them in.
-Both ask the running grid first, so that no group's number is given out twice.`,
+Both ask the running grid first, so that no group's number is given out twice.
+
+If it times out or is interrupted, run it again within a day: it goes on with the same group.`,
 		Example: `  meridian add-group
   meridian add-group --dir grid --hosts-file more-hosts
   meridian add-group --dir grid --join 3`,
@@ -235,7 +239,7 @@ Both ask the running grid first, so that no group's number is given out twice.`,
 			case join != "":
 				return joinGroup(cmd, plan, join)
 			case plan.Local():
-				return addLocalGroup(cmd)
+				return addLocalGroup(cmd, plan)
 			}
 			var given provision.Zoning
 			machines, err := hosts.read(cmd, &given)
@@ -246,11 +250,13 @@ Both ask the running grid first, so that no group's number is given out twice.`,
 				if err := c.plan.Add(given); err != nil {
 					return err
 				}
-				group, err := c.plan.AddGroup(machines, func(group grid.GroupID) error { return c.plan.ReserveGroup(ctx, c.api, group) })
+				begun := intentIn(gridDir(cmd), "add-group", machines)
+				group, err := c.addGroup(ctx, cmd, machines, begun)
 				if err != nil {
 					return adviseOnZones(fmt.Errorf("no group was added: %w", apiError{err}))
 				}
-				return handOut(cmd, c.plan, c.plan.Grid.Group(group), fmt.Sprintf("When they run: meridian add-group --dir %s --join %v", gridDir(cmd), group))
+				then := fmt.Sprintf("When they run: meridian add-group --dir %s --join %v", gridDir(cmd), group)
+				return begun.endUnless(handOut(cmd, c.plan, c.plan.Grid.Group(group), then))
 			})
 		},
 	}
@@ -259,22 +265,49 @@ Both ask the running grid first, so that no group's number is given out twice.`,
 	return cmd
 }
 
+// addGroup goes on with the group of an unfinished run, if the registry has reserved its number for that run's key.
+func (c hold) addGroup(ctx context.Context, cmd *cobra.Command, machines []string, begun intent) (grid.GroupID, error) {
+	name, key, _ := strings.Cut(begun.recall(), " ")
+	if group, err := grid.ParseGroup(name); err == nil && slices.Contains(provision.MissingGroups(&c.plan.Grid, c.listed), group) {
+		if err := c.plan.ReserveGroup(ctx, c.api, group, key); err == nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), goingOn)
+			return group, c.plan.FinishGroup(group)
+		} else if code := connect.CodeOf(err); code != connect.CodeFailedPrecondition && code != connect.CodeAlreadyExists {
+			return 0, err
+		}
+	}
+	return c.plan.AddGroup(machines, func(group grid.GroupID) error {
+		key := rand.Text()
+		if err := begun.begin(fmt.Sprint(group, " ", key)); err != nil {
+			return err
+		}
+		return c.plan.ReserveGroup(ctx, c.api, group, key)
+	})
+}
+
 func reportGroup(cmd *cobra.Command, group grid.GroupID) error {
 	return report(cmd, map[string]any{"group": group}, `Group %v is part of the grid. "meridian rebalance" gives it work.`, group)
 }
 
-func addLocalGroup(cmd *cobra.Command) error {
+func addLocalGroup(cmd *cobra.Command, plan *provision.Plan) error {
 	g, err := openLocal(cmd, namedEndpoints(cmd), "hosts", "hosts-file")
 	if err != nil {
 		return err
 	}
 	ctx, cancel := readiness(cmd)
 	defer cancel()
-	group, err := g.AddGroup(ctx)
+	begun := intentIn(gridDir(cmd), "add-group")
+	group, err := grid.ParseGroup(begun.recall())
+	if err == nil && len(plan.Grid.Group(group)) > 0 {
+		fmt.Fprintln(cmd.ErrOrStderr(), goingOn)
+		err = g.FinishGroup(ctx, group)
+	} else if err = begun.begin(fmt.Sprint(slices.Max(plan.Grid.Groups()) + 1)); err == nil {
+		group, err = g.AddGroup(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	return reportGroup(cmd, group)
+	return begun.endUnless(reportGroup(cmd, group))
 }
 
 func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
@@ -310,7 +343,9 @@ On a local grid it returns when the replacement is ready. For a provisioned grid
 the folder to run on the new machine. That needs a gateway and the registry to answer. If
 they can't, --unchecked goes on without them: you must then know yourself that the group can
 spare the machine, and that no other copy of the plan has replaced it. If you are wrong,
-confirmed calls can be lost.`,
+confirmed calls can be lost.
+
+If it times out or is interrupted, run it again within a day: it goes on with the same replacement.`,
 		Example: `  meridian replace 2/4
   meridian replace registry/0 --dir grid --host spare1`,
 		Args: arguments("NODE"),
@@ -330,8 +365,11 @@ confirmed calls can be lost.`,
 				if err := c.plan.Add(given); err != nil {
 					return err
 				}
-				m, err := c.replace(ctx, id, host)
-				if err != nil {
+				begun := intentIn(gridDir(cmd), "replace", id)
+				m, _ := c.plan.Grid.Find(id)
+				if begun.recall() == string(m.Statement()) && c.plan.HasFolder(m) && cmp.Or(host, provision.Host(m)) == provision.Host(m) {
+					fmt.Fprintln(cmd.ErrOrStderr(), goingOn)
+				} else if m, err = c.replace(ctx, id, host, begun); err != nil {
 					return adviseOnZones(err)
 				}
 				if c.api != nil {
@@ -339,7 +377,7 @@ confirmed calls can be lost.`,
 						return advise(fmt.Errorf("the old machine has been ended, and the new folder is not whole: %w", apiError{err}), "Run the command again.")
 					}
 				}
-				return handOut(cmd, c.plan, []topology.Member{m}, "It needs no --init: it catches up from its group.")
+				return begun.endUnless(handOut(cmd, c.plan, []topology.Member{m}, "It needs no --init: it catches up from its group."))
 			}, id)
 		},
 	}
@@ -360,9 +398,10 @@ confirmed calls can be lost.`,
 }
 
 // replace issues credentials only once the registry has accepted them.
-func (c hold) replace(ctx context.Context, id grid.NodeID, host string) (topology.Member, error) {
+func (c hold) replace(ctx context.Context, id grid.NodeID, host string, begun intent) (topology.Member, error) {
+	intend := func(m topology.Member) error { return begun.begin(string(m.Statement())) }
 	if c.api == nil {
-		return c.plan.Replace(id, host, nil) // the new node introduces itself to its peers
+		return c.plan.Replace(id, host, intend) // the new node introduces itself to its peers
 	}
 	// The machines that were replaced unchecked are not to be counted on either.
 	version := c.listed.Version
@@ -382,7 +421,7 @@ func (c hold) replace(ctx context.Context, id grid.NodeID, host string) (topolog
 		} else if err != nil {
 			return fmt.Errorf("node %v was not replaced: %w", id, apiError{err})
 		}
-		return nil
+		return intend(m)
 	}
 	// Another copy of the plan may have given out generations unchecked. Each try takes the next.
 	for {
@@ -399,11 +438,20 @@ func replaceLocal(cmd *cobra.Command, id grid.NodeID) error {
 	}
 	ctx, cancel := readiness(cmd)
 	defer cancel()
-	n, err := g.Replace(ctx, id)
+	begun, n := intentIn(gridDir(cmd), "replace", id), g.Node(id)
+	if n == nil {
+		return fmt.Errorf("the grid has no node %v", id)
+	}
+	if ended, present := begun.recall(), fmt.Sprint(n.Generation()); ended != "" && ended != present && n.Running() {
+		fmt.Fprintln(cmd.ErrOrStderr(), goingOn)
+		n, err = g.FinishReplacement(ctx, id)
+	} else if err = begun.begin(present); err == nil {
+		n, err = g.Replace(ctx, id)
+	}
 	if err != nil {
 		return err
 	}
-	return report(cmd, map[string]any{"node": id.String(), "pid": n.PID()}, "Node %v has been replaced, and has caught up.", id)
+	return begun.endUnless(report(cmd, map[string]any{"node": id.String(), "pid": n.PID()}, "Node %v has been replaced, and has caught up.", id))
 }
 
 func tokenEndAllCommand() *cobra.Command {

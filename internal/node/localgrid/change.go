@@ -91,10 +91,24 @@ func (g *Grid) AddGroup(ctx context.Context) (grid.GroupID, error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := g.join(ctx, g.plan.Grid.Group(group)); err != nil {
-		return 0, err
+	return group, g.startGroup(ctx, group)
+}
+
+// FinishGroup goes on with an AddGroup that was interrupted.
+func (g *Grid) FinishGroup(ctx context.Context, group grid.GroupID) error {
+	release, err := g.claim()
+	if err != nil {
+		return err
 	}
-	return group, g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) error {
+	defer release()
+	return g.startGroup(ctx, group)
+}
+
+func (g *Grid) startGroup(ctx context.Context, group grid.GroupID) error {
+	if err := g.join(ctx, g.plan.Grid.Group(group)); err != nil {
+		return err
+	}
+	return g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) error {
 		return g.plan.AnnounceGroup(ctx, api, group)
 	})
 }
@@ -129,10 +143,28 @@ func (g *Grid) Replace(ctx context.Context, id grid.NodeID) (*Node, error) {
 			return nil, err
 		}
 	}
+	return g.startReplacement(ctx, m)
+}
+
+// FinishReplacement goes on with a Replace that was interrupted after it had started the new node.
+func (g *Grid) FinishReplacement(ctx context.Context, id grid.NodeID) (*Node, error) {
+	release, err := g.claim()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	m, _ := g.plan.Grid.Find(id)
+	return g.startReplacement(ctx, m)
+}
+
+// Generation rises with each replacement of a node.
+func (n *Node) Generation() uint32 { return n.generation }
+
+func (g *Grid) startReplacement(ctx context.Context, m topology.Member) (*Node, error) {
 	if err := g.join(ctx, []topology.Member{m}); err != nil {
 		return nil, err
 	}
-	return g.Node(id), g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) error {
+	return g.Node(m.ID()), g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) error {
 		return g.plan.AnnounceReplacement(ctx, api, m, 0, true)
 	})
 }

@@ -26,10 +26,12 @@ func AddGroupRequest(t *topology.Topology, group grid.GroupID) *apiv1.AddGroupRe
 }
 
 // ReserveGroup has the registry keep a group's number, so that no other copy of the plan issues credentials for it.
-func (p *Plan) ReserveGroup(ctx context.Context, api apiv1connect.GridClient, group grid.GroupID) error {
-	request := AddGroupRequest(&p.Grid, group)
-	request.Reserve = true
-	_, err := api.AddGroup(ctx, connect.NewRequest(request))
+// It succeeds again only with the same key.
+func (p *Plan) ReserveGroup(ctx context.Context, api apiv1connect.GridClient, group grid.GroupID, key string) error {
+	request := connect.NewRequest(AddGroupRequest(&p.Grid, group))
+	request.Msg.Reserve = true
+	request.Header().Set(apiv1.KeyHeader, key)
+	_, err := api.AddGroup(ctx, request)
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"meridian/internal/identity/topology"
@@ -39,6 +40,24 @@ func (p *Plan) writeFolder(m topology.Member, with ...string) error {
 		return err
 	}
 	return topology.WriteJSON(folder.Path(topology.ConfigFile), config)
+}
+
+// HasFolder reports whether a member's folder is whole, and of its generation.
+func (p *Plan) HasFolder(m topology.Member) bool {
+	config, err := p.Folder(m.ID()).Config() // which is written last
+	if err != nil {
+		return false
+	}
+	there, _ := config.Grid.Find(m.ID())
+	return there.Generation == m.Generation
+}
+
+// FinishGroup writes what an interrupted AddGroup has left unwritten.
+func (p *Plan) FinishGroup(group grid.GroupID) error {
+	if err := p.WriteFolders(slices.DeleteFunc(slices.Clone(p.Grid.Group(group)), p.HasFolder)); err != nil {
+		return err
+	}
+	return p.save()
 }
 
 // Config returns the configuration that a member's folder begins with.
