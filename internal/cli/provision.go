@@ -401,7 +401,7 @@ If it times out or is interrupted, run it again within a day: it goes on with th
 func (c hold) replace(ctx context.Context, id grid.NodeID, host string, begun intent) (topology.Member, error) {
 	intend := func(m topology.Member) error { return begun.begin(string(m.Statement())) }
 	if c.api == nil {
-		return c.plan.Replace(id, host, intend) // the new node introduces itself to its peers
+		return c.plan.ReplaceByLeap(id, host, intend) // the new node introduces itself to its peers
 	}
 	// The machines that were replaced unchecked are not to be counted on either.
 	version := c.listed.Version
@@ -423,9 +423,9 @@ func (c hold) replace(ctx context.Context, id grid.NodeID, host string, begun in
 		}
 		return intend(m)
 	}
-	// Another copy of the plan may have given out generations unchecked. Each try takes the next.
-	for {
-		if m, err := c.plan.Replace(id, host, approve); connect.CodeOf(err) != connect.CodeAlreadyExists {
+	// Another copy of the plan may have given out generations unchecked.
+	for replace := c.plan.Replace; ; replace = c.plan.ReplaceByLeap {
+		if m, err := replace(id, host, approve); connect.CodeOf(err) != connect.CodeAlreadyExists {
 			return m, err
 		}
 	}

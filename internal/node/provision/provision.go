@@ -17,6 +17,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	random "math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -329,6 +330,19 @@ func (p *Plan) CheckReplace(id grid.NodeID) error {
 // founds nothing: the replica fills its disk from its group. Nothing is written unless approve, if there is
 // one, accepts the new member; after any error the plan must be read again, or the node be replaced once more.
 func (p *Plan) Replace(id grid.NodeID, host string, approve func(topology.Member) error) (topology.Member, error) {
+	return p.replace(id, host, 1, approve)
+}
+
+// A leap passes more generations than any other copy of the plan will give out one by one. There is room for thousands of leaps.
+const minLeap, maxLeap = 1 << 10, 1 << 21
+
+// ReplaceByLeap is Replace for when other copies of the plan may give out generations that this one doesn't know of. It draws
+// one at random, since two machines of one generation would both be counted. Of two that differ, the higher ends the other.
+func (p *Plan) ReplaceByLeap(id grid.NodeID, host string, approve func(topology.Member) error) (topology.Member, error) {
+	return p.replace(id, host, minLeap+random.Uint32N(maxLeap-minLeap), approve)
+}
+
+func (p *Plan) replace(id grid.NodeID, host string, step uint32, approve func(topology.Member) error) (topology.Member, error) {
 	if err := p.CheckReplace(id); err != nil {
 		return topology.Member{}, err
 	}
@@ -343,7 +357,10 @@ func (p *Plan) Replace(id grid.NodeID, host string, approve func(topology.Member
 	if host == "" {
 		host = Host(old)
 	}
-	m := p.place(id, host, old.Generation+1)
+	if old.Generation+step < step {
+		return old, fmt.Errorf("node %v has used up its generations", id)
+	}
+	m := p.place(id, host, old.Generation+step)
 	if err := cmp.Or(p.Grid.Check(), p.checkReplacementsZone(old, m)); err != nil {
 		return m, err
 	}

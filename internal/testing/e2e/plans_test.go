@@ -221,9 +221,33 @@ func TestABackupOfThePlanDoesNotRepeatAnUncheckedReplacement(t *testing.T) {
 	u.startNode("grid/nodes/0-1")
 	u.waitUntil("the replacement is ready", func() bool { _, _, err := u.try(nil, "status --check"+reach); return err == nil })
 	u.run("replace 0/1 --dir backup")
-	config, err := topology.Folder(filepath.Join(u.home, "backup", "nodes", "0-1")).Config()
-	u.must(err)
-	if m, _ := config.Grid.Find(config.ID()); m.Generation != 3 {
-		t.Errorf("the second replacement has generation %d", m.Generation)
+	if first, second := u.generationIn("grid/nodes/0-1"), u.generationIn("backup/nodes/0-1"); second <= first {
+		t.Errorf("the second replacement has generation %d, after %d", second, first)
 	}
+}
+
+func TestNoCopyOfThePlanRepeatsAnUncheckedReplacementThatHasNotRun(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	reach, nodes := u.provisionOnLoopback(3)
+	for _, backup := range []string{"backup", "older"} {
+		u.must(os.CopyFS(filepath.Join(u.home, backup, "authority"), os.DirFS(filepath.Join(u.home, "grid", "authority"))))
+	}
+	u.kill(nodes["0-1"])
+	given := map[uint32]string{}
+	for dir, flags := range map[string]string{"grid": "--unchecked --endpoint http://" + drawLoopback() + ":1", "older": "--unchecked --endpoint http://" + drawLoopback() + ":1", "backup": ""} {
+		u.run("replace 0/1 --dir %s --host %s %s", dir, drawLoopback(), flags)
+		given[u.generationIn(dir+"/nodes/0-1")] = dir
+	}
+	if len(given) != 3 {
+		t.Fatalf("three machines have the generations %v", given)
+	}
+	u.startNode("backup/nodes/0-1", "--admin", "127.0.0.1:0")
+	healthy := func() bool { _, _, err := u.try(nil, "status --check"+reach); return err == nil }
+	u.waitUntil("the checked replacement is ready", healthy)
+	u.startNode("grid/nodes/0-1", "--admin", "127.0.0.1:0")
+	u.waitUntil("the unchecked one has ended it", func() bool {
+		pid, _ := topology.Folder(filepath.Join(u.home, "backup/nodes/0-1")).Holder()
+		return pid == 0 && healthy()
+	})
 }
