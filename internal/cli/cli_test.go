@@ -134,6 +134,12 @@ func TestAPlanMayHaveNoMovesButMustSaySo(t *testing.T) {
 	}
 }
 
+func TestAPlanInJSONRefusesAMisspeltSource(t *testing.T) {
+	if _, err := parsePlan([]byte(`{"moves": [{"address": "a", "sorce": 0, "destination": 1}]}`)); !strings.Contains(fmt.Sprint(err), `"sorce"`) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func FuzzParsePlan(f *testing.F) {
 	f.Add(planText(dryRun))
 	f.Add([]byte(`{"moves": [{"address": "a"}]}`))

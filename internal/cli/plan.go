@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/textfile"
@@ -28,6 +29,21 @@ type plannedMove struct {
 	// Source, if given, guards against a plan that was reviewed for another placement.
 	Source      *uint32 `toml:"source" json:"source"`
 	Destination *uint32 `toml:"destination" json:"destination"`
+}
+
+// UnmarshalJSON takes the other keys of a dry run's move too, but no key that may be a misspelt source.
+func (m *plannedMove) UnmarshalJSON(text []byte) error {
+	var keys map[protoreflect.Name]json.RawMessage
+	if err := json.Unmarshal(text, &keys); err != nil {
+		return err
+	}
+	for key := range keys {
+		if new(apiv1.Move).ProtoReflect().Descriptor().Fields().ByName(key) == nil {
+			return fmt.Errorf("it has a key that plans don't: %q", key)
+		}
+	}
+	type fields plannedMove
+	return json.Unmarshal(text, (*fields)(m))
 }
 
 func parsePlan(text []byte) (p plan, err error) {
