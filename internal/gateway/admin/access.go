@@ -59,6 +59,9 @@ func (s *Server) IssueToken(ctx context.Context, r *connect.Request[apiv1.IssueT
 	}
 	err = s.submit(ctx, &request.Command{Kind: &request.Command_IssueToken{IssueToken: listed}}, listed, commandTimeout)
 	if err == nil && listed.Id != claims.ID { // an earlier copy of this request has made the token
+		if listed.Expires.AsTime().Sub(listed.Issued.AsTime()) > life { // the registry compares all else
+			return nil, errorf(connect.CodeAlreadyExists, "this request's key was used for a token with a longer life: choose another")
+		}
 		claims.ID, claims.Expires = listed.Id, listed.Expires.AsTime()
 		secret, err = s.cfg.Key.Sign(claims)
 	}

@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
 	random "math/rand/v2"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -212,5 +214,5 @@ func (s *Server) call(ctx context.Context, address, method string, body []byte) 
 	case o.Code == outcome.UnknownAddress:
 		return errorf(connect.CodeNotFound, "there is no service at %q: deploy it with importing set", address)
 	}
-	return unavailable("%s", o.Code.Title())
+	return unavailable("%s", cmp.Or(strings.ToValidUTF8(string(o.Body), "?"), o.Code.Title()))
 }
