@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"testing"
 
@@ -110,6 +111,23 @@ func TestTheRegistryKeepsOnlySomeUnusedModules(t *testing.T) {
 	for n, hash := range hashes {
 		if err := h.query(&request.Query{Kind: &request.Query_Module{Module: hash}}, new(apiv1.Module)); (err == nil) != (n >= 2) {
 			t.Errorf("module %d: %v", n, err)
+		}
+	}
+}
+
+func TestATenantsUnusedModulesDoNotPushOutAnothers(t *testing.T) {
+	limit := &defaults.Registry.UnusedModuleBytes
+	defer limit.Set(limit.Get())
+	limit.Set(50)
+	h := newTenancy(t)
+	h.want("zeta", `deploy{module{code:"zeta's old"}}`, "")
+	for n := range 20 {
+		h.want("acme", fmt.Sprintf(`deploy{module{code:"%10d"}}`, n), "")
+	}
+	for code, kept := range map[string]bool{"zeta's old": true, "         0": false, "        19": true} {
+		hash := sha256.Sum256([]byte(code))
+		if err := h.query(&request.Query{Kind: &request.Query_Module{Module: hash[:]}}, new(apiv1.Module)); (err == nil) != kept {
+			t.Errorf("module %q: %v", code, err)
 		}
 	}
 }

@@ -59,9 +59,9 @@ func (r *Registry) storeModule(c *request.Command) error {
 	r.state.ModuleBytes, r.use.CodeBytes[string(m.Hash)] = r.state.ModuleBytes+size, size
 	r.state.LastModule++
 	stored := &record.Module{Number: r.state.LastModule, Hash: m.Hash, Bytes: size}
-	r.records.Put(record.Key(record.ModuleQueueKeys, stored.Number), stored)
 	senders, name := sendersLike(c, stored)
 	*senders = []string{name}
+	r.records.Put(record.Key(record.ModuleQueueKeys, stored.Number), stored)
 	r.records.Put(record.NamedKey(record.ModuleKeys, m.Hash), stored)
 	r.audit(c, 0, "store-module", "%x, %d bytes", m.Hash, len(code))
 	r.records.PutLong(record.NamedKey(record.ModuleKeys, m.Hash), code)
@@ -137,14 +137,10 @@ func (r *Registry) forgetUnusedModules() {
 	}
 }
 
-// freeModules forgets unused modules, oldest first, and reports whether that has freed so many bytes.
+// freeModules forgets unused modules, and reports whether that has freed so many bytes.
 func (r *Registry) freeModules(bytes int64) bool {
-	used := r.modulesInUse(func(uint32) bool { return true })
 	freed := map[string]bool{}
-	for m := range record.Each[record.Module](r.records, record.Key(record.ModuleQueueKeys), nil) {
-		if used[string(m.Hash)] {
-			continue
-		}
+	for m := range r.spareModules {
 		r.env.Note("module forgotten")
 		r.records.DeleteLong(record.NamedKey(record.ModuleKeys, m.Hash), m.Bytes)
 		r.records.Delete(record.NamedKey(record.ModuleKeys, m.Hash))
