@@ -17,11 +17,16 @@ var (
 	// Nothing in it is ever freed: the host puts memory back after each message.
 	space struct {
 		used  uint32 // beside the message, so that the host has one place less to put back
-		words [8 << 10]uint64
+		words [(spaceSize + spareSize) / 8]uint64
 	}
 )
 
-const spaceSize = uint32(unsafe.Sizeof(space.words))
+const (
+	spaceSize = 64 << 10
+	// spareSize follows the space, and is never given out. The host can write there when the space is used up. Otherwise
+	// it would have to be asked twice for each value, at twice the price.
+	spareSize = 16 << 10
+)
 
 // Serve makes s the module's service. Call it from init: main never runs.
 func Serve(s Service) {
@@ -167,7 +172,7 @@ func (host) Identity() string {
 
 func (host) Get(key string) ([]byte, bool) {
 	at, room := freeSpace()
-	n := hostGet(key, at, room)
+	n := hostGet(key, at, room+spareSize)
 	if n < 0 {
 		return nil, false
 	}
@@ -175,31 +180,39 @@ func (host) Get(key string) ([]byte, bool) {
 		space.used += uint32(n)
 		return bytesAt(at, uint32(n)), true
 	}
-	value := make([]byte, n)
-	hostGet(key, data(value), uint32(n))
+	value, fetched := toHeap(uint32(n))
+	if !fetched {
+		hostGet(key, data(value), uint32(n))
+	}
 	return value, true
 }
 
 func (host) Next(from, to string) (key string, value []byte, ok bool) {
 	at, room := freeSpace()
-	n := hostNext(from, to, at, room)
+	n := hostNext(from, to, at, room+spareSize)
 	if n < 0 {
 		return "", nil, false
 	}
-	// Entries go to the heap, where a long scan's can be collected. If they used
-	// up the space, each later one would have to be sought twice.
-	entry := newEntry(int(n))
-	if uint32(n) <= room {
-		copy(entry, bytesAt(at, uint32(n)))
-		clear(bytesAt(at, uint32(n))) // free space is zero, which buffer relies on
-	} else {
+	entry, fetched := toHeap(uint32(n)) // where a long scan's can be collected
+	if !fetched {
 		hostNext(from, to, data(entry), uint32(n))
 	}
 	keyEnd := 4 + *(*uint32)(data(entry))
 	return text(entry[4:keyEnd]), entry[keyEnd:], true
 }
 
-// entries is the rest of an allocation that a scan's small entries share.
+// toHeap returns n new bytes. If the host had room to write them after the used space, it moves them from there.
+func toHeap(n uint32) (b []byte, fetched bool) {
+	at, room := freeSpace()
+	if b = newEntry(int(n)); n > room+spareSize {
+		return b, false
+	}
+	copy(b, bytesAt(at, n))
+	clear(bytesAt(at, n)) // free space is zero, which buffer relies on
+	return b, true
+}
+
+// entries is the rest of an allocation that small values and entries share.
 var entries []byte
 
 func newEntry(n int) []byte {

@@ -2,8 +2,11 @@
 //
 // A Grid keeps the rules that a service can observe: handlers are atomic, calls
 // run in order and have exactly one outcome, deferred replies expire, and timers
-// fire when the test moves the clock. It differs from a real grid in two ways:
-// there is no fuel, and package variables are not put back after each message.
+// fire when the test moves the clock. It differs from a real grid in these ways:
+//
+//   - There is no limit on fuel, memory, call depth or stored bytes, and nothing is refused for load.
+//   - Package variables are not put back after each message, and the files, network and time zone are the machine's.
+//   - A handler that fails is not tried again: see Grid.Failures.
 package sdktest
 
 import (
@@ -52,15 +55,19 @@ type state struct {
 }
 
 type timer struct {
-	at     int64
+	at int64
+	// turn orders those that were set for the present. A real clock would have moved between their handlers.
+	turn   uint64
 	method string
 	body   []byte
+	serves uint64 // see handling
 }
 
 type deferredCall struct {
 	timer
 	named  bool // by DeferUntil; otherwise the timer has only a time
 	answer answer
+	waits  int // the outcomes that serve it, and have yet to come
 }
 
 // An answer takes a call's outcome to its caller.
@@ -72,7 +79,7 @@ const maxSteps = 1_000_000
 // New returns an empty grid, whose clock stands at the start of the year 2000.
 func New() *Grid {
 	return &Grid{
-		ReplyDeadline: time.Minute,
+		ReplyDeadline: maxReplyWait,
 		MaxUnanswered: 1024,
 		services:      map[string]*service{},
 		now:           time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(),
@@ -81,6 +88,7 @@ func New() *Grid {
 
 // Deploy puts a service at an address. If there is one, this upgrades it and keeps its state.
 func (g *Grid) Deploy(address string, s sdk.Service) {
+	limit("sdktest: an address", len(address), maxAddress)
 	if g.services[address] == nil {
 		g.services[address] = &service{address: address, access: access{tenant: g.tenantOf(address)}, state: state{
 			store: map[string][]byte{}, timers: map[string]timer{}, deferred: map[uint64]deferredCall{},
@@ -157,6 +165,9 @@ func (c Client) Start(address, method, body string) *Pending {
 	if !callee.admits(c.tenant) {
 		return &Pending{err: sdk.ErrUnknownAddress}
 	}
+	if len(method) > maxMethod || len(body) > maxBody {
+		return &Pending{err: sdk.ErrTooLarge}
+	}
 	p := &Pending{err: ErrUnanswered}
 	g.queue = append(g.queue, func() { g.runCall(callee, c.caller, method, []byte(body), p.answer) })
 	return p
@@ -191,7 +202,7 @@ func (g *Grid) Advance(d time.Duration) {
 }
 
 type event struct {
-	at     int64
+	timer
 	happen func()
 }
 
@@ -201,18 +212,16 @@ func (g *Grid) nextEvent() (event, bool) {
 	for _, address := range slices.Sorted(maps.Keys(g.services)) {
 		s := g.services[address]
 		for _, name := range slices.Sorted(maps.Keys(s.timers)) {
-			t := s.timers[name]
-			events = append(events, event{t.at, func() {
-				delete(s.timers, name)
-				g.runTimer(s, t)
-			}})
+			events = append(events, event{s.timers[name], func() { g.runTimer(s, name) }})
 		}
 		for _, ticket := range slices.Sorted(maps.Keys(s.deferred)) {
-			events = append(events, event{s.deferred[ticket].at, func() { g.endDeferred(s, ticket) }})
+			if call := s.deferred[ticket]; call.named || call.waits == 0 {
+				events = append(events, event{call.timer, func() { g.endDeferred(s, ticket) }})
+			}
 		}
 	}
 	if len(events) == 0 {
 		return event{}, false
 	}
-	return slices.MinFunc(events, func(a, b event) int { return cmp.Compare(a.at, b.at) }), true
+	return slices.MinFunc(events, func(a, b event) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.turn, b.turn)) }), true
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/sdk"
@@ -144,6 +145,15 @@ func TestLimitsAreTheSandboxes(t *testing.T) {
 	here := [...]int{maxBody, maxContext, maxKey, maxValue, maxName}
 	there := [...]int{sandbox.MaxBody, sandbox.MaxContext, sandbox.MaxKey, sandbox.MaxValue, sandbox.MaxName}
 	if here != there || maxTimeout != grid.MaxReplyTimeout {
+		t.Errorf("%v and %v", here, there)
+	}
+}
+
+func TestLimitsAreTheGroups(t *testing.T) {
+	l := &limits.Default().Host
+	here := [...]int{maxEffectBytes, maxEffects, maxTimers, maxAddress, maxMethod}
+	there := [...]int{l.MaxEffectBytes.Get(), l.MaxEffects.Get(), l.MaxTimers.Get(), grid.MaxAddressBytes, grid.MaxMethodBytes}
+	if here != there || maxReplyWait != grid.MaxReplyWait {
 		t.Errorf("%v and %v", here, there)
 	}
 }

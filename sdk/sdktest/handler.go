@@ -1,58 +1,60 @@
 package sdktest
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
-	"time"
+	"slices"
 
 	"meridian/sdk"
 )
 
-// A real grid's limits, in bytes.
-const (
-	maxBody    = 1 << 20
-	maxContext = 3 << 10
-	maxKey     = 512
-	maxValue   = 1 << 20
-	maxName    = 255
-)
-
-// maxTimeout is how far ahead a real grid lets a deferred reply's timeout be.
-const maxTimeout = time.Hour
-
 // A handling is the sdk.Host of one message. It works on a copy of the service's state.
 type handling struct {
 	state
-	grid     *Grid
-	service  *service
-	caller   caller
-	answer   answer   // of the current call, until it is deferred
-	outgoing []func() // to be queued if the handler succeeds
+	grid    *Grid
+	service *service
+	caller  caller
+	answer  answer // of the current call, until it is deferred
+	// serves is the ticket of the deferred call that this message follows from. Its time stands still while
+	// it waits for the outcomes of this handler's calls.
+	serves  uint64
+	awaited int              // those outcomes
+	fired   map[string]timer // the one whose handler this is
+
+	// These are queued if the handler succeeds.
+	calls, ownReply, replies []func()
+
+	timerChanges, effectBytes int
 }
 
 var errTrap = errors.New("trap")
 
 // atomically runs a handler, and keeps its effects only if it succeeds.
 func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handling, *sdk.Context) error) (err error) {
-	h := &handling{grid: g, service: s, caller: from, answer: a, state: state{
+	g.serial++
+	h := &handling{grid: g, service: s, caller: from, answer: a, serves: g.serial, state: state{
 		maps.Clone(s.store), maps.Clone(s.timers), maps.Clone(s.deferred), s.unanswered,
 	}}
 	defer func() {
-		if r := recover(); r != nil {
-			err = fmt.Errorf("%w: panic: %v", errTrap, r)
+		if r := recover(); r == errTimers || r == errTooMuch {
+			err = stopped{r.(error)}
+		} else if r != nil {
+			err = fmt.Errorf("%w: %s", errTrap, reason(fmt.Sprint("panic: ", r)))
 		}
 	}()
-	g.serial++
-	if err := handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial)); err != nil {
+	if g.onItsClock(func() { err = handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial)) }); err != nil {
 		return err
 	}
 	s.state = h.state
-	g.queue = append(g.queue, h.outgoing...)
+	g.await(s, h.serves, h.awaited, 0)
+	g.queue = append(g.queue, slices.Concat(h.calls, h.ownReply, h.replies)...)
 	return nil
 }
+
+// clone never returns nil, since a real grid gives a handler none.
+func clone(b []byte) []byte { return append([]byte{}, b...) }
 
 func unknown(method string) error { return errors.New("unknown method " + method) }
 
@@ -64,27 +66,33 @@ func (g *Grid) runCall(s *service, from caller, method string, body []byte, a an
 		reply, err := s.Calls[method](c, body)
 		if err == nil && h.answer != nil {
 			limit("a reply", len(reply), maxBody)
-			h.reply(h.answer, reply)
+			h.ownReply = append(h.ownReply, h.reply(h.answer, reply))
 		}
 		return err
 	})
 	if err != nil {
-		g.queue = append(g.queue, func() { a(sdk.Rejected, []byte(err.Error())) })
+		text := err.Error()
+		if !errors.Is(err, errTrap) {
+			text = reason(text)
+		}
+		g.queue = append(g.queue, func() { a(sdk.Rejected, []byte(text)) })
 	}
 }
 
-func (g *Grid) runOutcome(s *service, callee, method string, o sdk.Outcome) {
-	g.noteFailure(s, method, g.atomically(s, g.asCaller(callee), nil, func(_ *handling, c *sdk.Context) error {
-		if s.Outcomes[method] == nil {
+func (g *Grid) runOutcome(s *service, callee, method string, o sdk.Outcome, serves uint64) {
+	g.noteFailure(s, method, g.atomically(s, g.asCaller(callee), nil, func(h *handling, c *sdk.Context) error {
+		if h.serves = serves; s.Outcomes[method] == nil {
 			return unknown(method)
 		}
 		return s.Outcomes[method](c, o)
 	}))
 }
 
-func (g *Grid) runTimer(s *service, t timer) {
-	g.noteFailure(s, t.method, g.atomically(s, caller{}, nil, func(_ *handling, c *sdk.Context) error {
-		if s.Timers[t.method] == nil {
+func (g *Grid) runTimer(s *service, name string) {
+	t := s.timers[name]
+	delete(s.timers, name)
+	g.noteFailure(s, t.method, g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
+		if h.serves, h.fired = t.serves, map[string]timer{name: t}; s.Timers[t.method] == nil {
 			return unknown(t.method)
 		}
 		return s.Timers[t.method](c, t.body)
@@ -116,7 +124,15 @@ func (g *Grid) endDeferred(s *service, ticket uint64) {
 		}
 	}
 	delete(s.deferred, ticket)
-	call.answer(sdk.NoReply, nil)
+	call.answer(sdk.NoReply, []byte{})
+}
+
+// await changes how many outcomes a deferred call waits for, if it is still open, and gives it back the time that it has waited.
+func (g *Grid) await(s *service, ticket uint64, more int, waited int64) {
+	if call, open := s.deferred[ticket]; open && !call.named {
+		call.waits, call.at = call.waits+more, min(call.at+waited, g.now+int64(g.ReplyDeadline))
+		s.deferred[ticket] = call
+	}
 }
 
 func (g *Grid) noteFailure(s *service, method string, err error) {
@@ -125,31 +141,30 @@ func (g *Grid) noteFailure(s *service, method string, err error) {
 	}
 }
 
-func limit(what string, size, most int) {
-	if size > most {
-		panic(fmt.Sprintf("%s of %d bytes is too large: the limit is %d", what, size, most))
-	}
-}
-
-func (h *handling) reply(a answer, body []byte) {
-	body = bytes.Clone(body)
-	h.outgoing = append(h.outgoing, func() { a(sdk.Replied, body) })
+func (h *handling) reply(a answer, body []byte) func() {
+	h.effectBytes += len(body)
+	body = clone(body)
+	return func() { a(sdk.Replied, body) }
 }
 
 func (h *handling) Get(key string) ([]byte, bool) {
 	limit("a key", len(key), maxKey)
 	value, ok := h.store[key]
-	return bytes.Clone(value), ok
+	return clone(value), ok
 }
 
 func (h *handling) Put(key string, value []byte) {
 	limit("a key", len(key), maxKey)
 	limit("a value", len(value), maxValue)
-	h.store[key] = bytes.Clone(value)
+	h.countWrite(key, value)
+	h.store[key] = clone(value)
 }
 
 func (h *handling) Delete(key string) {
 	limit("a key", len(key), maxKey)
+	if _, ok := h.store[key]; ok {
+		h.countWrite(key, nil)
+	}
 	delete(h.store, key)
 }
 
@@ -163,7 +178,7 @@ func (h *handling) Next(from, to string) (key string, value []byte, ok bool) {
 	if !ok {
 		return "", nil, false
 	}
-	return key, bytes.Clone(h.store[key]), true
+	return key, clone(h.store[key]), true
 }
 
 func (h *handling) Call(address, method string, body []byte, onOutcome string, context []byte) error {
@@ -177,18 +192,26 @@ func (h *handling) CallBy(deadline int64, address, method string, body []byte, o
 		return sdk.ErrTooLarge
 	case !callee.admits(caller.tenant):
 		return sdk.ErrUnknownAddress
-	case h.unanswered >= g.MaxUnanswered:
+	case len(method) > maxMethod:
+		return sdk.ErrTooLarge
+	case h.unanswered >= g.MaxUnanswered || h.full(len(h.calls), body):
 		return sdk.ErrNoRoom
 	}
 	h.unanswered++
-	body, context = bytes.Clone(body), bytes.Clone(context)
+	body, context = clone(body), clone(context)
+	h.effectBytes += len(method) + len(body)
+	serves, sentAt := h.serves, g.now
+	if onOutcome != "" {
+		h.awaited++
+	}
 	answer := func(status sdk.Status, reply []byte) {
 		caller.unanswered--
 		if onOutcome != "" {
-			g.runOutcome(caller, address, onOutcome, sdk.Outcome{Status: status, Body: reply, Context: context})
+			g.runOutcome(caller, address, onOutcome, sdk.Outcome{Status: status, Body: reply, Context: context}, serves)
+			g.await(caller, serves, -1, g.now-sentAt)
 		}
 	}
-	h.outgoing = append(h.outgoing, func() {
+	h.calls = append(h.calls, func() {
 		if g.now += int64(g.Delay); deadline != 0 && deadline < g.now {
 			g.queue = append(g.queue, func() { answer(sdk.Rejected, []byte(sdk.ReasonDeadline)) })
 			return
@@ -208,7 +231,7 @@ func (h *handling) DeferUntil(at int64, onTimeout string, body []byte) uint64 {
 	if at > h.grid.now+int64(maxTimeout) {
 		panic(fmt.Sprintf("a deferred reply's timeout is at most %v ahead", maxTimeout))
 	}
-	return h.deferCall(deferredCall{timer: timer{at, onTimeout, bytes.Clone(body)}, named: true})
+	return h.deferCall(deferredCall{timer: h.newTimer(at, onTimeout, body), named: true})
 }
 
 func (h *handling) deferCall(call deferredCall) uint64 {
@@ -228,19 +251,37 @@ func (h *handling) ReplyTo(ticket uint64, body []byte) error {
 		return sdk.ErrTooLarge
 	case !ok:
 		return sdk.ErrNoTicket
+	case h.full(len(h.replies), body):
+		return sdk.ErrNoRoom
 	}
 	delete(h.deferred, ticket)
-	h.reply(call.answer, body)
+	h.replies = append(h.replies, h.reply(call.answer, body))
 	return nil
 }
 
 func (h *handling) SetTimer(name string, at int64, method string, body []byte) {
 	limit("a name", max(len(name), len(method)), maxName)
 	limit("a timer's body", len(body), maxContext)
-	h.timers[name] = timer{at, method, bytes.Clone(body)}
+	if _, replaces := h.timers[name]; !replaces && len(h.timers) >= maxTimers {
+		panic(errTimers)
+	}
+	if fired, again := h.fired[name]; again && at <= fired.at {
+		at = h.grid.now // or it could stay ahead of all others for ever
+	}
+	h.timers[name] = h.newTimer(at, method, body)
+}
+
+func (h *handling) newTimer(at int64, method string, body []byte) timer {
+	h.countTimerChange()
+	t := timer{at: at, method: method, body: clone(body), serves: h.serves}
+	if at == h.grid.now {
+		t.turn = h.grid.serial
+	}
+	return t
 }
 
 func (h *handling) CancelTimer(name string) {
 	limit("a name", len(name), maxName)
+	h.countTimerChange()
 	delete(h.timers, name)
 }

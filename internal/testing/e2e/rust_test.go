@@ -1,40 +1,13 @@
 package e2e
 
 import (
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
+
+	"meridian/internal/testing/rustbuild"
 )
 
-// buildRustExample uses the first rustc on the path that has the WebAssembly target.
-func buildRustExample(t *testing.T) string {
-	out := t.TempDir()
-	for _, dir := range filepath.SplitList(os.Getenv("PATH")) {
-		rustc := func(args ...string) ([]byte, error) {
-			common := []string{"--target=wasm32-unknown-unknown", "--edition=2021", "-O", "-Dwarnings", "--out-dir", out, "-L", out}
-			return exec.Command(filepath.Join(dir, "rustc"), append(common, args...)...).CombinedOutput()
-		}
-		if _, err := rustc("--crate-type=cdylib", "-"); err != nil {
-			continue
-		}
-		for _, args := range []string{
-			"--crate-type=rlib --crate-name=meridian ../../../sdk/rust/src/lib.rs",
-			"--crate-type=cdylib --crate-name=reminders --extern meridian -Cstrip=debuginfo ../../../examples/rust-reminders/src/lib.rs",
-		} {
-			if output, err := rustc(strings.Fields(args)...); err != nil {
-				t.Fatalf("%v\n%s", err, output)
-			}
-		}
-		return filepath.Join(out, "reminders.wasm")
-	}
-	t.Skip("no rustc can build for wasm32-unknown-unknown")
-	return ""
-}
-
 func TestTheRustExampleRuns(t *testing.T) {
-	module := buildRustExample(t)
+	module := rustbuild.Service(t, "reminders", "../../../examples/rust-reminders/src/lib.rs")
 	u := newUser(t)
 	u.run("up --detach --groups 2 --replicas 1 --port 0")
 	u.run("deploy %s --address home --group 0", module)

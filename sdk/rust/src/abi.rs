@@ -1,5 +1,7 @@
 //! The host's functions, as docs/abi.md defines them. A pointer and the size after it are one value.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 #[link(wasm_import_module = "meridian1")]
 extern "C" {
     pub fn read_message(to: *mut u8);
@@ -31,14 +33,20 @@ pub fn write(file: u32, text: &str) {
 }
 
 /// Calls an import that returns a size, or -1, and writes only if it has room.
+/// Each call is paid in full. So once something has not fitted, the rest of the handler offers more room.
 pub fn fetch(import: impl Fn(*mut u8, usize) -> isize) -> Option<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(1024);
+    const LEAST_ROOM: usize = 1 << 10;
+    const MOST_ROOM: usize = 64 << 10;
+    static ROOM: AtomicUsize = AtomicUsize::new(LEAST_ROOM);
+    let mut bytes = Vec::with_capacity(ROOM.load(Relaxed));
     loop {
         let size = usize::try_from(import(bytes.as_mut_ptr(), bytes.capacity())).ok()?;
         if size <= bytes.capacity() {
             unsafe { bytes.set_len(size) };
+            bytes.shrink_to(LEAST_ROOM.max(2 * size));
             return Some(bytes);
         }
+        ROOM.store(MOST_ROOM.min(size.next_power_of_two()), Relaxed);
         bytes = Vec::with_capacity(size);
     }
 }

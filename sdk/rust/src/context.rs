@@ -97,10 +97,12 @@ impl Context<'_> {
     pub fn scan(&self, from: impl AsRef<[u8]>, end: impl AsRef<[u8]>) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
         let (mut from, end) = (from.as_ref().to_vec(), end.as_ref().to_vec());
         std::iter::from_fn(move || {
-            let pair = abi::fetch(|to, room| unsafe { abi::next(from.as_ptr(), from.len(), end.as_ptr(), end.len(), to, room) })?;
-            let (key, value) = pair[4..].split_at(crate::number(&pair[..4]) as usize);
-            from = [key, &[0]].concat();
-            Some((key.to_vec(), value.to_vec()))
+            let mut pair = abi::fetch(|to, room| unsafe { abi::next(from.as_ptr(), from.len(), end.as_ptr(), end.len(), to, room) })?;
+            let key = pair[4..][..crate::number(&pair[..4]) as usize].to_vec();
+            from.clone_from(&key); // an allocation costs much fuel
+            from.push(0);
+            pair.drain(..4 + key.len());
+            Some((key, pair))
         })
     }
 

@@ -35,7 +35,18 @@ pub type Reply = Result<Vec<u8>, Box<dyn std::error::Error>>;
 
 /// The result for a message that the service doesn't know. A call is rejected. Anything else is kept, and tried again later.
 pub fn unknown_method() -> Reply {
-    Err("unknown method".into())
+    Err(UnknownMethod.into())
+}
+
+#[derive(Debug)]
+struct UnknownMethod;
+
+impl std::error::Error for UnknownMethod {}
+
+impl std::fmt::Display for UnknownMethod {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("unknown method")
+    }
 }
 
 /// Prints a line. `println!` prints nothing on this target.
@@ -94,17 +105,22 @@ pub unsafe fn handle(size: usize, handler: fn(&mut Context, Message) -> Reply) -
         _ => panic!("unknown kind of message"),
     };
     let mut c = Context { now: number(&header[..8]) as i64, seed: number(&header[8..16]), address: &address, caller: &caller };
-    let mut result = handler(&mut c, message);
+    let result = handler(&mut c, message);
     if let (3, Ok(reply)) = (kind, &result) {
         match c.reply_to(Ticket(number(context)), reply) {
             Ok(()) | Err(Error::NoTicket) => {} // the handler has answered it
-            Err(error) => result = Err(error.into()),
+            Err(error) => panic!("the reply was refused: {error}"), // so the timeout is tried again
         }
     }
     match result {
         Ok(reply) => (reply.len() as u64) << 32 | reply.leak().as_ptr() as u64,
         Err(error) => {
-            let reason = error.to_string();
+            let reason = match (kind, error.is::<UnknownMethod>()) {
+                (0, true) => format!("{error} {method}"),
+                (0, false) | (_, true) => error.to_string(),
+                // It may pass on a callee's "unknown method", which the host would take for a missing handler.
+                (_, false) => format!("the handler returned: {error}"),
+            };
             abi::reject(reason.as_ptr(), reason.len());
             0
         }
