@@ -170,7 +170,13 @@ func rewritten(code []byte) (*wasm.Module, error) {
 	if err := fitToABI(m); err != nil {
 		return nil, err
 	}
-	return m, rewrite.Module(m, exportHandle)
+	err = rewrite.Module(m, exportHandle)
+	if refused, ok := errors.AsType[rewrite.FuncError](err); ok {
+		if names, _ := wasm.FuncNames(code); refused.Index < len(names) {
+			err = fmt.Errorf("%.200q: %w", names[refused.Index], refused.Cause)
+		}
+	}
+	return m, err
 }
 
 // compile validates and compiles a rewritten module. It does so on one goroutine,

@@ -75,3 +75,33 @@ func BenchmarkDetours(b *testing.B) {
 		run(d.name, d.link)
 	}
 }
+
+// Each loop used 99% of a message's fuel in format 24, in which these instructions had no detours. The prices are that format's.
+func TestACallThatFittedItsFuelWithoutDetoursStillFits(t *testing.T) {
+	prices := map[string]int32{
+		"i64.clz": 1, "i32.clz": 3, "i64.ctz": 1, "i32.ctz": 3, "i32.popcnt": 3, "i64.lt_s": 3, "i64.rem_s": 33,
+		"f64.add": 46, "f64.select": 5, "f64.copysign": 4, "f64.convert_i64_u": 11,
+	}
+	const links, hashPrice, loopPrice = 10, 4, 14
+	for _, d := range detourLinks {
+		turns := MaxFuel / 100 * 99 / (links*(prices[d.name]+hashPrice) + loopPrice)
+		link := slices.Clone(d.link).I64(31).Op(I64Mul).I64(7).Op(I64Add)
+		body := append(Code{}.I32(turns).Op(LocalSet, localSize).Op(Loop), chainOf(link, links)...).
+			Get(localSize).I32(1).Op(I32Sub).Op(LocalTee, localSize).Op(BrIf, 0).Op(End)
+		if used, err := load(t, guest(body)).Run(new(idle), callOf("m", ""), MaxFuel); err != nil || used < MaxFuel/100*95 {
+			t.Errorf("%d turns of %s used %d, and gave %v", turns, d.name, used, err)
+		}
+	}
+}
+
+func TestDetoursTakeFuelOnceTheirCreditIsUsedUp(t *testing.T) {
+	const fuel, each = 100_000, 16
+	most := int32((1 + creditPerFuel) * fuel / each / 100)
+	for turns, want := range map[int32]error{most * 9 / 10: nil, most: ErrOutOfFuel} {
+		body := append(Code{}.I32(turns).Op(LocalSet, localSize).Op(Loop), chainOf(Code{}.Op(I64Clz), 100)...).
+			Get(localSize).I32(1).Op(I32Sub).Op(LocalTee, localSize).Op(BrIf, 0).Op(End)
+		if _, err := load(t, guest(body)).Run(new(idle), callOf("m", ""), fuel); err != want {
+			t.Errorf("%d turns gave %v, want %v", turns, err, want)
+		}
+	}
+}

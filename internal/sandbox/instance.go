@@ -33,6 +33,7 @@ type instance struct {
 	nativeStack reflect.Value
 	fuel, stack *int64 // its globals of those names
 	watch       *int64
+	credit      *int64
 	inbox       struct{ address, size uint32 }
 	imageTicks  uint64
 	args        [1]uint64
@@ -98,7 +99,7 @@ func newInstance(c *compiled) (*instance, error) {
 
 func (p *instance) start() (err error) {
 	p.renewHandle()
-	for name, global := range map[string]**int64{rewrite.Fuel: &p.fuel, rewrite.Stack: &p.stack, rewrite.Watch: &p.watch} {
+	for name, global := range map[string]**int64{rewrite.Fuel: &p.fuel, rewrite.Stack: &p.stack, rewrite.Credit: &p.credit, rewrite.Watch: &p.watch} {
 		if *global, err = native.Address(p.handle, p.module.ExportedGlobal(name).(api.MutableGlobal)); err != nil {
 			return err
 		}
@@ -131,7 +132,7 @@ func (p *instance) Bytes() (own, shared int) {
 func (p *instance) Close() { p.free() }
 
 func (p *instance) initialise() error {
-	*p.fuel = initFuel
+	*p.fuel, *p.credit = initFuel, creditPerFuel*initFuel
 	for _, name := range []string{rewrite.Start, exportInitialize, exportInbox, rewrite.Save} {
 		*p.stack = rewrite.MaxStack
 		if f := p.module.ExportedFunction(name); f != nil {
@@ -159,7 +160,7 @@ func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 	}
 	fuel = max(0, min(fuel, initFuel))
 	p.run = run{host: h, message: m, ticks: p.imageTicks, scan: scan{from: p.scan.from, to: p.scan.to}}
-	*p.fuel = fuel
+	*p.fuel, *p.credit = fuel, creditPerFuel*fuel
 	err = p.deliver()
 	p.host, p.message = nil, nil
 	if footprint != nil {
@@ -169,14 +170,15 @@ func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 		p.handOverOutput(h)
 	}
 	left := *p.fuel - p.owed - p.memory.reset()
+	surcharges := creditPerFuel*fuel - max(0, *p.credit)
 	runtime.KeepAlive(p)   // or its memory could be unmapped during the reset
 	if err == ErrTooDeep { // how far it got must make no difference: see overflowed
 		return fuel, err
 	}
 	if left < 0 {
-		return fuel, ErrOutOfFuel
+		return fuel + surcharges, ErrOutOfFuel
 	}
-	return fuel - left, err
+	return fuel - left + surcharges, err
 }
 
 // deliver runs the handler, and passes on its reply.

@@ -15,8 +15,8 @@ const (
 	MaxMemory  = rewrite.MaxMemory
 	maxReason  = 1024 // the guest's words in an error are cut here
 
-	// maxNativeStack is more than the engine's stack can grow to while frames are counted rightly, and less than it allows.
-	maxNativeStack = 2*rewrite.MaxStack + 8<<20
+	// maxNativeStack is more than a run can use while frames are counted rightly, and less than the engine allows.
+	maxNativeStack = rewrite.MaxStack + 8<<20
 )
 
 // A unit of fuel is about one simple instruction.
@@ -27,6 +27,9 @@ const (
 	MaxFuel = 20_000 * FuelPerMicrosecond
 	// initFuel is what a module's initialisation is given, and the most that any run is.
 	initFuel = 100_000 * FuelPerMicrosecond
+	// creditPerFuel is how much a run gets beside each unit, for the surcharges of package rewrite. Those count as time that
+	// it has used, but don't end it. So a call that fitted its fuel before there were detours still does.
+	creditPerFuel = 3
 )
 
 // The prices of the host's work, in fuel. Package rewrite has those of instructions.

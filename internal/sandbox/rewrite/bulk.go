@@ -11,7 +11,7 @@ const (
 
 // addTo appends the globals and functions of a to m, in the order of their indices.
 func (a added) addTo(m *wasm.Module, maxPages uint32) {
-	for _, name := range []string{Fuel, Stack, Watch} {
+	for _, name := range []string{Fuel, Stack, Credit, Watch} {
 		g := m.AddGlobal(wasm.Global{Type: wasm.I64, Mutable: true, Init: wasm.Code{}.I64(0)})
 		m.Exports = append(m.Exports, wasm.Export{Name: name, Kind: wasm.ExportGlobal, Index: g})
 	}

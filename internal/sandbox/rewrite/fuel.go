@@ -6,8 +6,8 @@ import "meridian/internal/sandbox/wasm"
 // A byte that is copied or filled costs 1.
 const pricePage = 100_000
 
-// price is the fuel for the next instruction, with the code that is added to it.
-func (f *function) price(in wasm.Instruction) uint32 {
+// price is the fuel for one instruction. None may rise from one release to the next, or a call that fitted its fuel would fail.
+func price(in wasm.Instruction) uint32 {
 	switch op := in.Op; {
 	case op == wasm.Nop, op == wasm.Block, op == wasm.Loop, op == wasm.Else, op == wasm.End:
 		return 0
@@ -21,18 +21,10 @@ func (f *function) price(in wasm.Instruction) uint32 {
 		return 3
 	case op.IsStore():
 		return 6
-	case op.In(wasm.I32RemS, wasm.I32RemU), op.In(wasm.I64RemS, wasm.I64RemU):
-		return 34
-	case op.In(wasm.I32DivS, wasm.I32RemS-1), op.In(wasm.I64DivS, wasm.I64RemS-1),
+	case op.In(wasm.I32DivS, wasm.I32RemU), op.In(wasm.I64DivS, wasm.I64RemU),
 		op == wasm.F32Div, op == wasm.F64Div, op == wasm.F32Sqrt, op == wasm.F64Sqrt:
 		return 30
-	case op == wasm.I32Clz, op == wasm.I64Clz, op == wasm.F32ConvertI64U, op == wasm.F64ConvertI64U:
-		return 16
-	case op == wasm.I32Ctz, op == wasm.I64Ctz:
-		return 5
-	case f.types.selected(in) == wasm.F32, f.types.selected(in) == wasm.F64:
-		return 10
-	case op.In(wasm.F32Abs, wasm.F64Copysign), op.In(wasm.I32TruncSatF32S, wasm.I64TruncSatF64U),
+	case op.In(wasm.F32Abs, wasm.F64Max), op.In(wasm.I32TruncSatF32S, wasm.I64TruncSatF64U),
 		op.In(wasm.I32TruncF32S, wasm.I32TruncF64U), op.In(wasm.I64TruncF32S, wasm.F64PromoteF32):
 		return 10
 	case op == wasm.MemoryCopy, op == wasm.MemoryFill:
@@ -41,6 +33,30 @@ func (f *function) price(in wasm.Instruction) uint32 {
 		return 1000
 	}
 	return 1
+}
+
+// surcharge is the fuel for what the next instruction's detour takes beyond the instruction's price.
+func (f *function) surcharge(in wasm.Instruction) uint32 {
+	switch op := in.Op; {
+	case op == wasm.I32Clz, op == wasm.I64Clz:
+		return 15
+	case op == wasm.I32Ctz, op == wasm.I64Ctz:
+		return 4
+	case op == wasm.F64Copysign, f.types.selected(in) == wasm.F32, f.types.selected(in) == wasm.F64:
+		return 9
+	}
+	return 0
+}
+
+// paySurcharge emits a payment from Credit, and from Fuel too once that is used up.
+func (f *function) paySurcharge(price uint32) {
+	if price == 0 {
+		return
+	}
+	c := f.out.Op(wasm.GlobalGet, f.credit).I64(int64(price)).Op(wasm.I64Sub).Op(wasm.GlobalSet, f.credit)
+	c = c.Op(wasm.GlobalGet, f.fuel).Op(wasm.GlobalGet, f.credit).I64(63).Op(wasm.I64ShrU).I64(int64(price)).Op(wasm.I64Mul)
+	f.out = c.Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel)
+	f.surcharges, f.slots.count = f.surcharges+price, f.slots.count+4
 }
 
 // A stretch is a run of instructions that can be entered only at its start, and
@@ -65,10 +81,12 @@ const longStretch = 96
 type scope struct {
 	op       wasm.Op
 	width    int
-	stretch  int  // the number of the one in which it opened
-	assigned int  // the function's count when it opened
-	payment  int  // of a loop: that of its head
-	joins    bool // several paths lead to its end, or to a loop's head
+	stretch  int   // the number of the one in which it opened
+	assigned int   // the function's count when it opened
+	payment  int   // of a loop: that of its head
+	joins    bool  // several paths lead to its end, or to a loop's head
+	opened   int   // by the clock of the slots
+	waysBack int64 // to a loop's head
 }
 
 // beginStretch emits the payment for the current stretch.
@@ -107,7 +125,9 @@ func (f *function) followEdges(in wasm.Instruction) {
 func (f *function) addEdge(depth uint32) {
 	if uint64(depth) < uint64(len(f.scopes)) { // or the engine will refuse it
 		s := &f.scopes[len(f.scopes)-1-int(depth)]
-		s.joins = true
+		if s.joins = true; s.op == wasm.Loop {
+			s.waysBack++
+		}
 		f.size.addEdge(s.op == wasm.Loop, s.width)
 	}
 }
@@ -125,7 +145,7 @@ func (f *function) followBranches(in wasm.Instruction) {
 	var closed scope
 	switch in.Op {
 	case wasm.Block, wasm.Loop, wasm.If:
-		f.scopes = append(f.scopes, scope{in.Op, in.Width, f.stretch.number, f.assigned, len(f.payments), in.Op == wasm.If})
+		f.scopes = append(f.scopes, scope{in.Op, in.Width, f.stretch.number, f.assigned, len(f.payments), in.Op == wasm.If, f.slots.clock, 0})
 	case wasm.Else, wasm.End:
 		s := f.scopes[len(f.scopes)-1]
 		if in.Op == wasm.End {

@@ -24,6 +24,7 @@ func (f *function) store(in wasm.Instruction) {
 		address.plus += in.Index
 	}
 	f.out = setMark(blockOf(f.out))
+	f.slots.access()
 	f.tracker.marked = remember(f.tracker.marked, address)
 }
 

@@ -53,7 +53,8 @@ func (f *function) lookUp() {
 	c = c.Get(slot).Access(wasm.I32Load16U, Tags).Get(tag).Op(wasm.I32Eq).Op(wasm.Select).Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel)
 	f.out = c.Get(slot).Get(tag).Access(wasm.I32Store16, Tags)
 	f.pay(priceLookUp)
-	f.size.values += 2
+	f.addValues(2)
+	f.slots.access()
 }
 
 // Loaded yields addresses that the last run has probably loaded from, given the memory below Base: those in its globals, which

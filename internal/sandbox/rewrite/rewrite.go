@@ -48,7 +48,7 @@ const (
 )
 
 // MaxStack is what Stack starts from, in bytes. wazero allows 50 MB.
-const MaxStack = 16 << 20
+const MaxStack = 32 << 20
 
 const maxMutableGlobals = 64
 
@@ -57,18 +57,19 @@ const AddedFuncs = 5
 
 // The exports that are added.
 const (
-	Fuel  = "sandbox.fuel"  // an i64 global
-	Stack = "sandbox.stack" // an i64 global
-	Watch = "sandbox.watch" // an i64 global: 0 or Watched
-	Start = "sandbox.start" // the original's start function, if it had one
-	Save  = "sandbox.save"  // a function that records the globals
+	Fuel   = "sandbox.fuel"   // an i64 global
+	Stack  = "sandbox.stack"  // an i64 global
+	Credit = "sandbox.credit" // an i64 global: fuel that only detours may use
+	Watch  = "sandbox.watch"  // an i64 global: 0 or Watched
+	Start  = "sandbox.start"  // the original's start function, if it had one
+	Save   = "sandbox.save"   // a function that records the globals
 )
 
 // added holds the indices of what the rewritten code refers to.
 type added struct {
-	fuel, stack      uint32 // globals
-	code             codeModel
-	copy, fill, grow uint32 // functions
+	fuel, stack, credit uint32 // globals
+	code                codeModel
+	copy, fill, grow    uint32 // functions
 }
 
 // Module rewrites m in place; entry names an exported function.
@@ -91,7 +92,7 @@ func Module(m *wasm.Module, entry string) error {
 	}
 	// Until the bodies are done, m must have nothing that the guest may not name.
 	globals, funcs := uint32(len(m.Globals)), m.NumFuncs()
-	a := added{fuel: globals, stack: globals + 1, code: codeModel{globals + 2, globals + 3, globals + 4, globals + 5}, copy: funcs, fill: funcs + 1, grow: funcs + 2}
+	a := added{fuel: globals, stack: globals + 1, credit: globals + 2, code: codeModel{globals + 3, globals + 4, globals + 5, globals + 6}, copy: funcs, fill: funcs + 1, grow: funcs + 2}
 	if err := rewriteBodies(m, a); err != nil {
 		return err
 	}
@@ -112,6 +113,15 @@ func Module(m *wasm.Module, entry string) error {
 	return nil
 }
 
+// A FuncError says which function a module is refused for.
+type FuncError struct {
+	Index int
+	Cause error
+}
+
+func (e FuncError) Error() string { return fmt.Sprintf("function %d: %v", e.Index, e.Cause) }
+func (e FuncError) Unwrap() error { return e.Cause }
+
 func rewriteBodies(m *wasm.Module, a added) error {
 	var total budget
 	var mutableGlobals int
@@ -127,7 +137,7 @@ func rewriteBodies(m *wasm.Module, a added) error {
 			err = total.spend(size)
 		}
 		if err != nil {
-			return fmt.Errorf("function %d: %w", len(m.Imports)+i, err)
+			return FuncError{len(m.Imports) + i, err}
 		}
 		m.Funcs[i] = rewritten
 	}

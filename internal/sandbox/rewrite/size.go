@@ -6,20 +6,21 @@ import (
 	"meridian/internal/sandbox/wasm"
 )
 
-// Limits on code, which bound the engine's stack and its work of compiling. A Go
-// module of 9 MB, with templates, XML and cryptography, takes under half of each.
+// Limits on code. They keep from the compiler what it could never finish, and are too wide to stop ordinary code
+// before sandbox.Engine.CheckApart does, which measures what compiling really takes.
 const (
-	maxFrame     = 2 << 20   // bytes
-	maxAllFrames = 128 << 20 // of all functions; it grows with the compiler's linear work
-	maxMoves     = 512 << 10 // of one function; each takes the compiler some hundreds of bytes
+	maxFrame     = 8 << 20   // bytes
+	maxAllFrames = 256 << 20 // of all functions, by size.bytes; it grows with the compiler's linear work
+	maxMoves     = 768 << 10 // of one function; each takes the compiler some hundreds of bytes
 	maxAllMoves  = 24 << 20
-	maxTangle    = 256 << 20 // of all functions; a few seconds of its quadratic work
+	maxTangle    = 2 << 30 // of all functions; up to a minute of its quadratic work
 )
 
 // A size is what a function will ask of the engine, at worst.
 type size struct {
 	locals, mutableGlobals int
-	values                 int64 // that may need a slot in the frame
+	values                 int64 // that the compiler may make
+	frame                  int64 // see frame.go
 	moves                  int64 // of variables, on the way to where paths join
 	branches, loops        int64
 }
@@ -28,22 +29,24 @@ type size struct {
 // what else it keeps in variables: the module's globals, Fuel, Stack, and the place and size of the memory.
 func (s *size) variables() int { return s.locals + s.mutableGlobals + 4 }
 
+// addMoves counts the locals, the added one that holds Stack, and so many operands.
+func (s *size) addMoves(width int) { s.moves += int64(s.locals + 1 + width) }
+
 // addEdge counts a branch, or one target of a table. The engine gives each its own moves, and on the way back to a loop's
 // head each of those its own temporary.
 func (s *size) addEdge(toLoop bool, width int) {
-	moves := int64(s.variables() + width)
-	if s.moves += moves; toLoop {
-		s.values += moves
+	if s.addMoves(width); toLoop {
+		s.values += int64(s.variables() + width)
 	}
 }
 
-// add assumes a slot for each value that is computed, and for each variable wherever two paths join.
+// add assumes a value for each that is computed, and for each variable wherever two paths join.
 func (s *size) add(in wasm.Instruction) {
 	switch op := in.Op; {
 	case op.In(wasm.LocalGet, wasm.LocalTee):
 	case op.In(wasm.Block, wasm.If):
 		s.values += int64(s.variables() + 2*in.Width)
-		s.moves += int64(s.variables() + in.Width)
+		s.addMoves(in.Width)
 		s.branches++
 		if op == wasm.Loop {
 			s.loops++
@@ -60,18 +63,18 @@ func (s *size) add(in wasm.Instruction) {
 	}
 }
 
-// frame is an upper bound of the native frame, in bytes.
-func (s *size) frame() int64 { return 8 * (s.values + int64(s.variables()) + 32) }
+// bytes is a coarser bound of the frame, in which each of those values has a slot.
+func (s *size) bytes() int64 { return 8 * (s.values + int64(s.variables()) + 32) }
 
 // A budget is the sum of the sizes of a module's functions.
 type budget struct{ frames, moves, tangle int64 }
 
 func (b *budget) spend(s size) error {
-	b.frames += s.frame()
+	b.frames += s.bytes()
 	b.moves += s.moves
 	b.tangle += s.branches * (s.branches + 10*s.loops)
 	switch {
-	case s.frame() > maxFrame || s.moves > maxMoves:
+	case s.frame > maxFrame || s.moves > maxMoves:
 		return errors.New("it is too large or too complex: split it")
 	case b.frames > maxAllFrames || b.moves > maxAllMoves || b.tangle > maxTangle:
 		return errors.New("the code up to here is too complex to compile")
