@@ -606,7 +606,10 @@ type OrderRequest struct {
 	KeepOthers bool `protobuf:"varint,8,opt,name=keep_others,json=keepOthers,proto3" json:"keep_others,omitempty"`
 	// Only copy each service, verify the copy, and keep it fresh. A later order of the same move without this finishes it,
 	// in about a second at any size. Any other order for the service drops the copy, as do an upgrade, a delete and Cancel.
-	Stage         bool `protobuf:"varint,320,opt,name=stage,proto3" json:"stage,omitempty"`
+	Stage bool `protobuf:"varint,320,opt,name=stage,proto3" json:"stage,omitempty"`
+	// Optional: the preview of this order's dry run, with or without stage. If a dry run would now give other moves or
+	// refuse other services, or a staged copy has come or gone, the whole order is refused and changes nothing.
+	Preview       uint64 `protobuf:"fixed64,9,opt,name=preview,proto3" json:"preview,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +707,13 @@ func (x *OrderRequest) GetStage() bool {
 	return false
 }
 
+func (x *OrderRequest) GetPreview() uint64 {
+	if x != nil {
+		return x.Preview
+	}
+	return 0
+}
+
 // An order's moves are accepted or refused one by one.
 type OrderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -713,6 +723,7 @@ type OrderResponse struct {
 	Forecast      *Forecast              `protobuf:"bytes,4,opt,name=forecast,proto3" json:"forecast,omitempty"`  // for a dry run
 	Repeated      bool                   `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"` // the key was known
 	Sequence      uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"` // give this as changed_since to follow the moves from here
+	Preview       uint64                 `protobuf:"fixed64,7,opt,name=preview,proto3" json:"preview,omitempty"`  // for a dry run: see OrderRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -789,6 +800,13 @@ func (x *OrderResponse) GetSequence() uint64 {
 	return 0
 }
 
+func (x *OrderResponse) GetPreview() uint64 {
+	if x != nil {
+		return x.Preview
+	}
+	return 0
+}
+
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -855,7 +873,7 @@ type Forecast struct {
 	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Time          *durationpb.Duration   `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	Groups        []*GroupForecast       `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Warnings      []string               `protobuf:"bytes,320,rep,name=warnings,proto3" json:"warnings,omitempty"` // one for each way in which a destination would be overloaded
+	Warnings      []string               `protobuf:"bytes,320,rep,name=warnings,proto3" json:"warnings,omitempty"` // of destinations that would be overloaded, staged copies that would be dropped, and what is unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,6 +1033,7 @@ type MoveBackRequest struct {
 	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
 	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // as in OrderRequest
 	DryRun        bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Preview       uint64                 `protobuf:"fixed64,4,opt,name=preview,proto3" json:"preview,omitempty"` // as in OrderRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,6 +1087,13 @@ func (x *MoveBackRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *MoveBackRequest) GetPreview() uint64 {
+	if x != nil {
+		return x.Preview
+	}
+	return 0
 }
 
 // With no filter, the newest moves are listed. The registry keeps the last 100,000.
@@ -2292,7 +2318,7 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"\"\n" +
 	"\x04Swap\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01b\"\xae\x02\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\xc8\x02\n" +
 	"\fOrderRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.meridian.v1.PlacementR\x05moves\x12'\n" +
@@ -2303,14 +2329,16 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x0faccept_in_place\x18\a \x01(\bR\racceptInPlace\x12\x1f\n" +
 	"\vkeep_others\x18\b \x01(\bR\n" +
 	"keepOthers\x12\x15\n" +
-	"\x05stage\x18\xc0\x02 \x01(\bR\x05stage\"\xeb\x01\n" +
+	"\x05stage\x18\xc0\x02 \x01(\bR\x05stage\x12\x18\n" +
+	"\apreview\x18\t \x01(\x06R\apreview\"\x85\x02\n" +
 	"\rOrderResponse\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12'\n" +
 	"\x05moves\x18\x02 \x03(\v2\x11.meridian.v1.MoveR\x05moves\x120\n" +
 	"\brefusals\x18\x03 \x03(\v2\x14.meridian.v1.RefusalR\brefusals\x121\n" +
 	"\bforecast\x18\x04 \x01(\v2\x15.meridian.v1.ForecastR\bforecast\x12\x1a\n" +
 	"\brepeated\x18\x05 \x01(\bR\brepeated\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\x04R\bsequence\"O\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x18\n" +
+	"\apreview\x18\a \x01(\x06R\apreview\"O\n" +
 	"\aRefusal\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\x04R\x04move\x12\x16\n" +
@@ -2330,11 +2358,12 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x0eservices_after\x18\x05 \x01(\rR\rservicesAfter\x12!\n" +
 	"\fbytes_before\x18\x06 \x01(\x03R\vbytesBefore\x12\x1f\n" +
 	"\vbytes_after\x18\a \x01(\x03R\n" +
-	"bytesAfter\"R\n" +
+	"bytesAfter\"l\n" +
 	"\x0fMoveBackRequest\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xd3\x01\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x18\n" +
+	"\apreview\x18\x04 \x01(\x06R\apreview\"\xd3\x01\n" +
 	"\x10ListMovesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x16\n" +

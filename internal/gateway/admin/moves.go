@@ -22,7 +22,7 @@ func (s *Server) MoveBack(ctx context.Context, r *connect.Request[apiv1.MoveBack
 	if r.Msg.Order == 0 {
 		return nil, invalid("name the order to move back")
 	}
-	return respond(s.order(ctx, &request.Order{BackOf: r.Msg.Order, Request: &apiv1.OrderRequest{Key: r.Msg.Key, DryRun: r.Msg.DryRun}}))
+	return respond(s.order(ctx, &request.Order{BackOf: r.Msg.Order, Request: &apiv1.OrderRequest{Key: r.Msg.Key, DryRun: r.Msg.DryRun, Preview: r.Msg.Preview}}))
 }
 
 // sizesTimeout is short because an order must not wait for the overloaded group that it is to relieve. The
@@ -82,7 +82,9 @@ func (s *Server) dryRun(ctx context.Context, o *request.Order) (*apiv1.OrderResp
 		moves[i] = balance.Move{Service: services[m.Address], From: m.Source, To: m.Destination}
 		m.Bytes = moves[i].Bytes
 	}
+	registrys := response.Forecast.GetWarnings()
 	response.Forecast = land.forecast(moves, o.Request.BytesPerSecond)
+	response.Forecast.Warnings = append(response.Forecast.Warnings, registrys...)
 	return response, nil
 }
 

@@ -97,6 +97,7 @@ func (s *Server) landscapeSince(ctx context.Context, earlier map[uint32]*control
 			}
 			group.Services, land.ids[load.Address] = append(group.Services, service), load.Service
 		}
+		group.Hides = scopeOf(ctx) != nil && len(group.Services) < group.Count
 		land.grid = append(land.grid, group)
 	}
 	land.grid = land.grid.After(underWay)
@@ -131,6 +132,13 @@ func (land *landscape) forecast(moves []balance.Move, bytesPerSecond int64) *api
 	f := &apiv1.Forecast{Time: durationpb.New(balance.Duration(moves, pace)), Warnings: land.grid.Warnings(moves)}
 	for _, m := range moves {
 		f.Bytes += m.ToCopy()
+	}
+	for _, group := range land.silent {
+		if slices.ContainsFunc(moves, func(m balance.Move) bool { return m.From == group }) {
+			f.Warnings = append(f.Warnings, fmt.Sprintf("group %d doesn't answer: its services' sizes and loads are unknown, and they can't move until it is back", group))
+		} else if slices.ContainsFunc(moves, func(m balance.Move) bool { return m.To == group }) {
+			f.Warnings = append(f.Warnings, fmt.Sprintf("group %d doesn't answer: nothing can move there until it is back", group))
+		}
 	}
 	for i, after := range land.grid.After(moves) {
 		before := land.grid[i]

@@ -124,6 +124,15 @@ func (s *Server) observeBy(ctx context.Context, g *apiv1.Group, question *contro
 			return report.GetHealth()
 		})
 		o := health.Observation{Group: g, Replicas: replicas, Load: <-loads, At: at}
+		if o.NeedsRelay() { // or one of those that answered has been elected since
+			o.Replicas = inParallel(s.replicasOf(grid.GroupID(g.Group)), func(node grid.NodeID) *control.Health {
+				if replicas[node.Index] == nil {
+					return nil
+				}
+				report, _ := s.askNode(ctx, node, question, glanceTimeout)
+				return report.GetHealth()
+			})
+		}
 		if o.NeedsRelay() {
 			report, _ := s.ask(ctx, grid.GroupID(g.Group), healthQuestion, glanceTimeout)
 			if h := report.GetHealth(); h.GetRole() == "leader" {

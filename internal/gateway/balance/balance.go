@@ -47,6 +47,7 @@ type Group struct {
 	Disk     Space
 	Memory   Space // for its services' records
 	Closed   bool  // it takes no services
+	Hides    bool  // it has services of other tenants, which the asker may not see
 	Modules  Modules
 	Services []Service
 }

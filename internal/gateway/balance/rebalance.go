@@ -160,6 +160,9 @@ func (r *rebalancing) cool(from *Group, target, ceiling, least float64) {
 			r.move(Move{s, from.ID, to.ID})
 		}
 	}
+	if from.Hides {
+		why = "it has other tenants' services, which only an operator's plan can move"
+	}
 	if from.Busy > r.left.Hot {
 		r.plan.note("group %d stays at %.0f%%: %s", from.ID, 100*from.Busy, why)
 	}

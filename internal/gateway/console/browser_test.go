@@ -2,6 +2,9 @@ package console_test
 
 import (
 	"context"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
 	"fmt"
 	"os"
 	"os/exec"
@@ -126,7 +129,13 @@ type page struct {
 	ctx context.Context
 }
 
-func openBrowser(t *testing.T) page {
+// trusting has the browser accept one certificate of the test's own.
+func trusting(c *x509.Certificate) chromedp.ExecAllocatorOption {
+	key := sha256.Sum256(c.RawSubjectPublicKeyInfo)
+	return chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(key[:]))
+}
+
+func openBrowser(t *testing.T, more ...chromedp.ExecAllocatorOption) page {
 	var browser string
 	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
 		if path, err := exec.LookPath(name); err == nil && browser == "" {
@@ -146,7 +155,7 @@ func openBrowser(t *testing.T) page {
 		chromedp.ExecPath(browser), chromedp.WindowSize(1440, 900), chromedp.DisableGPU, chromedp.Env("TMPDIR="+scratch),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0)) // chromium won't start as root with its sandbox on
-	ctx, closeAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, closeAllocator := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	t.Cleanup(closeAllocator)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)

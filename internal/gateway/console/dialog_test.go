@@ -16,7 +16,11 @@ import (
 )
 
 func (p page) startGrid(groups int) (*localgrid.Grid, apiv1connect.GridClient) {
-	g := gridtest.StartWarm(p.T, localgrid.Options{Groups: groups, Replicas: 1})
+	return p.startGridOf(localgrid.Options{Groups: groups, Replicas: 1})
+}
+
+func (p page) startGridOf(options localgrid.Options) (*localgrid.Grid, apiv1connect.GridClient) {
+	g := gridtest.StartWarm(p.T, options)
 	c, err := client.Dial(p.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token()})
 	p.must(err)
 	p.Cleanup(func() { c.Close() })

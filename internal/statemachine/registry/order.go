@@ -39,6 +39,9 @@ func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResp
 		return r.orderAgain(earlier.Id)
 	}
 	d, err := r.draft(c, o)
+	if err == nil && wanted.GetPreview() != 0 {
+		err = d.checkPreview()
+	}
 	if err == nil && o.AutopilotAfter != nil {
 		err = r.vetAutopilot(o.GetAutopilotAfter(), d.moves)
 	}
@@ -81,18 +84,6 @@ func (r *Registry) orderAgain(id uint64) (*apiv1.OrderResponse, error) {
 		return nil, err
 	}
 	return &apiv1.OrderResponse{Order: id, Moves: r.moves.Views(moves), Refusals: order.Refusals, Repeated: true, Sequence: r.env.Index}, nil
-}
-
-func (r *Registry) dryRun(o *request.Order) (*apiv1.OrderResponse, error) {
-	d, err := r.draft(nil, o)
-	if err != nil {
-		return nil, err
-	}
-	response := &apiv1.OrderResponse{Refusals: d.refusals, Sequence: r.env.Index}
-	for _, m := range d.moves {
-		response.Moves = append(response.Moves, m.View)
-	}
-	return response, nil
 }
 
 func (r *Registry) draft(c *request.Command, o *request.Order) (*draft, error) {

@@ -81,10 +81,12 @@ async function post(token, procedure, request, headers) {
     throw new APIError("unavailable", "The gateway doesn't answer.");
   }
   followClock(response);
-  const body = await response.json().catch(() => ({}));
-  if (response.ok) return body;
-  const code = response.status === 401 ? "unauthenticated" : body.code;
-  throw new APIError(code, body.message ?? body.detail ?? response.statusText);
+  const body = await response.json().catch(() => undefined);
+  if (response.ok && body) return body;
+  if (response.ok) throw new APIError("unavailable", "The gateway's answer broke off.");
+  // A proxy's error has no such body.
+  const code = response.status === 401 ? "unauthenticated" : body?.code;
+  throw new APIError(code, body?.message ?? body?.detail ?? `The gateway doesn't answer (HTTP ${response.status}).`);
 }
 
 // newKey makes an order safe to send twice.

@@ -8,7 +8,8 @@ import { fetchLog, newLog, showLog } from "./logs.js";
 import { fetchWaits, showMove } from "./move.js";
 import { fetchMoves, newLedger, showMoves } from "./moves.js";
 import { planBack, planFinish, planMove, planRebalance, showPlan } from "./plan.js";
-import { fetchServices, hovered, showServices, steady } from "./services.js";
+import { repeats, strays } from "./pointer.js";
+import { fetchServices, fetchTags, hovered, showServices, steady } from "./services.js";
 import { fetchSlowest } from "./waits.js";
 
 const blank = () => ({
@@ -18,6 +19,7 @@ const blank = () => ({
   group: undefined, // the name of the group in view
   search: "",
   list: undefined, // the services in view
+  tags: new Map(), // what the registry says of them, by address
   chosen: new Map(), // services, by address
   plan: undefined, // the order being previewed
   log: undefined, // the service's log in view
@@ -79,6 +81,9 @@ const refreshServices = feed(1500, async () => {
   if (group === state.group && search === state.search && measure === state.measure) state.list = steady(hovered(state.list), list) ?? state.list;
 });
 
+// This has its own feed because it waits for the registry, and the list of services must not.
+feed(1500, async () => { state.tags = await fetchTags(state); });
+
 const refreshMoves = feed(500, async () => {
   state.moves = await fetchMoves(state.ledger, state.move);
   const move = state.move = state.moves.find((m) => m.id === state.move?.id) ?? state.move ?? state.moves[0];
@@ -102,7 +107,7 @@ function signOut(why = "") {
   $("plan").close();
   $("log").close();
   $("search").value = $("toast").textContent = "";
-  $("toast").hidden = true;
+  $("toast").hidePopover();
   $("sign-in-error").textContent = why;
 }
 
@@ -130,7 +135,7 @@ async function openPlan(plan) {
 async function steer(procedure, request) {
   toast("Sending…", 60_000);
   const { moves = [], refusals = [] } = await change(procedure, request);
-  $("toast").hidden = true;
+  $("toast").hidePopover();
   if (moves.length === 0 && refusals.length > 0) toast(refusals[0].reason);
   await refreshMoves();
 }
@@ -138,9 +143,10 @@ async function steer(procedure, request) {
 let toastTimer;
 function toast(text, forMs = 6000) {
   $("toast").textContent = text;
-  $("toast").hidden = false;
+  $("toast").hidePopover(); // so that it comes above a dialog that has opened since
+  $("toast").showPopover();
   clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => { $("toast").hidden = true; }, forMs);
+  toastTimer = setTimeout(() => $("toast").hidePopover(), forMs);
 }
 
 const actions = {
@@ -173,9 +179,19 @@ const actions = {
   async apply(how) {
     const { plan } = state;
     const request = how === "stage" ? { ...plan.request, stage: true, key: `${plan.request.key}-stage` } : plan.request;
-    plan.ordering = true;
+    Object.assign(plan, { ordering: true, failure: "" });
     show();
-    const { moves = [], refusals = [] } = await change(plan.procedure, request).finally(() => { plan.ordering = false; });
+    let answer;
+    try {
+      answer = await change(plan.procedure, request);
+    } catch (error) {
+      plan.failure = error.message;
+      if (error.code !== "failed_precondition" || plan !== state.plan || !$("plan").open) throw error;
+      return openPlan({ title: plan.title, to: plan.to, fetch: plan.fetch, failure: `Refused: ${error.message}. This is how things are now.` });
+    } finally {
+      plan.ordering = false;
+    }
+    const { moves = [], refusals = [] } = answer;
     if (refusals.length > 0) toast(`${counted(refusals.length, "move")} refused: ${refusals[0].reason}`);
     if (plan === state.plan) {
       $("plan").close();
@@ -203,9 +219,11 @@ async function act(action, subject) {
   show();
 }
 
-document.addEventListener("click", ({ target }) => {
-  const { dataset } = target.closest("[data-do]") ?? {};
-  if (dataset) act(dataset.do, dataset.on);
+document.addEventListener("click", (click) => {
+  const { dataset } = click.target.closest("[data-do]") ?? {};
+  if (!dataset || repeats(click, dataset.do)) return;
+  if (strays(click, dataset.do)) toast("The page has changed under the pointer, so nothing was done. Look, and click again.");
+  else act(dataset.do, dataset.on);
 });
 document.addEventListener("keydown", ({ key, target }) => {
   if (key === "Enter" && target.matches("tr")) target.click();

@@ -111,7 +111,9 @@ export function showReplicas({ status, group }) {
   const g = status?.groups?.find((g) => g.name === group);
   if (!g) return render("replicas");
   const replicas = g.replicas ?? [];
-  const newest = Math.max(...replicas.map((r) => num(r.applied)));
+  // They answer at different moments, so a follower may seem to be ahead of its leader.
+  const leaders = replicas.filter((r) => r.role === "leader" && r.ready);
+  const newest = Math.max(...(leaders.length > 0 ? leaders : replicas).map((r) => num(r.applied)));
   const backlog = (g.backlog ?? []).toSorted((a, b) => ms(b.age) - ms(a.age));
   const backlogBytes = backlog.reduce((total, b) => total + num(b.bytes), 0);
   render("replicas",
@@ -131,7 +133,7 @@ export function showReplicas({ status, group }) {
 const pool = (name, usage, text) =>
   h("span", { title: `${text(usage?.held)} of ${text(usage?.limit)}` }, name, meter(fullness(usage)), percent(fullness(usage)));
 
-const lag = (r, newest) => (num(r.applied) === newest ? `at ${count(newest)}` : `${count(newest - num(r.applied))} behind`);
+const lag = (r, newest) => (num(r.applied) >= newest ? `at ${count(r.applied)}` : `${count(newest - num(r.applied))} behind`);
 
 const replicaTitle = (r) => r.term && [
   r.zone && `zone ${r.zone}`,

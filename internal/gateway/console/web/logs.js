@@ -4,17 +4,23 @@ import { ask } from "./api.js";
 import { $, does, empty, h, render } from "./dom.js";
 
 const rows = 1000;
+const overdueMs = 2000;
 
 export const newLog = (address) => ({ address, lines: [] });
 
 // fetchLog keeps its errors in the dialog: a token that may not read this log may still use the console.
 export async function fetchLog(log) {
+  const overdue = setTimeout(() => { log.trouble ||= "its group is slow to answer"; }, overdueMs);
   try {
-    const { lines = [], next } = await ask("Logs", { address: log.address, after: log.next });
+    const { lines = [], next, more } = await ask("Logs", { address: log.address, after: log.next });
     const all = log.lines.concat(lines);
+    // A page that leads nowhere says nothing of whether more is to come.
+    if (next !== log.next) log.whole = !more;
     Object.assign(log, { lines: all.slice(-rows), cut: log.cut || all.length > rows, next, trouble: "" });
   } catch (error) {
     log.trouble = error.message;
+  } finally {
+    clearTimeout(overdue);
   }
 }
 
@@ -30,10 +36,10 @@ export function showLog({ log }) {
   const atEnd = !before || before.scrollHeight - before.scrollTop - before.clientHeight < 8;
   render("log",
     h("div.title", {}, h("h2", {}, `Log of ${log.address}`), h("button", does("close-log"), "Close")),
-    h("p.bad", { hidden: !log.trouble }, log.trouble),
+    h("p.bad", { hidden: !log.trouble }, log.trouble && `The log can't be read now: ${log.trouble}`),
     h("div.scroll", { id: "log-lines" },
       log.cut && line({ kind: "KIND_DROPPED", text: `only the last ${rows} lines are shown` }),
-      log.next && log.lines.length === 0 && empty("It has printed nothing, and nothing has failed."),
+      !log.trouble && log.lines.length === 0 && empty(log.whole ? "It has printed nothing, and nothing has failed." : "Reading the log…"),
       log.lines.map(line)));
   if (atEnd) $("log-lines").scrollTop = $("log-lines").scrollHeight;
 }

@@ -3,14 +3,16 @@
 import { ask, session } from "./api.js";
 import { does, empty, h, meter, render } from "./dom.js";
 import { count, ms, num, size, time, word } from "./format.js";
+import { pointsAt } from "./pointer.js";
 
 const rows = 200;
 
 export const ended = (m) => ["done", "aborted"].includes(word(m.phase));
 export const committed = (m) => ["committed", "done"].includes(word(m.phase));
+const paused = (m) => m.paused && !ended(m);
 const steerable = (m) => session.operates && !ended(m) && !committed(m);
 
-export const newLedger = () => ({ moves: new Map(), orders: new Set(), sequence: undefined, older: false });
+export const newLedger = () => ({ moves: new Map(), orders: new Set(), sequence: undefined, older: false, places: new Map() });
 
 // fetchMoves brings the ledger up to date, and returns its moves. It holds whole orders, so that their counts are right:
 // the newest, those that are under way, and that of the move in view.
@@ -44,26 +46,43 @@ export async function fetchMoves(ledger, inView) {
   return [...ledger.moves.values()].sort((a, b) => b.order - a.order || ended(a) - ended(b) || b.id - a.id);
 }
 
-function totals(status) {
+// The grid counts a paused move by its phase.
+function totals(status, moves) {
   if (status.registrySilent) return "unknown";
-  const staged = num(status.movesStaged) > 0 ? ` · ${count(status.movesStaged)} staged, of ${size(status.stagedBytes)}` : "";
-  return `${count(status.movesRunning)} running · ${count(status.movesQueued)} queued${staged}`;
+  const held = moves.filter((m) => paused(m) && !m.staged), heldInQueue = held.filter((m) => word(m.phase) === "queued").length;
+  return [
+    `${count(Math.max(0, num(status.movesRunning) - held.length + heldInQueue))} running`,
+    `${count(Math.max(0, num(status.movesQueued) - heldInQueue))} queued`,
+    held.length > 0 && `${count(held.length)} paused`,
+    num(status.movesStaged) > 0 && `${count(status.movesStaged)} staged, of ${size(status.stagedBytes)}`,
+  ].filter(Boolean).join(" · ");
+}
+
+// steady keeps the rows where they are while the pointer is over them, and puts new ones after them.
+function steady(ledger, moves) {
+  const place = (m) => ledger.places.get(m.id) ?? ledger.places.size;
+  const listed = pointsAt("moves") ? moves.toSorted((a, b) => place(a) - place(b)) : moves;
+  ledger.places = new Map(listed.map((m, i) => [m.id, i]));
+  return listed;
 }
 
 export function showMoves({ moves, ledger, move, status }) {
-  render("moves-count", status && !session.claims.tenant && totals(status));
+  render("moves-count", status && !session.claims.tenant && totals(status, moves ?? []));
   if (!moves?.length) return render("moves", moves && empty(`Nothing has moved yet.${session.operates ? " Choose some services above." : ""}`));
   let room = rows;
-  render("moves", h("table", {}, [...Map.groupBy(moves, (m) => m.order)].map(([order, moves]) => {
+  const listed = steady(ledger, moves);
+  render("moves", h("table", {}, [...Map.groupBy(listed, (m) => m.order)].map(([order, moves]) => {
     const shown = moves.slice(0, Math.max(room, 5));
     room -= shown.length;
     return h("tbody", {}, orderRow(order, moves), shown.map((m) => row(m, m.id === move?.id)),
       shown.length < moves.length && h("tr", {}, h("td.quiet", { colspan: 6 }, `and ${count(moves.length - shown.length)} more`)));
-  })), ledger.older && empty("Older orders are not shown."));
+  })), ledger.older && empty("Older orders are not shown."),
+  listed[0].order !== moves[0].order && h("p.aside", {}, "Newer orders are at the end while you point at this list."));
 }
 
 // stage is a move's phase, in the words of the command line.
 function stage(m) {
+  if (paused(m)) return "paused";
   if (!m.staged || word(m.phase) !== "copying") return word(m.phase);
   return m.ready ? "staged" : "staging";
 }
@@ -80,7 +99,7 @@ function orderRow(order, moves) {
     session.operates && moves.every(ended) && moves.some(committed) && h("button.plain", does("back", order), "Move back…"))));
 }
 
-export const phaseTag = (m) => h(`span.phase.${word(m.phase)}`, {}, m.paused && !ended(m) ? "paused" : stage(m));
+export const phaseTag = (m) => h(`span.phase.${word(m.phase)}`, {}, stage(m));
 
 function row(m, shown) {
   const share = committed(m) ? 1 : num(m.copied) / Math.max(num(m.bytes), 1);

@@ -1,4 +1,4 @@
-// The preview of an order. What is ordered is exactly what was previewed.
+// The preview of an order. What is ordered is exactly what was previewed: the grid refuses it otherwise.
 
 import { ask, newKey, session } from "./api.js";
 import { $, does, h, meter, render } from "./dom.js";
@@ -24,16 +24,25 @@ function spread(services, status) {
 
 async function preview(procedure, request) {
   const dry = await ask(procedure, { ...request, dryRun: true });
-  return { procedure, request: { ...request, key: newKey() }, dry };
+  return { procedure, request: { ...request, key: newKey(), preview: dry.preview }, dry };
 }
 
 // A plan begins with what the dialog can show at once. Its fetch returns the rest, without which it can't be ordered.
 
 // Services that are in place are named too, so that an older order which comes late can't take them away.
-export function planMove({ chosen, status }, to) {
-  const services = [...chosen.values()];
-  const moves = to === "spread" ? spread(services, status) : services.map((s) => ({ address: s.address, group: num(to) }));
-  return { title: `Move ${counted(services.length, "service")}`, to, fetch: () => preview("Order", { moves, acceptInPlace: to !== "spread" }) };
+export function planMove(state, to) {
+  const chosen = [...state.chosen.values()];
+  return {
+    title: `Move ${counted(chosen.length, "service")}`,
+    to,
+    async fetch() {
+      if (to !== "spread") return preview("Order", { moves: chosen.map((s) => ({ address: s.address, group: num(to) })), acceptInPlace: true });
+      // They may have moved since they were chosen.
+      const { services = [] } = await ask("ListServices", { addresses: chosen.map((s) => s.address), limit: chosen.length });
+      const groups = new Map(services.map((s) => [s.address, s.group]));
+      return preview("Order", { moves: spread(chosen.map((s) => ({ ...s, group: groups.get(s.address) })), state.status ?? await ask("Status")) });
+    },
+  };
 }
 
 export const planRebalance = () => ({
@@ -48,7 +57,13 @@ export const planRebalance = () => ({
 
 export const planFinish = (m) => ({
   title: `Finish move ${m.id}`,
-  fetch: () => preview("Order", { moves: [{ address: m.address, group: num(m.destination) }] }),
+  async fetch() {
+    const order = await preview("Order", { moves: [{ address: m.address, group: num(m.destination) }] });
+    // If it is still staged after the dry run, that was of its end, and not of a new move.
+    const { services: [service] = [] } = await ask("ListServices", { addresses: [m.address] });
+    if (service?.stagedMove !== m.id) throw new Error(`Move ${m.id} is no longer staged.`);
+    return order;
+  },
 });
 
 export const planBack = (order) => ({ title: `Move order ${order} back`, fetch: () => preview("MoveBack", { order }) });
@@ -59,16 +74,25 @@ export function showPlan({ plan, status }) {
   const { moves = [], refusals = [], forecast = {} } = plan.dry ?? {};
   const { acceptInPlace, keepOthers, moves: named = [] } = plan.request ?? {};
   const keeps = moves.length === 0 && (keepOthers || acceptInPlace && named.length > refusals.length);
+  const answered = new Set([...moves, ...refusals].map((m) => m.address));
+  const inPlace = named.filter((m) => !answered.has(m.address));
+  const measured = new Set((forecast.groups ?? []).map((g) => num(g.group)));
+  const sized = moves.every((m) => m.planned || measured.has(num(m.source)));
+  const timed = sized && moves.every((m) => measured.has(num(m.destination)));
   const changed = (forecast.groups ?? []).filter((g) => num(g.servicesBefore) !== num(g.servicesAfter) ||
     moves.some((m) => !m.planned && num(m.source) === num(g.group) || num(m.destination) === num(g.group)));
   render("plan",
     h("div.title", {}, h("h2", {}, plan.title), plan.to !== undefined && destinations(plan, status)),
+    plan.failure && h("p.bad", { role: "alert" }, plan.failure),
     h("div.scroll", {},
       plan.trouble ? h("p.bad", {}, plan.trouble) : !plan.dry && h("p.quiet", {}, "Asking the grid…"),
-      moves.length > 0 && h("p.lead", {}, `${counted(moves.length, "move")} · ${size(forecast.bytes)} to copy · about ${time(ms(forecast.time))}`),
+      moves.length > 0 && h("p.lead", {}, [
+        counted(moves.length, "move"), sized ? `${size(forecast.bytes)} to copy` : "size unknown", timed ? `about ${time(ms(forecast.time))}` : "time unknown",
+      ].join(" · ")),
       (plan.notes ?? []).map((note) => h("p.quiet", {}, note)),
       (forecast.warnings ?? []).map((warning) => h("p.warn", {}, warning)),
       refusals.map((r) => h("p.warn", {}, `${r.address} is refused: ${r.reason}`)),
+      inPlace.map((m) => h("p.quiet", {}, `${m.address} is on group ${num(m.group)} already, or on its way there.`)),
       changed.length > 0 && h("table", {},
         h("thead", {}, h("tr", {}, h("th", {}, "Group"), h("th.n.load", {}, "CPU now"), h("th.n.load", {}, "Afterwards"),
           h("th.n", {}, "Services"), h("th.n", {}, "State"))),

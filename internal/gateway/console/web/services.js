@@ -1,9 +1,10 @@
 // The list of services: the busiest of the grid or of one group, or those that match a search.
 
 import { ask, session } from "./api.js";
-import { $, does, empty, h, meter, render } from "./dom.js";
+import { does, empty, h, meter, render } from "./dom.js";
 import { count, counted, ms, num, percent, size, time } from "./format.js";
 import { fullness, measures } from "./groups.js";
+import { pointsAt } from "./pointer.js";
 
 const rows = 50;
 
@@ -25,15 +26,27 @@ export async function fetchServices({ group, search, measure }, held) {
   return { services: services.map((s) => ({ ...loads.get(s.address) ?? { unknown: true }, ...s })), total: num(found.total), cut: num(found.total) > rows, held, unreachable: top.unreachable };
 }
 
+// fetchTags asks which of the busiest services are pinned, moving or staged. Their groups don't say, and a search has that already.
+// If the registry is down, the status says so.
+export async function fetchTags({ list, search }) {
+  if (search || !list?.services.length) return new Map();
+  const { services = [] } = await ask("ListServices", { addresses: list.services.map((s) => s.address) }).catch((error) => {
+    if (error.code === "signed_out") throw error;
+    return {};
+  });
+  return new Map(services.map(({ address, pinned, move, stagedMove }) => [address, { pinned, move, stagedMove }]));
+}
+
 // hovered returns the addresses that are listed, if the pointer is over them.
-export const hovered = (list) => (list?.services.length && $("services").matches(":hover") ? list.services.map((s) => s.address) : undefined);
+export const hovered = (list) => (list?.services.length && pointsAt("services") ? list.services.map((s) => s.address) : undefined);
 
 // steady keeps the rows under the pointer where they are, so that one can be chosen, and gives them fresh figures.
 // It returns nothing if the pointer has come too late for those to be asked for.
 export function steady(held, fresh) {
   if (!held) return fresh;
   const now = new Map([...fresh.services, ...fresh.others ?? []].map((s) => [s.address, s]));
-  return fresh.held && { ...fresh, services: held.map((address) => now.get(address) ?? { address, unknown: true, gone: true }) };
+  const outdated = fresh.services.some((s, i) => s.address !== held[i]);
+  return fresh.held && { ...fresh, outdated, services: held.map((address) => now.get(address) ?? { address, unknown: true, gone: true }) };
 }
 
 // gaps says what the list leaves out.
@@ -44,7 +57,7 @@ function gaps({ cut, unreachable }, search) {
   ];
 }
 
-export function showServices({ list, group, search, chosen }) {
+export function showServices({ list, tags, group, search, chosen }) {
   const where = group === "registry" ? "The registry" : `Group ${group}`;
   render("scope",
     search ? (list ? counted(list.total, "service") + " found" : "Searching") : group ? where : "Busiest services",
@@ -61,7 +74,10 @@ export function showServices({ list, group, search, chosen }) {
       h("th", {}, "Service"), h("th.n", {}, "Group"), h("th.n.load", {}, "CPU"),
       h("th.n", {}, "Calls/s"), h("th.n", {}, "State"), h("th.n", {}, "Waiting"), h("th.n", {}, "Wait"),
       h("th.n", {}, "Memory"), h("th.n", {}, "Refused/s"), session.deploys && h("th"))),
-    h("tbody", {}, services.map((s) => row(s, most, chosen.has(s.address)))))), list && gaps(list, search));
+    h("tbody", {}, services.map((s) => row({ ...tags.get(s.address), ...s }, most, chosen.has(s.address)))))), list && gaps(list, search),
+  list?.outdated && h("p.aside", {}, "The list has changed. Its rows are held while you point at them."));
+  render("unseen", !session.operates && !session.claims.tenant &&
+    h("p.aside", {}, "Tenants' services are left out: this token can't see them. The groups' figures include them."));
 
   render("chosen", chosen.size > 0 && [
     h("b", {}, `${counted(chosen.size, "service")} chosen`),
