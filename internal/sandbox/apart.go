@@ -108,11 +108,11 @@ func serveCheck(order string) error {
 	}
 	parent := os.Getppid()
 	go func() { endCheck(a.watch(parent)) }()
-	code, readErr := io.ReadAll(os.Stdin)
-	e, err := NewEngine(cacheDir)
-	if err := errors.Join(readErr, err); err != nil {
+	code, err := io.ReadAll(os.Stdin)
+	if err != nil {
 		return err
 	}
+	e, _ := NewEngine(cacheDir)    // which works without its cache
 	e.initialise = a.timedInstance // so a module that is refused for that doesn't reach the cache
 	_, err = e.compiledFor(code)
 	return err

@@ -2,6 +2,8 @@ package sandbox
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -31,5 +33,15 @@ func TestACheckApartRefusesAModuleForWhatItReallyTakes(t *testing.T) {
 		if c.want == "" && err != nil || c.want != "" && (!errors.Is(err, ErrInvalidModule) || !strings.Contains(err.Error(), c.want)) {
 			t.Errorf("got %v, want %q", err, c.want)
 		}
+	}
+}
+
+func TestACheckApartNeedsNoCache(t *testing.T) {
+	own, err := NewEngine(filepath.Join(os.DevNull, "cache"))
+	if err == nil {
+		t.Fatal("the cache could be made")
+	}
+	if err := own.CheckApart(guest(nil)); err != nil {
+		t.Error(err)
 	}
 }

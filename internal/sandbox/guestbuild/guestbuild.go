@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"meridian/sdk"
 )
@@ -95,12 +96,20 @@ func Source(ctx context.Context, files fs.FS, flags ...string) ([]byte, error) {
 	err = errors.Join(
 		os.WriteFile(filepath.Join(root, "go.mod"), []byte(goMod), 0o600),
 		os.CopyFS(filepath.Join(root, "sdk"), sdk.Sources),
-		os.CopyFS(dir, files),
+		os.CopyFS(dir, onlySource{files}),
 	)
 	if err != nil {
 		return nil, fmt.Errorf("copying the service's source: %w", err)
 	}
 	return build(ctx, dir, flags, "GOWORK=off", "GOPROXY=off")
+}
+
+// onlySource hides the folders of a local grid and of git, which are large, and change while they are copied.
+type onlySource struct{ fs.FS }
+
+func (s onlySource) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(s.FS, name)
+	return slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return e.Name() == ".meridian" || e.Name() == ".git" }), err
 }
 
 // moduleOf returns the root of the Go module that dir is in, or "".

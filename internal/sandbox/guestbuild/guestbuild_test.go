@@ -43,3 +43,11 @@ func TestErrorsSayWhatIsWrong(t *testing.T) {
 		t.Errorf("without go: %v", err)
 	}
 }
+
+// A grid's folder has keys, gigabytes of data, and files that can't be copied.
+func TestAGridBesideTheSourceIsNotCopied(t *testing.T) {
+	files := fstest.MapFS{"main.go": {Data: []byte("package main\nfunc main() {}\n")}, ".meridian/node/socket": {Mode: os.ModeSocket}}
+	if _, err := Source(t.Context(), files); err != nil {
+		t.Error(err)
+	}
+}

@@ -39,6 +39,7 @@ type Code struct {
 
 	mu   sync.Mutex
 	file *os.File // that bytes are mapped from, or nil if they are a private copy
+	held *os.File // that they were copied from. It stays open for its lock
 }
 
 // Copy returns a private copy of the code at the start of r.
@@ -69,8 +70,13 @@ func Map(f *os.File, sum Sum) (*Code, error) {
 	if c := (&Code{sum: sum, file: f}); sum.Size >= minMapped && c.mapFile() {
 		return c, nil
 	}
-	defer f.Close()
-	return Copy(f, sum)
+	c, err := Copy(f, sum)
+	if err == nil && sum.Size >= minMapped {
+		c.held = f
+	} else {
+		f.Close()
+	}
+	return c, err
 }
 
 func (c *Code) mapFile() bool {
@@ -118,7 +124,9 @@ func (c *Code) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_ = unix.MunmapPtr(c.start(), uintptr(len(c.bytes))) // fails only if it isn't mapped
-	c.closeFile()
+	if c.closeFile(); c.held != nil {
+		c.held.Close()
+	}
 }
 
 func (c *Code) closeFile() {
