@@ -5,10 +5,10 @@
 **The cause.** Package `sdktest` is a second copy of the rules, since it can't import the host. Nothing compared the two.
 
 **The fix.** One set of cases now runs in `sdktest`, and on a simulated grid with a real Go module and a real Rust one. `sdktest` got the missing limits, the order of
-[timers that set themselves](L820-timers-for-past-times.md), and the rule that a deferred reply's time stands still while it waits for an outcome.
+[timers for past times](S931-a-timer-for-the-time-0-starves-others.md), and the rule that a deferred reply's time stands still while it waits for an outcome.
 
 Only a `synctest` bubble can set the time that `time.Now()` gives, so each handler runs in one. If the test has a bubble of its own, that one's clock is moved.
-Asking every test to make a bubble would have left the fault in all that exist. Moving the clock a nanosecond for each handler would have ordered timers as a grid does, but broken tests that compare times. So they carry a turn instead.
+Asking every test to make a bubble would have left the fault in all that exist. Moving the clock a nanosecond for each handler would have ordered timers as a grid does, but broken tests that compare times. So it counts entries instead.
 
 **What it costs.** Tests that passed only beyond a grid's limits now fail. A handler runs on a goroutine of its own, and a channel that it makes can't be used once it has returned.
 

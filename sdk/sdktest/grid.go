@@ -10,7 +10,6 @@
 package sdktest
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -37,6 +36,7 @@ type Grid struct {
 	queue    []func()
 	now      int64
 	serial   uint64 // the source of seeds and tickets
+	entry    uint64 // see timers.go
 }
 
 type service struct {
@@ -52,15 +52,6 @@ type state struct {
 	timers     map[string]timer
 	deferred   map[uint64]deferredCall
 	unanswered int
-}
-
-type timer struct {
-	at int64
-	// turn orders those that were set for the present. A real clock would have moved between their handlers.
-	turn   uint64
-	method string
-	body   []byte
-	serves uint64 // see handling
 }
 
 type deferredCall struct {
@@ -181,6 +172,7 @@ func (g *Grid) Run() {
 		}
 		step := g.queue[0]
 		g.queue = g.queue[1:]
+		g.entry++
 		step()
 	}
 }
@@ -194,6 +186,9 @@ func (g *Grid) Advance(d time.Duration) {
 		if !ok || e.at > end {
 			g.now = max(g.now, end)
 			return
+		}
+		if e.at > g.now || e.setIn == g.entry {
+			g.entry++
 		}
 		g.now = max(g.now, e.at)
 		e.happen()
@@ -223,5 +218,5 @@ func (g *Grid) nextEvent() (event, bool) {
 	if len(events) == 0 {
 		return event{}, false
 	}
-	return slices.MinFunc(events, func(a, b event) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.turn, b.turn)) }), true
+	return slices.MinFunc(events, func(a, b event) int { return a.compare(b.timer) }), true
 }

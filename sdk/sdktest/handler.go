@@ -19,9 +19,10 @@ type handling struct {
 	answer  answer // of the current call, until it is deferred
 	// serves is the ticket of the deferred call that this message follows from. Its time stands still while
 	// it waits for the outcomes of this handler's calls.
-	serves  uint64
-	awaited int              // those outcomes
-	fired   map[string]timer // the one whose handler this is
+	serves    uint64
+	awaited   int     // those outcomes
+	fired     *timer  // the one whose handler this is
+	pastTimes []int64 // of the timers that it has set, if those have come
 
 	// These are queued if the handler succeeds.
 	calls, ownReply, replies []func()
@@ -47,6 +48,7 @@ func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handl
 	if g.onItsClock(func() { err = handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial)) }); err != nil {
 		return err
 	}
+	h.queueTimers()
 	s.state = h.state
 	g.await(s, h.serves, h.awaited, 0)
 	g.queue = append(g.queue, slices.Concat(h.calls, h.ownReply, h.replies)...)
@@ -92,7 +94,7 @@ func (g *Grid) runTimer(s *service, name string) {
 	t := s.timers[name]
 	delete(s.timers, name)
 	g.noteFailure(s, t.method, g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
-		if h.serves, h.fired = t.serves, map[string]timer{name: t}; s.Timers[t.method] == nil {
+		if h.serves, h.fired = t.serves, &t; s.Timers[t.method] == nil {
 			return unknown(t.method)
 		}
 		return s.Timers[t.method](c, t.body)
@@ -104,8 +106,11 @@ func (g *Grid) runTimer(s *service, name string) {
 func (g *Grid) endDeferred(s *service, ticket uint64) {
 	call := s.deferred[ticket]
 	if call.named {
+		fired := call.timer
+		call.at = math.MaxInt64
+		s.deferred[ticket] = call
 		err := g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
-			if s.Timeouts[call.method] == nil {
+			if h.fired, h.serves = &fired, fired.serves; s.Timeouts[call.method] == nil {
 				panic(unknown(call.method))
 			}
 			reply, err := s.Timeouts[call.method](c, sdk.Ticket(ticket), call.body)
@@ -115,11 +120,7 @@ func (g *Grid) endDeferred(s *service, ticket uint64) {
 			limit("a reply", len(reply), maxBody)
 			return h.ReplyTo(ticket, reply)
 		})
-		if g.noteFailure(s, call.method, err); err == nil {
-			return
-		} else if errors.Is(err, errTrap) {
-			call.at = math.MaxInt64
-			s.deferred[ticket] = call
+		if g.noteFailure(s, call.method, err); err == nil || errors.Is(err, errTrap) {
 			return
 		}
 	}
@@ -257,31 +258,4 @@ func (h *handling) ReplyTo(ticket uint64, body []byte) error {
 	delete(h.deferred, ticket)
 	h.replies = append(h.replies, h.reply(call.answer, body))
 	return nil
-}
-
-func (h *handling) SetTimer(name string, at int64, method string, body []byte) {
-	limit("a name", max(len(name), len(method)), maxName)
-	limit("a timer's body", len(body), maxContext)
-	if _, replaces := h.timers[name]; !replaces && len(h.timers) >= maxTimers {
-		panic(errTimers)
-	}
-	if fired, again := h.fired[name]; again && at <= fired.at {
-		at = h.grid.now // or it could stay ahead of all others for ever
-	}
-	h.timers[name] = h.newTimer(at, method, body)
-}
-
-func (h *handling) newTimer(at int64, method string, body []byte) timer {
-	h.countTimerChange()
-	t := timer{at: at, method: method, body: clone(body), serves: h.serves}
-	if at == h.grid.now {
-		t.turn = h.grid.serial
-	}
-	return t
-}
-
-func (h *handling) CancelTimer(name string) {
-	limit("a name", len(name), maxName)
-	h.countTimerChange()
-	delete(h.timers, name)
 }
