@@ -110,7 +110,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.api = newFailover(c)
-	c.grid = apiv1connect.NewGridClient(c.api, c.gateways[0].String(), connect.WithInterceptors(connect.UnaryInterceptorFunc(inDoubt)))
+	c.grid = apiv1connect.NewGridClient(c.api, c.gateways[0].String(), connect.WithInterceptors(connect.UnaryInterceptorFunc(c.inOrder), connect.UnaryInterceptorFunc(inDoubt)))
 	for i := range cfg.Connections {
 		c.links = append(c.links, newLink(c, i))
 	}

@@ -14,7 +14,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
 )
@@ -103,7 +102,7 @@ func TestAProxysMissingErrorPageDoesNotMeanThatNothingWasChanged(t *testing.T) {
 	defer c.Close()
 	c.api.routes[0].onlyHTTP1.Store(true)
 	pin := func() error {
-		_, err := c.Grid().Pin(t.Context(), connect.NewRequest(new(apiv1.PinRequest)))
+		_, err := c.Grid().Pin(t.Context(), placedPin())
 		return err
 	}
 	if first, second := pin(), pin(); first != nil || connect.CodeOf(second) != connect.CodeUnavailable {

@@ -13,7 +13,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
 )
@@ -71,7 +70,7 @@ func TestAProxysAnswerIsNotTakenForTheGrids(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer c.Close()
-		_, err = c.Grid().Pin(t.Context(), connect.NewRequest(new(apiv1.PinRequest)))
+		_, err = c.Grid().Pin(t.Context(), placedPin())
 		if connect.CodeOf(err) != code || !strings.Contains(err.Error(), "doorman") {
 			t.Errorf("a request that met %d: %v", status, err)
 		}

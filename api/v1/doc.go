@@ -13,6 +13,17 @@ const KeyHeader = "Idempotency-Key"
 // AsOfHeader holds a sequence that keeps a change from undoing a later one: see grid.proto.
 const AsOfHeader = "Meridian-As-Of"
 
+// MayUndo is true of the requests that can undo another, and so need an AsOfHeader.
+func MayUndo(request any) bool {
+	switch request.(type) {
+	case *PinRequest, *UpgradeRequest, *DeleteRequest, *OrderRequest, *MoveBackRequest,
+		*CancelRequest, *SteerRequest, *SetAutopilotRequest, *SetModuleBudgetRequest, *DrainRequest, *RetireGroupRequest,
+		*SetAudienceRequest, *SetTenantRequest:
+		return true
+	}
+	return false
+}
+
 // FormatsHeader is on every response of the API, and holds the formats of the gateway's build. Those before 26 send none.
 const FormatsHeader = "Meridian-Formats"
 

@@ -101,17 +101,6 @@ func (r *remote) readSequence(ctx context.Context) (string, error) {
 	return fmt.Sprint(list.Sequence), nil
 }
 
-// mayUndo is true of the requests that can undo another.
-func mayUndo(request any) bool {
-	switch request.(type) {
-	case *apiv1.PinRequest, *apiv1.UpgradeRequest, *apiv1.DeleteRequest, *apiv1.OrderRequest, *apiv1.MoveBackRequest,
-		*apiv1.CancelRequest, *apiv1.SteerRequest, *apiv1.SetAutopilotRequest, *apiv1.SetModuleBudgetRequest, *apiv1.DrainRequest, *apiv1.RetireGroupRequest,
-		*apiv1.SetAudienceRequest, *apiv1.SetTenantRequest:
-		return true
-	}
-	return false
-}
-
 // usePass signs a token with the key in --dir, and returns where to send it.
 func (r *remote) usePass(endpoints string) (string, error) {
 	if endpoints != "" && !r.cmd.Flags().Changed("dir") { // the default folder may be another grid's
@@ -174,7 +163,7 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 	defer cancel()
 	key, asOf := rand.Text(), ""
 	keyed := func(ctx context.Context, request *connect.Request[Q]) (_ *connect.Response[A], err error) {
-		if asOf == "" && r.asOf != nil && mayUndo(request.Msg) {
+		if asOf == "" && r.asOf != nil && apiv1.MayUndo(request.Msg) {
 			if asOf, err = r.asOf(ctx); err != nil {
 				return nil, err
 			}
