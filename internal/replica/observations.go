@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -57,7 +58,7 @@ func (r *Replica) sendOwnStatus() {
 		if c.Done {
 			s.Copied = append(s.Copied, uint64(c.Move))
 		} else {
-			s.Copying = append(s.Copying, &control.Progress{Move: uint64(c.Move), Bytes: c.Bytes})
+			s.Copying = append(s.Copying, &control.Progress{Move: uint64(c.Move), Bytes: c.Bytes, Slowed: c.HeldBack})
 		}
 	}
 	for _, c := range r.state.tasks.Checks {
@@ -351,7 +352,7 @@ func (f *observations) chased(has func(*control.ReplicaStatus) bool) bool {
 }
 
 // reportCopies tells the machine, and so the registry, how far a majority has got. While any copy gets
-// on, those that wait their turn behind it are reported too: they aren't stuck.
+// on, the others from its source are reported too, and so is one that the replicas hold back themselves: they aren't stuck.
 func (f *observations) reportCopies() {
 	now, copies := f.r.world.Elapsed(), f.r.state.tasks.Copies
 	if len(copies)+len(f.reported)+len(f.r.state.tasks.Checks) == 0 || !f.r.limits.ProgressInterval.Reached(now-f.reportedAt) {
@@ -380,7 +381,7 @@ func (f *observations) reportCopies() {
 	stalled := task{}
 	for _, c := range copies {
 		next := task{move: c.Move, stage: nextStage(c)}
-		if movingFrom[c.Source] {
+		if movingFrom[c.Source] || f.heldBack(c.Move, next.stage) {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
 		} else if _, agreed := f.agreed[next]; !agreed && !c.Paused && stalled.move == 0 && f.liveReplicas(reached(c.Move, next.stage)) != 0 {
 			stalled = next
@@ -397,12 +398,24 @@ func (f *observations) reportCopies() {
 	}
 }
 
+// heldBack reports whether a copy would have a majority for its next stage, but for replicas that make it wait.
+func (f *observations) heldBack(move grid.MoveID, stage control.Ready_Stage) bool {
+	there := f.liveReplicas(reached(move, stage))
+	waiting := f.liveReplicas(func(s *control.ReplicaStatus) bool { return copying(s, move).GetSlowed() }) &^ there
+	return waiting != 0 && bits.OnesCount64(uint64(there|waiting)) >= grid.Majority(len(f.statuses))
+}
+
 // copyingBytes returns how much a replica has of a copy that it is still fetching.
 func copyingBytes(s *control.ReplicaStatus, move grid.MoveID) int64 {
+	return copying(s, move).GetBytes()
+}
+
+// copying returns nil for any other copy. In a replica's status, Slowed is transfer.Status.HeldBack.
+func copying(s *control.ReplicaStatus, move grid.MoveID) *control.Progress {
 	if i, found := slices.BinarySearchFunc(s.GetCopying(), uint64(move), func(p *control.Progress, move uint64) int { return cmp.Compare(p.Move, move) }); found {
-		return s.Copying[i].Bytes
+		return s.Copying[i]
 	}
-	return 0
+	return nil
 }
 
 // reportChecks tells the registry that the moves which are being verified aren't stuck, if any replica is reading

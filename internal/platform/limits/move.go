@@ -73,6 +73,8 @@ type Transfer struct {
 	UnwrittenBytes DiskBytes `default:"8MiB" draw:"1B.."`
 	// StagedInterval is the time between the rounds that keep a staged copy fresh.
 	StagedInterval Duration `default:"1s" draw:"20ms.."`
+	// StagedRounds is how many of those a replica takes in that time. With more copies, each is refreshed less often.
+	StagedRounds Count `default:"32" draw:"4.."`
 	// FetchTimeout is the silence after which another replica is asked for a page. It doubles as they all fail,
 	// or as pages are seen to take longer.
 	FetchTimeout Duration `default:"500ms" draw:"100ms.."`

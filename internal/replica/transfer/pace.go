@@ -103,14 +103,28 @@ func (p *Puller) charge(l *pull, bytes int64) {
 }
 
 // nextFetchAt returns when a copy may ask for another page.
-func (p *Puller) nextFetchAt(l *pull) time.Duration {
-	at := l.dueAt
+func (p *Puller) nextFetchAt(l *pull) time.Duration { return max(l.dueAt, p.pacedUntil(l)) }
+
+// pacedUntil returns when a copy's rates allow that.
+func (p *Puller) pacedUntil(l *pull) (at time.Duration) {
 	for pace := range p.paces(l) {
 		if !l.needed {
 			at = max(at, *pace)
 		}
 	}
 	return at
+}
+
+// noteWait is told until when, at least, this replica makes a copy wait, and reports whether that changes Status.HeldBack.
+// A short wait doesn't count. Nor does that of a copy that every sender has refused since its last page, which may be stuck.
+func (p *Puller) noteWait(l *pull, until time.Duration) (changed bool) {
+	now, was := p.World.Elapsed(), l.HeldBack
+	waits := until >= now && l.inFlight == 0 && l.turns < p.Replicas && l.active() && !l.KeptFresh
+	if !waits {
+		l.freeAt = now
+	}
+	l.HeldBack = waits && (was || p.Limits.FetchTimeout.Reached(until-l.freeAt))
+	return l.HeldBack != was
 }
 
 func timeFor(bytes, bytesPerSecond int64) time.Duration {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -45,6 +46,7 @@ type pull struct {
 	dueAt       time.Duration // of the next fetch, after a refusal or when it gives way
 	heardAt     time.Duration // of the last page
 	turnedAt    time.Duration // to this replica
+	freeAt      time.Duration // when this replica last didn't make it wait
 }
 
 func (l *pull) resume(at store.Progress) {
@@ -86,6 +88,17 @@ func (l *pull) oldestUseful() uint64 {
 
 // left returns about how many bytes are still to come.
 func (l *pull) left() int64 { return max(0, l.Copy.Bytes-l.at.Bytes) }
+
+// inTurn orders copies. The staged ones come last: they have little left, and would otherwise always go first.
+func inTurn(a, b *pull) int {
+	switch {
+	case a.Copy.Staged == b.Copy.Staged:
+		return cmp.Compare(b.priority(), a.priority())
+	case a.Copy.Staged:
+		return 1
+	}
+	return -1
+}
 
 // priority is the relief that a copy brings for each byte that is left. But those whose mirrors run go first, and in the order of their
 // moves: the registry starts few of them at a time, and better ones that kept coming would make a mirror last for seconds.

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"math/bits"
@@ -25,6 +24,8 @@ type Status struct {
 	Fresh, Invalid bool
 	// Unavailable says that the copy is needed, and that for now it can't be fetched. The puller keeps trying.
 	Unavailable bool
+	// HeldBack says that the copy stands still because this replica makes it wait: for a rate, or behind other copies.
+	HeldBack bool
 }
 
 // A Puller fetches what its replica needs. All its methods are called on Lane, and so are its callbacks.
@@ -68,7 +69,7 @@ type Puller struct {
 func (p *Puller) newPull(c host.Copy) *pull {
 	now := p.World.Elapsed()
 	// Each replica starts with its own counterpart, so the load is spread over the source.
-	l := &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), partner: int(p.Self.Index) + 1, heardAt: now, turnedAt: now}
+	l := &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), partner: int(p.Self.Index) + 1, heardAt: now, turnedAt: now, freeAt: now}
 	if c.Move == 0 {
 		return l
 	}
@@ -158,14 +159,14 @@ func (p *Puller) Close() {
 func (p *Puller) run() {
 	now := p.World.Elapsed()
 	active := slices.DeleteFunc(slices.Clone(p.pulls), func(l *pull) bool { return !l.active() })
-	slices.SortStableFunc(active, func(a, b *pull) int { return cmp.Compare(b.priority(), a.priority()) })
+	slices.SortStableFunc(active, inTurn)
 	var next time.Duration
 	wakeAt := func(at time.Duration) {
 		if next == 0 || at < next {
 			next = max(at, now+1)
 		}
 	}
-	running, pages := 0, 0
+	running, pages, news := 0, 0, false
 	for _, l := range active {
 		if l.inFlight > 0 && now >= p.timeoutAt(l) {
 			p.Limits.FetchTimeout.Use()
@@ -173,12 +174,13 @@ func (p *Puller) run() {
 		}
 		if p.Limits.MaxPulls.Reached(running) && pages >= 4*p.Limits.PagesAhead.Get() { // in first pages, which are a quarter of the others
 			l.heardAt = now // its silence is our doing
+			news = p.noteWait(l, now) || news
 			continue
 		}
 		if l.active() {
 			p.fetch(l)
 		}
-		if l.inFlight > 0 {
+		if news = p.noteWait(l, p.pacedUntil(l)) || news; l.inFlight > 0 {
 			wakeAt(p.timeoutAt(l))
 		}
 		if l.active() && (p.hasRoom(l) || p.mayAskAhead(l)) {
@@ -187,6 +189,9 @@ func (p *Puller) run() {
 		if l.refusals < p.Replicas && l.BytesPerSecond == 0 && (!l.Copy.Staged || l.dueAt <= now) { // one that is stuck, held back or resting keeps no other waiting
 			running, pages = running+1, pages+1+int(l.Copy.Bytes)/p.PageBytes
 		}
+	}
+	if news {
+		p.report()
 	}
 	if next != 0 && (p.timerAt <= now || next < p.timerAt) {
 		p.timerAt = next
@@ -547,6 +552,7 @@ func (p *Puller) report() {
 	p.reportedAt = p.World.Elapsed()
 	statuses := make([]Status, len(p.pulls))
 	for i, l := range p.pulls {
+		l.HeldBack = l.HeldBack && l.active()
 		statuses[i] = l.Status
 	}
 	p.Progressed(statuses)

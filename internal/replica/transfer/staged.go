@@ -33,7 +33,8 @@ func (p *Puller) endStagedRound(l *pull) {
 		p.turn(l)
 	default:
 		p.Event("staged copy refreshed")
-		l.Fresh, l.Invalid, l.matchedAt, l.failures, l.dueAt = true, false, now, 0, now+p.Limits.StagedInterval.Use()
+		intervals := time.Duration(1 + (len(p.pulls)-1)/p.Limits.StagedRounds.Use())
+		l.Fresh, l.Invalid, l.matchedAt, l.failures, l.dueAt = true, false, now, 0, now+intervals*p.Limits.StagedInterval.Use()
 		p.scrub(l)
 	}
 }
