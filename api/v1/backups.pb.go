@@ -87,7 +87,7 @@ func (x SnapshotRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Step.Descriptor instead.
 func (SnapshotRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{4, 0}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type BackupRequest struct {
@@ -333,6 +333,8 @@ type BackupStatus struct {
 	MaxAge        *durationpb.Duration   `protobuf:"bytes,4,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`                   // unset if there is no limit
 	WatchedSince  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=watched_since,json=watchedSince,proto3" json:"watched_since,omitempty"` // when the limit was first set
 	Overdue       bool                   `protobuf:"varint,6,opt,name=overdue,proto3" json:"overdue,omitempty"`                              // only in a StatusResponse
+	History       string                 `protobuf:"bytes,800,opt,name=history,proto3" json:"history,omitempty"`                             // names the grid since its last restore; empty if it has had none
+	Origins       []*BackupOrigin        `protobuf:"bytes,801,rep,name=origins,proto3" json:"origins,omitempty"`                             // the backups that it was restored from, oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +411,81 @@ func (x *BackupStatus) GetOverdue() bool {
 	return false
 }
 
+func (x *BackupStatus) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *BackupStatus) GetOrigins() []*BackupOrigin {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
+// A BackupOrigin says how much of an earlier history a restored grid shares.
+type BackupOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backup        *FinishedBackup        `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	History       string                 `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	Cut           uint64                 `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"` // 0 if the backup doesn't say
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupOrigin) Reset() {
+	*x = BackupOrigin{}
+	mi := &file_api_v1_backups_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupOrigin) ProtoMessage() {}
+
+func (x *BackupOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_backups_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupOrigin.ProtoReflect.Descriptor instead.
+func (*BackupOrigin) Descriptor() ([]byte, []int) {
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BackupOrigin) GetBackup() *FinishedBackup {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *BackupOrigin) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *BackupOrigin) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
 // A SnapshotRequest takes one step with a group's state at a cut.
 type SnapshotRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -431,7 +508,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_api_v1_backups_proto_msgTypes[4]
+	mi := &file_api_v1_backups_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +520,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[4]
+	mi := &file_api_v1_backups_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +533,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotRequest) GetGroup() uint32 {
@@ -555,7 +632,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_api_v1_backups_proto_msgTypes[5]
+	mi := &file_api_v1_backups_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +644,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[5]
+	mi := &file_api_v1_backups_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +657,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotResponse) GetLeads() bool {
@@ -668,7 +745,7 @@ type GroupSnapshot struct {
 
 func (x *GroupSnapshot) Reset() {
 	*x = GroupSnapshot{}
-	mi := &file_api_v1_backups_proto_msgTypes[6]
+	mi := &file_api_v1_backups_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +757,7 @@ func (x *GroupSnapshot) String() string {
 func (*GroupSnapshot) ProtoMessage() {}
 
 func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[6]
+	mi := &file_api_v1_backups_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +770,7 @@ func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupSnapshot) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupSnapshot) GetIndex() uint64 {
@@ -758,7 +835,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_api_v1_backups_proto_msgTypes[7]
+	mi := &file_api_v1_backups_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +847,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[7]
+	mi := &file_api_v1_backups_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +860,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamPosition) GetPeer() uint32 {
@@ -829,7 +906,7 @@ type ServiceSpace struct {
 
 func (x *ServiceSpace) Reset() {
 	*x = ServiceSpace{}
-	mi := &file_api_v1_backups_proto_msgTypes[8]
+	mi := &file_api_v1_backups_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +918,7 @@ func (x *ServiceSpace) String() string {
 func (*ServiceSpace) ProtoMessage() {}
 
 func (x *ServiceSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[8]
+	mi := &file_api_v1_backups_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +931,7 @@ func (x *ServiceSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSpace.ProtoReflect.Descriptor instead.
 func (*ServiceSpace) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ServiceSpace) GetService() uint32 {
@@ -912,14 +989,20 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\aretired\x18\x04 \x03(\rR\aretired\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12\x18\n" +
 	"\aformats\x18\x06 \x01(\tR\aformats\x12$\n" +
-	"\rholds_answers\x18\xa0\x06 \x01(\bR\fholdsAnswers\"\xfd\x01\n" +
+	"\rholds_answers\x18\xa0\x06 \x01(\bR\fholdsAnswers\"\xce\x02\n" +
 	"\fBackupStatus\x12\x12\n" +
 	"\x04grid\x18\x01 \x01(\tR\x04grid\x12\x19\n" +
 	"\blast_cut\x18\x02 \x01(\x04R\alastCut\x12/\n" +
 	"\x04last\x18\x03 \x01(\v2\x1b.meridian.v1.FinishedBackupR\x04last\x122\n" +
 	"\amax_age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12?\n" +
 	"\rwatched_since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\fwatchedSince\x12\x18\n" +
-	"\aoverdue\x18\x06 \x01(\bR\aoverdue\"\x82\x04\n" +
+	"\aoverdue\x18\x06 \x01(\bR\aoverdue\x12\x19\n" +
+	"\ahistory\x18\xa0\x06 \x01(\tR\ahistory\x124\n" +
+	"\aorigins\x18\xa1\x06 \x03(\v2\x19.meridian.v1.BackupOriginR\aorigins\"o\n" +
+	"\fBackupOrigin\x123\n" +
+	"\x06backup\x18\x01 \x01(\v2\x1b.meridian.v1.FinishedBackupR\x06backup\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x10\n" +
+	"\x03cut\x18\x03 \x01(\x04R\x03cut\"\x82\x04\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x10\n" +
@@ -988,40 +1071,43 @@ func file_api_v1_backups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_backups_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_v1_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_v1_backups_proto_goTypes = []any{
 	(SnapshotRequest_Step)(0),     // 0: meridian.v1.SnapshotRequest.Step
 	(*BackupRequest)(nil),         // 1: meridian.v1.BackupRequest
 	(*FinishedBackup)(nil),        // 2: meridian.v1.FinishedBackup
 	(*BackupResponse)(nil),        // 3: meridian.v1.BackupResponse
 	(*BackupStatus)(nil),          // 4: meridian.v1.BackupStatus
-	(*SnapshotRequest)(nil),       // 5: meridian.v1.SnapshotRequest
-	(*SnapshotResponse)(nil),      // 6: meridian.v1.SnapshotResponse
-	(*GroupSnapshot)(nil),         // 7: meridian.v1.GroupSnapshot
-	(*StreamPosition)(nil),        // 8: meridian.v1.StreamPosition
-	(*ServiceSpace)(nil),          // 9: meridian.v1.ServiceSpace
-	(*durationpb.Duration)(nil),   // 10: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*BackupOrigin)(nil),          // 5: meridian.v1.BackupOrigin
+	(*SnapshotRequest)(nil),       // 6: meridian.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),      // 7: meridian.v1.SnapshotResponse
+	(*GroupSnapshot)(nil),         // 8: meridian.v1.GroupSnapshot
+	(*StreamPosition)(nil),        // 9: meridian.v1.StreamPosition
+	(*ServiceSpace)(nil),          // 10: meridian.v1.ServiceSpace
+	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
 }
 var file_api_v1_backups_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.BackupRequest.finish:type_name -> meridian.v1.FinishedBackup
-	10, // 1: meridian.v1.BackupRequest.max_age:type_name -> google.protobuf.Duration
-	11, // 2: meridian.v1.FinishedBackup.began:type_name -> google.protobuf.Timestamp
+	11, // 1: meridian.v1.BackupRequest.max_age:type_name -> google.protobuf.Duration
+	12, // 2: meridian.v1.FinishedBackup.began:type_name -> google.protobuf.Timestamp
 	4,  // 3: meridian.v1.BackupResponse.status:type_name -> meridian.v1.BackupStatus
-	11, // 4: meridian.v1.BackupResponse.now:type_name -> google.protobuf.Timestamp
+	12, // 4: meridian.v1.BackupResponse.now:type_name -> google.protobuf.Timestamp
 	2,  // 5: meridian.v1.BackupStatus.last:type_name -> meridian.v1.FinishedBackup
-	10, // 6: meridian.v1.BackupStatus.max_age:type_name -> google.protobuf.Duration
-	11, // 7: meridian.v1.BackupStatus.watched_since:type_name -> google.protobuf.Timestamp
-	0,  // 8: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
-	10, // 9: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
-	7,  // 10: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
-	8,  // 11: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
-	9,  // 12: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 6: meridian.v1.BackupStatus.max_age:type_name -> google.protobuf.Duration
+	12, // 7: meridian.v1.BackupStatus.watched_since:type_name -> google.protobuf.Timestamp
+	5,  // 8: meridian.v1.BackupStatus.origins:type_name -> meridian.v1.BackupOrigin
+	2,  // 9: meridian.v1.BackupOrigin.backup:type_name -> meridian.v1.FinishedBackup
+	0,  // 10: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
+	11, // 11: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
+	8,  // 12: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
+	9,  // 13: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
+	10, // 14: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_backups_proto_init() }
@@ -1039,7 +1125,7 @@ func file_api_v1_backups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_backups_proto_rawDesc), len(file_api_v1_backups_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

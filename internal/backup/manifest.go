@@ -56,6 +56,8 @@ type Manifest struct {
 	Replicas int       `json:"replicas"`
 	Groups   []Group   `json:"groups"` // in order, and so the registry last
 	Retired  []uint32  `json:"retired,omitempty"`
+	History  string    `json:"history,omitempty"` // see history.go
+	Cut      uint64    `json:"cut,omitempty"`
 }
 
 // A Group is one group's part of a backup.

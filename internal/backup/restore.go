@@ -6,19 +6,20 @@ import (
 	"slices"
 
 	"meridian/internal/backup/place"
-	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/versions"
 	"meridian/internal/replica"
+	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
 
-// Restore writes a group's state into the folder of a replica's configuration: see replica.Restore.
-func Restore(ctx context.Context, p place.Place, m *Manifest, g Group, cfg replica.Config, at grid.Time) (logIndex uint64, err error) {
+// Restore writes a group's state into the folder of a replica's configuration: see replica.Restore. It sets r's Origin.
+func Restore(ctx context.Context, p place.Place, m *Manifest, g Group, cfg replica.Config, r machine.Restore) (logIndex uint64, err error) {
 	x, err := readIndex(ctx, p, g)
 	if err != nil {
 		return 0, err
 	}
-	err = replica.Restore(cfg, versions.Parse(m.Formats), at, func(add func(store.Page) error) error {
+	r.Origin = m.origin()
+	err = replica.Restore(cfg, versions.Parse(m.Formats), r, func(add func(store.Page) error) error {
 		return readChunks(ctx, p, x.Chunks, func(i int, pairs []byte) error {
 			page := store.Page{Pairs: pairs, Index: x.LogIndex}
 			if i+1 < len(x.Chunks) {

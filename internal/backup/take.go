@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	apiv1 "meridian/api/v1"
 	"meridian/internal/backup/place"
 )
@@ -94,7 +92,7 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string, l
 	}
 	m := &Manifest{
 		ID: newID(last+1, begun.Now.AsTime(), nonce), Grid: begun.Status.Grid, Began: begun.Now.AsTime(),
-		Formats: begun.Formats, Replicas: int(begun.Replicas), Retired: begun.Retired,
+		Formats: begun.Formats, Replicas: int(begun.Replicas), Retired: begun.Retired, History: begun.Status.History, Cut: begun.Status.LastCut,
 	}
 	defer unmark(ctx, p, m.ID)
 	if err := mark(ctx, p, m.ID, parent); err != nil {
@@ -107,8 +105,7 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string, l
 	if err := finish(ctx, p, m); err != nil {
 		return nil, err
 	}
-	finished := &apiv1.FinishedBackup{Id: m.ID, Began: timestamppb.New(m.Began)}
-	if _, err := g.Backup(ctx, &apiv1.BackupRequest{Step: &apiv1.BackupRequest_Finish{Finish: finished}}); err != nil {
+	if _, err := g.Backup(ctx, &apiv1.BackupRequest{Step: &apiv1.BackupRequest_Finish{Finish: m.origin().Backup}}); err != nil {
 		return m, fmt.Errorf("backup %s is whole, but the grid's status may not show it: %w", m.ID, err)
 	}
 	return m, nil

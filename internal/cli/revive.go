@@ -138,11 +138,16 @@ func (v *revival) findBackup(ctx context.Context, from place.Place) (*apiv1.Grou
 	if group.Retired && group.Backup == "" {
 		return nil, nil, fmt.Errorf("group %d was retired with no services to revive", v.group)
 	}
-	m, err := backup.Find(ctx, from, cmp.Or(group.Backup, v.id))
+	own, err := ask(ctx, v.remote, v.api.Backup, new(apiv1.BackupRequest))
 	if err != nil {
 		return nil, nil, err
 	}
-	own, err := ask(ctx, v.remote, v.api.Backup, new(apiv1.BackupRequest))
+	var m *backup.Manifest
+	if id := cmp.Or(group.Backup, v.id); id != "" {
+		m, err = backup.Find(ctx, from, id)
+	} else {
+		m, err = backup.FindOwn(ctx, from, own.Status)
+	}
 	switch {
 	case err != nil:
 	case !backup.Matches(m.ID, v.id):
@@ -154,6 +159,8 @@ func (v *revival) findBackup(ctx context.Context, from place.Place) (*apiv1.Grou
 	case !backup.CanRevive(versions.Parse(m.Formats)):
 		err = advise(fmt.Errorf("backup %s has the formats %s, and the grid %s", m.ID, m.Formats, own.Formats),
 			"To convert it, restore it into an empty folder, and back that grid up to a new place.")
+	case !m.IsPastOf(own.Status):
+		v.note("Warning: backup %s is of a history that a restore has left. It holds states that this grid has never had.", m.ID)
 	}
 	return group, m, err
 }

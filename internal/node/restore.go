@@ -19,6 +19,7 @@ import (
 	"meridian/internal/node/provision"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica"
+	"meridian/internal/statemachine/machine"
 )
 
 // A restored grid is a new one, with keys of its own, whose replicas are founded on their groups' states. Until then each has
@@ -28,11 +29,18 @@ const restoredFolder = "restored"
 // Restore gives the folders of a new plan the states of a backup. It is a provision.Spec's Furnish.
 // The grid will run no call that was first sent up to lostUntil.
 func Restore(ctx context.Context, plan *provision.Plan, from place.Place, m *backup.Manifest, lostUntil time.Time) error {
-	at := grid.Time(lostUntil.UnixNano())
+	r := machine.Restore{At: grid.Time(lostUntil.UnixNano()), Retirements: map[uint32][]byte{}}
+	for _, g := range m.Retired {
+		signature, err := plan.Sign(grid.RetirementStatement(grid.GroupID(g)))
+		if err != nil {
+			return err
+		}
+		r.Retirements[g] = signature
+	}
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(4)
 	for _, g := range m.Groups {
-		all.Go(func() error { return restoreGroup(ctx, plan, from, m, g, at) })
+		all.Go(func() error { return restoreGroup(ctx, plan, from, m, g, r) })
 	}
 	err := all.Wait()
 	for _, member := range plan.Grid.Members {
@@ -52,12 +60,12 @@ func noteRetired(folder topology.Folder, own grid.GroupID, retired []uint32) err
 	return topology.WriteSealed(folder.Path(topology.RetiredGroupsFile), retired)
 }
 
-func restoreGroup(ctx context.Context, plan *provision.Plan, from place.Place, m *backup.Manifest, g backup.Group, at grid.Time) error {
+func restoreGroup(ctx context.Context, plan *provision.Plan, from place.Place, m *backup.Manifest, g backup.Group, r machine.Restore) error {
 	members := plan.Grid.Group(g.Group)
 	first := plan.Folder(members[0].ID())
 	config := replicaConfig(first, plan.Config(members[0]))
 	config.FS, config.Dir = vfs.Default, first.Path(restoredFolder)
-	index, err := backup.Restore(ctx, from, m, g, config, at)
+	index, err := backup.Restore(ctx, from, m, g, config, r)
 	for i := 0; i < len(members) && err == nil; i++ {
 		folder := plan.Folder(members[i].ID())
 		if err = topology.WriteSealed(folder.Path(topology.FounderFile), index); err == nil && i > 0 {

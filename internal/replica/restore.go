@@ -14,8 +14,8 @@ import (
 )
 
 // Restore writes the state with which all replicas of a restored group begin, from the pages of a backup that a build with
-// the formats from has taken. It converts that as a rollout would. All groups must be given the same time.
-func Restore(cfg Config, from versions.Set, at grid.Time, pages func(add func(store.Page) error) error) (err error) {
+// the formats from has taken. It converts that as a rollout would. All groups must be given the same r.
+func Restore(cfg Config, from versions.Set, r machine.Restore, pages func(add func(store.Page) error) error) (err error) {
 	build := cfg.build()
 	for i, version := range from {
 		if i >= len(build.Formats) || version > build.Formats[i] {
@@ -53,7 +53,7 @@ func Restore(cfg Config, from versions.Set, at grid.Time, pages func(add func(st
 	if err != nil {
 		return formatError(err)
 	}
-	m.Restored(at)
+	m.Restored(r)
 	checkpoint := m.Cut()
 	if err := checkpoint.Write(); err != nil {
 		return err

@@ -25,6 +25,8 @@ func (w *shard) programFor(t *handler) sandbox.Program {
 	switch {
 	case s.deleted:
 		return failing{errDeleted}
+	case s.importing && s.revived() && !t.operator: // any other page would spoil the backup's digest, and escape the quota
+		return failing{errWaiting}
 	case t.source == fromClients && (string(method) == grid.MethodImport || string(method) == grid.MethodOpen):
 		return importer{s}
 	case s.importing && s.revived():

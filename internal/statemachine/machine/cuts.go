@@ -1,6 +1,7 @@
 package machine
 
 import (
+	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/storage/store"
@@ -12,6 +13,7 @@ import (
 // Every frame between two groups carries the highest number that its sender has logged or heard of, and the receiving leader logs
 // that with or before anything else in the frame. So nothing that was sent after a cut is received before it: neither a slice,
 // nor an acknowledgement, nor a message that goes ahead. The states at one cut are therefore a state that the grid could have had.
+// What clients carry from group to group is left to replica/backuphold.go.
 //
 // journal/backups.md compares this with the designs that were rejected.
 
@@ -32,45 +34,68 @@ func (e *Env) passCut(number uint64) {
 	}
 }
 
+// A Restore is what all groups of a restored grid are told.
+type Restore struct {
+	At          grid.Time // no call of the old grid was first sent later, by the clock of the machine that restores
+	Origin      *apiv1.BackupOrigin
+	Retirements map[uint32][]byte // the new authority's signature for each retired group
+}
+
 // A restoration says when a group was last restored from a backup.
 type restoration struct {
-	wall   grid.Time // the same in all groups
-	steady grid.Time
+	wall    grid.Time
+	steady  grid.Time
+	founder bool // the group has begun with the restored grid, at that steady time
 }
 
 // Restored turns the state of a backup into that of a new group, whose log begins in term 1. It must then be checkpointed.
-func (m *Machine) Restored(at grid.Time) {
+func (m *Machine) Restored(r Restore) {
 	m.Term = 1
-	m.env.NoteRestore(at)
-	if l, ok := m.logic.(interface{ Restored() }); ok {
-		l.Restored()
+	m.env.restored = restoration{r.At, m.env.Now, true}
+	m.env.saveCuts()
+	if l, ok := m.logic.(interface{ Restored(Restore) }); ok {
+		l.Restored(r)
 	}
 }
 
 // BeforeRestore reports whether a client's call was first sent to the grid that this one was restored from, where it may have run
 // after the backup. Once such calls are all too old to run anyway it says no, so a wrong clock at the restore does no lasting harm.
 func (e *Env) BeforeRestore(firstSent grid.Time) bool {
-	return firstSent <= e.restored.wall && e.Now.Sub(e.restored.steady) <= e.Limits.Client.OutcomeTTL.Get()
+	return firstSent <= e.restoredAt() && e.Now.Sub(e.restored.steady) <= e.Limits.Client.OutcomeTTL.Get()
+}
+
+// restoredAt goes by two clocks, since either may be behind: that of the machine which has restored the grid, and the group's own.
+// The restored grid began only after every stamp of the old one had passed. That moment is kept in steady time, and so follows
+// any correction of the group's clock.
+func (e *Env) restoredAt() grid.Time {
+	if !e.restored.founder {
+		return e.restored.wall
+	}
+	return max(e.restored.wall, e.restored.steady.Add(e.wall.offset))
 }
 
 // RecentRestore returns the time of the restore, for as long as BeforeRestore heeds it.
 func (e *Env) RecentRestore() (at grid.Time, ok bool) {
-	return e.restored.wall, e.restored.wall != 0 && e.BeforeRestore(e.restored.wall)
+	return e.restoredAt(), e.restored.wall != 0 && e.BeforeRestore(e.restored.wall)
 }
 
-// NoteRestore takes the time at which the grid was restored.
+// NoteRestore takes the time at which the grid was restored, for a group that has been added since.
 func (e *Env) NoteRestore(at grid.Time) {
-	e.restored = restoration{at, e.Now}
+	e.restored = restoration{at, e.Now, false}
 	e.saveCuts()
 }
 
 func (e *Env) saveCuts() {
-	e.Store.Set(cutSpace, cutKey, wire.Uint(wire.Uint(wire.Uint(nil, e.Streams.Cut), e.restored.wall), e.restored.steady))
+	value := wire.Uint(wire.Uint(wire.Uint(nil, e.Streams.Cut), e.restored.wall), e.restored.steady)
+	if e.restored.founder {
+		value = wire.Bool(value, true)
+	}
+	e.Store.Set(cutSpace, cutKey, value)
 }
 
 func (e *Env) loadCuts() {
 	if value, ok := e.Store.Get(cutSpace, cutKey); ok {
 		r := wire.Read(value)
-		e.Streams.Cut, e.restored = r.Uint(), restoration{grid.Time(r.Uint()), grid.Time(r.Uint())}
+		e.Streams.Cut, e.restored = r.Uint(), restoration{grid.Time(r.Uint()), grid.Time(r.Uint()), r.More() && r.Bool()}
 	}
 }

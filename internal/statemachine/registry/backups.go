@@ -2,9 +2,11 @@ package registry
 
 import (
 	"cmp"
+	"fmt"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
+	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -52,8 +54,16 @@ func (r *Registry) Membership() (groups, retired []uint32) {
 	return groups, retired
 }
 
-// Restored forgets what was true only of the old grid's machines and keys: see machine.Restored.
-func (r *Registry) Restored() {
+// Restored begins a new history, and forgets what was true only of the old grid's machines and keys: see machine.Restored.
+func (r *Registry) Restored(restore machine.Restore) {
+	r.state.Backups = cmp.Or(r.state.Backups, new(apiv1.BackupStatus))
+	s := r.state.Backups
+	s.History, s.Origins, s.Last = fmt.Sprint(int64(restore.At)), append(s.Origins, restore.Origin), restore.Origin.GetBackup()
+	for _, g := range r.state.Groups {
+		if signature, signed := restore.Retirements[g.Id]; signed {
+			g.Signature = signature
+		}
+	}
 	r.state.Replicas, r.state.Rollout = nil, nil
 	r.state.DirectoryVersion++
 	r.forgetTokens(func(*apiv1.Token) bool { return true })

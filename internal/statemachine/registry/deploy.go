@@ -158,7 +158,8 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 	if err := cmp.Or(checkAsOf(c, s.ModuleAsOf, "%q", s.Address), r.vetDisks(diskspace.ClientCall, 0), r.vetModuleShare(c, u.Module.Hash, s)); err != nil {
 		return nil, nil, err
 	}
-	if err := r.checkQuotasFor(s.Tenant, 0, u.Module.Hash, s); err != nil {
+	// A revival must give a service the code of its backup, and its operator then repeat the upgrades since.
+	if err := r.checkQuotasFor(s.Tenant, 0, u.Module.Hash, s); err != nil && !(c.Operator && s.Revivals > 0) {
 		return nil, nil, err
 	}
 	if err := r.roomFor(c, s).VetModule(r.group(s.Owner), u.Module.Hash); err != nil {

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"meridian/internal/identity/topology"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 )
 
@@ -50,4 +53,60 @@ func TestARevivalThatWasCutShortKeepsItsBackupFromPrunes(t *testing.T) {
 	u.mentions("revive 1 backups --id 1 --yes --resume", "Resumed 1 service")
 	u.prints("call visits get", "5")
 	u.mentions("backup prune backups --keep 1", "Removed 1 backup")
+}
+
+func TestARevivalTakesNoBackupThatARestoreHasLeftBehind(t *testing.T) {
+	t.Parallel()
+	u, r, place := newUser(t), newUser(t), filepath.Join(t.TempDir(), "backups")
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("deploy hoard --address visits --group 1")
+	u.run("call visits add 5")
+	first := decoded[backupSummary](u, "backup %s", place)
+	u.run("call visits add 1000")
+	u.run("backup %s", place)
+	u.run("down")
+
+	r.run("restore %s --id 1 --port 0 --no-wait", place)
+	r.mentions("status", first.ID)
+	r.fault("kill", "1")
+	r.fails("revive 1 "+place+" --id 2", "never had", "nothing was changed")
+	r.run("revive 1 %s --yes --resume", place)
+	r.prints("call visits get", "5")
+}
+
+func TestNoQuotaStopsARevival(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.must(os.CopyFS(filepath.Join(u.home, "notebook"), os.DirFS("testdata/notebook")))
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("tenant create acme")
+	u.run("deploy notebook --address acme:lost --group 1")
+	u.run("deploy hoard --address acme:other --group 0")
+	u.run("call acme:lost put a")
+	u.run("call acme:lost put b")
+	u.run("backup backups")
+	u.run("upgrade hoard --address acme:lost")
+	u.run("tenant set acme --modules 1 --bytes 5000")
+	u.fault("kill", "1")
+	u.mentions("revive 1 backups --yes --resume", "Resumed 1 service")
+	u.mentions("inspect acme:lost keys", "2 keys in all")
+	u.fails("call acme:lost put c", "quota of bytes")
+}
+
+func TestANewGatewayOfARestoredGridLearnsOfItsRetiredGroups(t *testing.T) {
+	t.Parallel()
+	u, r, place := newUser(t), newUser(t), filepath.Join(t.TempDir(), "backups")
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("drain 1")
+	u.run("retire 1")
+	u.run("backup %s", place)
+	u.run("down")
+
+	r.run("restore %s --port 0 --no-wait", place)
+	r.run("replace gateway/0")
+	folder := topology.Folder(r.openGrid().Group(grid.Gateways)[0].Args[2])
+	r.waitUntil("the gateway has noted the retirement", func() bool {
+		var retired []grid.GroupID
+		return topology.ReadSealed(folder.Path(topology.RetiredGroupsFile), &retired) == nil && slices.Contains(retired, 1)
+	})
 }

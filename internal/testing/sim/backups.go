@@ -14,6 +14,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica"
+	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/testing/sim/simworld"
 	"meridian/internal/testing/sim/testservice"
@@ -163,7 +164,7 @@ func (s *simulation) format(m *member) error {
 		return replica.Format(m.config())
 	}
 	m.installed.build = b.restoreOn
-	index, err := backup.Restore(context.Background(), b.place, b.last.Manifest, b.last.Groups[i], m.config(), s.TrueTime())
+	index, err := backup.Restore(context.Background(), b.place, b.last.Manifest, b.last.Groups[i], m.config(), machine.Restore{At: s.TrueTime()})
 	if err != nil {
 		return err
 	}
