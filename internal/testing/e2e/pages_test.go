@@ -128,3 +128,18 @@ func (u user) runScript(script string) {
 	u.Logf("%s", output)
 	u.must(err)
 }
+
+// The grid of an example has only just stopped, so its lost calls could run again.
+func TestNoExampleRestoresWithoutWaiting(t *testing.T) {
+	for _, page := range pages {
+		text, err := os.ReadFile(filepath.Join("../../..", page))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for line := range strings.Lines(strings.Join(script(string(text)), "\n")) {
+			if strings.Contains(line, "meridian restore") && strings.Contains(line, "--no-wait") {
+				t.Errorf("%s: %s", page, line)
+			}
+		}
+	}
+}

@@ -28,9 +28,10 @@ type backups struct {
 	tries int
 	last  *takenBackup
 
-	onRead    func(*member)                // may be nil
-	onStep    func(*apiv1.SnapshotRequest) // likewise
-	restoreOn build
+	onRead        func(*member)                // may be nil
+	onStep        func(*apiv1.SnapshotRequest) // likewise
+	restoreOn     build
+	restorersSkew time.Duration // of the clock of the machine that restores
 }
 
 // A takenBackup is a finished one, with what had been confirmed when it began.
@@ -164,7 +165,7 @@ func (s *simulation) format(m *member) error {
 		return replica.Format(m.config())
 	}
 	m.installed.build = b.restoreOn
-	index, err := backup.Restore(context.Background(), b.place, b.last.Manifest, b.last.Groups[i], m.config(), machine.Restore{At: s.TrueTime()})
+	index, err := backup.Restore(context.Background(), b.place, b.last.Manifest, b.last.Groups[i], m.config(), machine.Restore{At: s.TrueTime().Add(b.restorersSkew)})
 	if err != nil {
 		return err
 	}

@@ -29,10 +29,11 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 		t.env.Note("resend answered from the shelf")
 		return Answer, o
 	}
-	if c.Era > t.Era() && !t.service.StandIn() {
+	past := t.tooOld(c) || t.env.BeforeRestore(c.FirstSent) // then its era may be one that a restore has taken back
+	if c.Era > t.Era() && !t.service.StandIn() && !past {
 		return RefuseForEra, Outcome{Status: grid.BadStamp}
 	}
-	if recorded := c.Number <= s.Ran && c.FirstSent <= s.newestStamp; !recorded && t.tooOld(c) {
+	if recorded := c.Number <= s.Ran && c.FirstSent <= s.newestStamp; !recorded && past {
 		// Only now can the service still say that the call is behind a hole, and has not run. That frees all the calls behind it
 		// too. Else each of those might be too old by the time that it is the first, and its client would wait for them all.
 		stuck := c.Number > s.Ran+1 && c.Received == c.Number-1 && !t.mayBeForgotten(c)

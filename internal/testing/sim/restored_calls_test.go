@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/gateway/router"
+	"meridian/internal/protocol/grid"
+	code "meridian/internal/protocol/outcome"
+)
+
+// resendAfterRestore loses a call that was made half a minute after the backup, and sends it again.
+func resendAfterRestore(t *testing.T, restorersSkew time.Duration, withEra bool) {
+	module, engine := bankCode(t)
+	scenario(t, calm(1, 3), func(s *simulation) {
+		s.load = engine.Load
+		address, b := s.create(module, 0)[0].address, s.newBackups()
+		s.await(waitLimit, s.operator.pending)
+		s.services, b.restorersSkew = nil, restorersSkew // it keeps no diary
+		b.mustTake()
+		s.pass(30 * time.Second)
+		lost := router.Call{Address: []byte(address), Method: []byte("deposit"), Body: []byte("ann 5"), Session: grid.SessionID{1}, Number: 1, FirstSent: s.TrueTime()}
+		if withEra {
+			lost.Eras, lost.Era = router.ClientsEra, s.asOperator(address, "total", nil).Era
+		}
+		s.expect(s.attemptOnce(lost).Code == code.Replied, "the call has not run")
+		b.checkRestore(func(s *simulation) {
+			o := s.attemptOnce(lost)
+			s.expect(o.Code == code.Expired, "the resend was told %v %q", o.Code, o.Body)
+			s.expectReply(&service{address: address}, "total", "", "0")
+		})
+	})
+}
+
+func TestALostCallExpiresThoughItsEraIsNewerThanTheBackup(t *testing.T) {
+	resendAfterRestore(t, 0, true)
+}
+
+func TestALostCallExpiresThoughTheRestoringMachinesClockIsSlow(t *testing.T) {
+	resendAfterRestore(t, -5*time.Minute, false)
+}
