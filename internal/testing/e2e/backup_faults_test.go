@@ -104,7 +104,7 @@ func TestANewGatewayOfARestoredGridLearnsOfItsRetiredGroups(t *testing.T) {
 
 	r.run("restore %s --port 0 --no-wait", place)
 	r.run("replace gateway/0")
-	folder := topology.Folder(filepath.Dir(r.openGrid().Group(grid.Gateways)[0].DataDir()))
+	folder := topology.Folder(filepath.Dir(r.openGrid().Group(grid.Gateways)[0].LogPath()))
 	r.waitUntil("the gateway has noted the retirement", func() bool {
 		var retired []grid.GroupID
 		return topology.ReadSealed(folder.Path(topology.RetiredGroupsFile), &retired) == nil && slices.Contains(retired, 1)
