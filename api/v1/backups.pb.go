@@ -99,6 +99,7 @@ type BackupRequest struct {
 	Step isBackupRequest_Step `protobuf_oneof:"step"`
 	// Status warns when the last backup is older than this. Zero ends the warnings, and unset changes nothing.
 	MaxAge        *durationpb.Duration `protobuf:"bytes,3,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
+	LostGroup     *uint32              `protobuf:"varint,801,opt,name=lost_group,json=lostGroup,proto3,oneof" json:"lost_group,omitempty"` // asks what its revival must know
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +164,13 @@ func (x *BackupRequest) GetMaxAge() *durationpb.Duration {
 		return x.MaxAge
 	}
 	return nil
+}
+
+func (x *BackupRequest) GetLostGroup() uint32 {
+	if x != nil && x.LostGroup != nil {
+		return *x.LostGroup
+	}
+	return 0
 }
 
 type isBackupRequest_Step interface {
@@ -234,14 +242,17 @@ func (x *FinishedBackup) GetBegan() *timestamppb.Timestamp {
 }
 
 type BackupResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        *BackupStatus          `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	Now           *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=now,proto3" json:"now,omitempty"`
-	Groups        []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"` // that are not retired
-	Retired       []uint32               `protobuf:"varint,4,rep,packed,name=retired,proto3" json:"retired,omitempty"`
-	Replicas      uint32                 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"` // in every group
-	Formats       string                 `protobuf:"bytes,6,opt,name=formats,proto3" json:"formats,omitempty"`
-	HoldsAnswers  bool                   `protobuf:"varint,800,opt,name=holds_answers,json=holdsAnswers,proto3" json:"holds_answers,omitempty"` // the grid knows STEP_HOLD and STEP_RESUME
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Status       *BackupStatus          `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Now          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=now,proto3" json:"now,omitempty"`
+	Groups       []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"` // that are not retired
+	Retired      []uint32               `protobuf:"varint,4,rep,packed,name=retired,proto3" json:"retired,omitempty"`
+	Replicas     uint32                 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"` // in every group
+	Formats      string                 `protobuf:"bytes,6,opt,name=formats,proto3" json:"formats,omitempty"`
+	HoldsAnswers bool                   `protobuf:"varint,800,opt,name=holds_answers,json=holdsAnswers,proto3" json:"holds_answers,omitempty"` // the grid knows STEP_HOLD and STEP_RESUME
+	// Of the services that lost_group has or had, by their ids, in order:
+	Imported      []uint32 `protobuf:"varint,801,rep,packed,name=imported,proto3" json:"imported,omitempty"`                       // those that began as imports
+	WithSource    []uint32 `protobuf:"varint,802,rep,packed,name=with_source,json=withSource,proto3" json:"with_source,omitempty"` // those of which the source of a move still has the final state
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +334,20 @@ func (x *BackupResponse) GetHoldsAnswers() bool {
 		return x.HoldsAnswers
 	}
 	return false
+}
+
+func (x *BackupResponse) GetImported() []uint32 {
+	if x != nil {
+		return x.Imported
+	}
+	return nil
+}
+
+func (x *BackupResponse) GetWithSource() []uint32 {
+	if x != nil {
+		return x.WithSource
+	}
+	return nil
 }
 
 type BackupStatus struct {
@@ -973,15 +998,18 @@ var File_api_v1_backups_proto protoreflect.FileDescriptor
 
 const file_api_v1_backups_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/backups.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9a\x01\n" +
+	"\x14api/v1/backups.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xce\x01\n" +
 	"\rBackupRequest\x12\x16\n" +
 	"\x05begin\x18\x01 \x01(\tH\x00R\x05begin\x125\n" +
 	"\x06finish\x18\x02 \x01(\v2\x1b.meridian.v1.FinishedBackupH\x00R\x06finish\x122\n" +
-	"\amax_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06maxAgeB\x06\n" +
-	"\x04step\"R\n" +
+	"\amax_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12#\n" +
+	"\n" +
+	"lost_group\x18\xa1\x06 \x01(\rH\x01R\tlostGroup\x88\x01\x01B\x06\n" +
+	"\x04stepB\r\n" +
+	"\v_lost_group\"R\n" +
 	"\x0eFinishedBackup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
-	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\xff\x01\n" +
+	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\xbe\x02\n" +
 	"\x0eBackupResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.meridian.v1.BackupStatusR\x06status\x12,\n" +
 	"\x03now\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x16\n" +
@@ -989,7 +1017,10 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\aretired\x18\x04 \x03(\rR\aretired\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12\x18\n" +
 	"\aformats\x18\x06 \x01(\tR\aformats\x12$\n" +
-	"\rholds_answers\x18\xa0\x06 \x01(\bR\fholdsAnswers\"\xce\x02\n" +
+	"\rholds_answers\x18\xa0\x06 \x01(\bR\fholdsAnswers\x12\x1b\n" +
+	"\bimported\x18\xa1\x06 \x03(\rR\bimported\x12 \n" +
+	"\vwith_source\x18\xa2\x06 \x03(\rR\n" +
+	"withSource\"\xce\x02\n" +
 	"\fBackupStatus\x12\x12\n" +
 	"\x04grid\x18\x01 \x01(\tR\x04grid\x12\x19\n" +
 	"\blast_cut\x18\x02 \x01(\x04R\alastCut\x12/\n" +

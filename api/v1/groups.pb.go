@@ -1852,8 +1852,10 @@ type RetireGroupRequest struct {
 	// is refused if too few groups are left to keep a gateway from believing those. If it is false, calls can be answered from stale copies.
 	Erased bool `protobuf:"varint,41,opt,name=erased,proto3" json:"erased,omitempty"`
 	// With dead: the group may own services, which are to be revived from this backup. Other groups get them, empty: see `meridian revive`.
-	Backup        string `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"`
-	Signature     []byte `protobuf:"bytes,360,opt,name=signature,proto3" json:"signature,omitempty"` // the authority's: see docs/security.md
+	Backup string `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"`
+	// A service whose move to the group has not ended is revived from the source's copy instead, unless the backup is newer. These are those moves.
+	BackedUpMoves []uint64 `protobuf:"varint,801,rep,packed,name=backed_up_moves,json=backedUpMoves,proto3" json:"backed_up_moves,omitempty"`
+	Signature     []byte   `protobuf:"bytes,360,opt,name=signature,proto3" json:"signature,omitempty"` // the authority's: see docs/security.md
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1914,6 +1916,13 @@ func (x *RetireGroupRequest) GetBackup() string {
 		return x.Backup
 	}
 	return ""
+}
+
+func (x *RetireGroupRequest) GetBackedUpMoves() []uint64 {
+	if x != nil {
+		return x.BackedUpMoves
+	}
+	return nil
 }
 
 func (x *RetireGroupRequest) GetSignature() []byte {
@@ -2424,12 +2433,13 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x12\n" +
 	"\x04safe\x18\x03 \x01(\bR\x04safe\x12\x1f\n" +
 	"\vwaiting_for\x18\x04 \x03(\tR\n" +
-	"waitingFor\"\x8e\x01\n" +
+	"waitingFor\"\xb7\x01\n" +
 	"\x12RetireGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18( \x01(\bR\x04dead\x12\x16\n" +
 	"\x06erased\x18) \x01(\bR\x06erased\x12\x17\n" +
-	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
+	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12'\n" +
+	"\x0fbacked_up_moves\x18\xa1\x06 \x03(\x04R\rbackedUpMoves\x12\x1d\n" +
 	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\"\x15\n" +
 	"\x13RetireGroupResponse\"\x88\x01\n" +
 	"\x11SetReplicaRequest\x12.\n" +

@@ -34,6 +34,8 @@ type Service struct {
 	chunks []chunk
 	reader *chunkReader
 	code   *codeReader
+
+	Imported bool // it began as an import, so it doesn't begin empty if it is newer than the backup
 }
 
 // A Catalog finds services in a backup, whichever group had them then.
@@ -65,7 +67,7 @@ func ReadCatalog(ctx context.Context, p place.Place, m *Manifest) (Catalog, erro
 			code.groups = append(code.groups, chunks[host.ModuleSpace])
 		}
 		for _, s := range x.Spaces {
-			switch name, found := (serviceName{s.Service, s.Address}), (Service{s.Space, s.Epoch, chunks[s.Space], reader, code}); {
+			switch name, found := (serviceName{s.Service, s.Address}), (Service{s.Space, s.Epoch, chunks[s.Space], reader, code, false}); {
 			case s.Service == 0:
 				left[s.Move] = found
 			case s.Move != 0:
@@ -89,6 +91,16 @@ func (c Catalog) Find(s *apiv1.Service) (Service, bool) {
 	return found, ok
 }
 
+// BackedUpMoves returns those of some services' moves that the backup has seen arrive. Their sources' copies are no newer than it.
+func (c Catalog) BackedUpMoves(services []*apiv1.Service) (moves []uint64) {
+	for _, s := range services {
+		if saved, _ := c.Find(s); s.Move != 0 && saved.epoch >= s.Epoch {
+			moves = append(moves, s.Move)
+		}
+	}
+	return moves
+}
+
 // Sort puts services in the order in which they are quickest to read.
 func (c Catalog) Sort(services []*apiv1.Service) {
 	slices.SortStableFunc(services, func(a, b *apiv1.Service) int {
@@ -100,9 +112,12 @@ func (c Catalog) Sort(services []*apiv1.Service) {
 const pageBytes = 512 << 10
 
 // Send reads a service, and has send make the calls that load it into its revived self: see host/revival.go. If that has another
-// module than the backup's, upgrade must give it the backup's. The loading of one that had only part of its state never ends.
+// module than the backup's, upgrade must give it the backup's.
 func (s Service) Send(ctx context.Context, module []byte, send func(method string, page []byte) error, upgrade func(*apiv1.Module) error) (*host.Estate, error) {
 	estate, pages := new(host.Estate), map[string][]byte{}
+	if s.Imported && s.reader == nil {
+		estate = host.EstateOfImport(module)
+	}
 	flush := func(method string) (err error) {
 		if len(pages[method]) > 0 {
 			err = send(method, pages[method])
@@ -122,7 +137,7 @@ func (s Service) Send(ctx context.Context, module []byte, send func(method strin
 	}); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(flush(grid.MethodImport), flush(grid.MethodRevive)); err != nil || estate.Partial() {
+	if err := cmp.Or(flush(grid.MethodImport), flush(grid.MethodRevive)); err != nil {
 		return estate, err
 	}
 	if old := estate.Module(); old != nil && !bytes.Equal(old, module) {

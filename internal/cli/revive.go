@@ -28,6 +28,7 @@ type revival struct {
 	group        uint32
 	id           string
 	sure, erased bool
+	loss         *apiv1.BackupResponse
 }
 
 func reviveCommand() *cobra.Command {
@@ -97,7 +98,7 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 	}
 	catalog, err := backup.ReadCatalog(ctx, from, m)
 	if err == nil && !group.Retired {
-		err = v.confirm(ctx, m, catalog)
+		err = v.confirm(ctx, m, catalog, retirement)
 	}
 	if err != nil {
 		if !group.Retired { // otherwise the mark outlasts this run, since the next needs the same backup
@@ -115,7 +116,7 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 		return err
 	}
 	catalog.Sort(services)
-	if err := eachService(services, func(s *apiv1.Service) error { return v.load(ctx, s, catalog) }); err != nil {
+	if err := eachService(services, func(s *apiv1.Service) error { return v.loadSomewhere(ctx, s, catalog) }); err != nil {
 		return advise(err, "Run this again to go on.")
 	} else if release(); resuming {
 		return nil
@@ -138,10 +139,11 @@ func (v *revival) findBackup(ctx context.Context, from place.Place) (*apiv1.Grou
 	if group.Retired && group.Backup == "" {
 		return nil, nil, fmt.Errorf("group %d was retired with no services to revive", v.group)
 	}
-	own, err := ask(ctx, v.remote, v.api.Backup, new(apiv1.BackupRequest))
+	own, err := ask(ctx, v.remote, v.api.Backup, &apiv1.BackupRequest{LostGroup: &v.group})
 	if err != nil {
 		return nil, nil, err
 	}
+	v.loss = own
 	var m *backup.Manifest
 	if id := cmp.Or(group.Backup, v.id); id != "" {
 		m, err = backup.Find(ctx, from, id)
@@ -165,18 +167,25 @@ func (v *revival) findBackup(ctx context.Context, from place.Place) (*apiv1.Grou
 	return group, m, err
 }
 
-// confirm reads all that the revival will need, and says what will be lost.
-func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backup.Catalog) error {
+// confirm reads all that the revival will need, and says what will be lost. It completes the request to retire the group.
+func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backup.Catalog, retirement *apiv1.RetireGroupRequest) error {
 	services, err := v.list(ctx, &apiv1.ListServicesRequest{Group: &v.group})
 	if err != nil {
 		return err
 	}
 	catalog.Sort(services)
+	retirement.BackedUpMoves = catalog.BackedUpMoves(services)
 	var mu sync.Mutex
 	var timers, calls, replies int
-	var absent, partial, upgraded []string
+	var absent, partial, upgraded, moving []string
 	if err := eachService(services, func(s *apiv1.Service) error {
-		saved, found := catalog.Find(s)
+		if slices.Contains(v.loss.WithSource, s.Id) && !slices.Contains(retirement.BackedUpMoves, s.Move) {
+			mu.Lock()
+			defer mu.Unlock()
+			moving = append(moving, s.Address)
+			return nil
+		}
+		saved, found := v.find(catalog, s)
 		var old []byte
 		estate, err := saved.Send(ctx, s.Module, func(string, []byte) error { return nil }, func(m *apiv1.Module) error {
 			old = m.Hash
@@ -187,10 +196,10 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if timers, calls, replies = timers+estate.Timers, calls+estate.Calls, replies+estate.Replies; !found {
-			absent = append(absent, s.Address)
-		} else if estate.Partial() {
+		if timers, calls, replies = timers+estate.Timers, calls+estate.Calls, replies+estate.Replies; estate.Partial() {
 			partial = append(partial, s.Address)
+		} else if !found {
+			absent = append(absent, s.Address)
 		} else if old != nil {
 			upgraded = append(upgraded, fmt.Sprintf("%s, from module %x to %x", s.Address, s.Module, old))
 		}
@@ -201,13 +210,16 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 	v.note("Group %d owns %s. They go back to backup %s, which began at %s, %s ago.",
 		v.group, counted(len(services), "service"), m.ID, timeText(m.Began), durationText(time.Since(m.Began)))
 	v.note("  Every call that they have confirmed since then is lost. Other services keep what they have done.")
-	v.note("  Calls that they were waiting for then end as lost: %d. So do all that wait for them now.", calls)
+	v.note("  Calls that they were waiting for then: %d. Those end as lost, unless their callees have the outcomes. So do all that wait for them now.", calls)
 	v.note("  Timers that may have fired since, and will fire again: %d. Deferred replies that will reach nobody: %d.", timers, replies)
+	if slices.Sort(moving); len(moving) > 0 {
+		v.note("  These go back only to the moment of their moves, whose sources still have their states: %s.", strings.Join(moving, ", "))
+	}
 	if slices.Sort(absent); len(absent) > 0 {
 		v.note("  These are newer than the backup, and begin empty: %s.", strings.Join(absent, ", "))
 	}
 	if slices.Sort(partial); len(partial) > 0 {
-		v.note("  These were still being imported, and can't be resumed: %s.", strings.Join(partial, ", "))
+		v.note("  The backup has none or only part of these imports. They take no calls until you run \"meridian import\" again: %s.", strings.Join(partial, ", "))
 	}
 	if slices.Sort(upgraded); len(upgraded) > 0 {
 		v.note("  These have been upgraded since, and go back to the code that fits their data. Repeat those upgrades, with their migrations:")
@@ -219,6 +231,12 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 		return advise(errors.New("nothing was changed"), "If group %d can be brought back, do that instead. Otherwise add --yes.", v.group)
 	}
 	return nil
+}
+
+func (v *revival) find(catalog backup.Catalog, s *apiv1.Service) (backup.Service, bool) {
+	saved, found := catalog.Find(s)
+	_, saved.Imported = slices.BinarySearch(v.loss.Imported, s.Id)
+	return saved, found
 }
 
 func (v *revival) list(ctx context.Context, q *apiv1.ListServicesRequest) (services []*apiv1.Service, err error) {
@@ -258,21 +276,6 @@ func (v *revival) step(ctx context.Context, s *apiv1.Service, method string) (st
 	}
 }
 
-func (v *revival) load(ctx context.Context, s *apiv1.Service, catalog backup.Catalog) error {
-	if state, err := v.step(ctx, s, grid.MethodRevive); err != nil || state != grid.RevivalLoading {
-		return err
-	}
-	saved, _ := catalog.Find(s)
-	_, err := saved.Send(ctx, s.Module, func(method string, page []byte) error {
-		_, err := ask(ctx, v.remote, v.api.Import, &apiv1.ImportRequest{Address: s.Address, Page: page, Revival: method == grid.MethodRevive})
-		return err
-	}, func(old *apiv1.Module) error {
-		_, err := ask(ctx, v.remote, v.api.Upgrade, &apiv1.UpgradeRequest{Address: s.Address, Module: old})
-		return err
-	})
-	return err
-}
-
 func (v *revival) resume(ctx context.Context, addresses []string) error {
 	services, err := v.list(ctx, &apiv1.ListServicesRequest{RevivedFrom: &v.group, Addresses: addresses})
 	if err != nil {
@@ -286,11 +289,19 @@ func (v *revival) resume(ctx context.Context, addresses []string) error {
 	if len(services) == 0 {
 		return fmt.Errorf("no service was revived from group %d", v.group)
 	}
+	var mu sync.Mutex
+	resumed := len(services)
 	if err := eachService(services, func(s *apiv1.Service) error {
-		_, err := v.step(ctx, s, grid.MethodResume)
+		state, err := v.step(ctx, s, grid.MethodResume)
+		if state == grid.RevivalImporting {
+			mu.Lock()
+			defer mu.Unlock()
+			resumed--
+			v.note("%s takes no calls until you run \"meridian import\" again.", s.Address)
+		}
 		return err
 	}); err != nil {
 		return err
 	}
-	return report(v.cmd, map[string]int{"resumed": len(services)}, "Resumed %s.", counted(len(services), "service"))
+	return report(v.cmd, map[string]int{"resumed": resumed}, "Resumed %s.", counted(resumed, "service"))
 }

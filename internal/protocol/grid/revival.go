@@ -13,4 +13,6 @@ const (
 	RevivalLoading = "loading"
 	RevivalWaiting = "waiting"
 	RevivalOver    = "running"
+
+	RevivalImporting = "importing" // in place of the last two, for an import that the backup has not seen end
 )

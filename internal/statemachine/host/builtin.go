@@ -2,6 +2,7 @@ package host
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
@@ -22,17 +23,19 @@ const (
 // programFor returns the service's module, or a program of the host's own for a message that must not reach that.
 func (w *shard) programFor(t *handler) sandbox.Program {
 	s, method := t.service, t.message.Method
-	switch {
+	switch phase := s.phase(); {
 	case s.deleted:
 		return failing{errDeleted}
-	case s.importing && s.revived() && !t.operator: // any other page would spoil the backup's digest, and escape the quota
+	case phase != running && !t.isCall(): // an outcome is kept after a failure, and dropped after a reject
+		return failing{errors.New(string(errWaiting))}
+	case phase == awaitingBackup && !t.operator: // any other page would spoil the backup's digest, and escape the quota
 		return failing{errWaiting}
 	case t.source == fromClients && (string(method) == grid.MethodImport || string(method) == grid.MethodOpen):
 		return importer{s}
-	case s.importing && s.revived():
-		return failing{errWaiting}
-	case s.importing:
+	case phase == awaitingImport:
 		return failing{errImporting}
+	case phase != running:
+		return failing{errWaiting}
 	}
 	program, err := w.program(&s.module)
 	if err != nil {
@@ -52,7 +55,7 @@ func (s importer) Run(h sandbox.Host, m *sandbox.Message, _ int64) (used int64, 
 	if string(m.Method) == grid.MethodOpen {
 		return 0, s.open(m.Body)
 	}
-	if used = int64(len(m.Body)) * budgets.WriteByteWork; !s.importing || s.loaded {
+	if used = int64(len(m.Body)) * budgets.WriteByteWork; !s.partial() {
 		return used, errBadImport
 	}
 	err = store.EachPair(m.Body, func(key, value []byte) error {
@@ -69,10 +72,10 @@ func (s importer) open(digest []byte) error {
 	switch s.shard.executor.Flush(); {
 	case len(digest) != 8:
 		return errBadImport
-	case s.importing && s.revived():
+	case s.phase() == awaitingBackup || s.phase() == awaitingResume:
 		return errWaiting
 	case binary.LittleEndian.Uint64(digest) == s.data.Digest:
-		s.importing = false // or it was already: an import may be repeated if its answer was lost
+		s.importing, s.loaded = false, loadedNothing // or it was already: an import may be repeated if its answer was lost
 		return nil
 	case !s.importing:
 		return errOpen

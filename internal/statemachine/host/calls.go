@@ -16,6 +16,7 @@ import (
 func (w *shard) call(s *service, c *executor.Call) {
 	s.lastCall++
 	w.observeCall(s)
+	c.Revivals = uint16(w.host.rows[c.Callee].Revivals) // each has cost a group
 	m := grid.Message{Kind: grid.KindCall, To: c.Callee, From: s.id, Number: s.lastCall, Deadline: c.Deadline, Method: c.Method, Body: c.Body}
 	m.After, m.Received = s.outgoing.Begin(m.Number, &c.Pending)
 	w.send(&m)

@@ -238,7 +238,7 @@ func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes in
 	switch {
 	case head.deleted:
 		return nil, errDeleted
-	case head.importing && !head.loaded:
+	case head.partial():
 		return &control.ExportPage{Importing: true}, nil
 	}
 	start := from

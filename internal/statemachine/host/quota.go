@@ -133,7 +133,7 @@ func (h *Host) reportQuotas() grid.Time {
 func (t *handler) checkBytes() error {
 	s, q := t.service, &t.service.tenant.quota
 	grown := t.staged().Grown.Bytes
-	if q.told.GetBytes() == 0 || s.importing && s.revived() { // a revival brings back what was stored, and can't be called off
+	if q.told.GetBytes() == 0 || s.phase() == awaitingBackup { // a revival brings back what was stored, and can't be called off
 		return nil
 	}
 	over := s.share.grown + grown - q.bytesLeft()

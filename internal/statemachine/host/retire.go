@@ -25,6 +25,9 @@ import (
 //	it has run, and was answered    that outcome again (calls/retained.go). With no copy, Lost, which the caller believes only if
 //	                                the real outcome is nowhere (doubts.go)
 //
+// The callee's record proves that a call has not run only if neither end has been revived since the call was made: a lost callee
+// may have run it, and a lost caller may have let the record be forgotten. Any other call is Lost instead, and dropped likewise.
+//
 // An inquiry follows the calls that it names, as a message of the same sender on the same stream. So a call that the dead
 // group never touched is not rejected, unless one of its ends is moving just then.
 //
@@ -90,10 +93,7 @@ func (w *shard) inquire(s *service, settle bool, of func(callee grid.ServiceID) 
 		}
 	}
 	for _, to := range slices.Sorted(maps.Keys(unanswered)) {
-		var numbers []byte
-		for _, number := range slices.Sorted(slices.Values(unanswered[to])) {
-			numbers = wire.Uint(numbers, number)
-		}
+		numbers := s.outgoing.AppendInquiry(nil, slices.Sorted(slices.Values(unanswered[to])))
 		var last uint64
 		if settle {
 			last = s.outgoing.Callee(to).Last
@@ -127,7 +127,10 @@ func (w *shard) onInquiry(s *service, m *grid.Message) {
 		}
 	}
 	w.ledger.Charge((s.tickets.Len()+s.mail.EarlyCalls())*budgets.ReviewWork, 0)
-	lastRun, unsettled := s.incoming.LastRun(m.From), calls.ReadNumbers(m.Body)
+	lastRun, unsettled := s.incoming.LastRun(m.From), calls.Numbers{}
+	for number := range calls.ReadInquiry(m.Body) {
+		unsettled[number] = true
+	}
 	s.incoming.EachRetained(m.From, func(number uint64, status grid.Status, body []byte) {
 		if unsettled[number] {
 			w.env.Note("outcome sent again from its copy")
@@ -142,11 +145,11 @@ func (w *shard) onInquiry(s *service, m *grid.Message) {
 	if m.Number > lastRun { // first, since the copies of the rejects belong to this record
 		s.incoming.Skip(m.From, m.Number, s.askCallerAt())
 	}
-	for r := wire.Read(m.Body); r.More(); {
+	for number, revivals := range calls.ReadInquiry(m.Body) {
 		w.ledger.Charge(budgets.OutcomeWork, 0)
-		switch number := r.Uint(); {
+		switch unbroken := number >= w.host.rows[m.From].firstNumber() && revivals == w.host.rows[s.id].Revivals && !s.standIn; {
 		case deferred[number] || !unsettled[number]:
-		case number > lastRun && !s.standIn && !s.revived():
+		case number > lastRun && unbroken:
 			w.conclude(s, &tickets.Asker{Service: m.From, Number: number}, grid.Rejected, []byte(reasonNeverRan))
 		default:
 			w.sendOutcome(s, m.From, number, grid.Lost, []byte(reasonOutcomeLost))

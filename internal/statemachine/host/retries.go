@@ -18,11 +18,15 @@ import (
 // its chance when the freeze ends.
 func (s *service) hasten() {
 	if s.retries.Len()+s.timers.Failed() > 0 && !s.frozen() {
-		s.chances, s.unsaved = s.chances+1, true
-		s.timers.Reorder()
-		s.retries.Reorder()
+		s.giveChance()
 		s.enlist()
 	}
+}
+
+func (s *service) giveChance() {
+	s.chances, s.unsaved = s.chances+1, true
+	s.timers.Reorder()
+	s.retries.Reorder()
 }
 
 // hastenIfFreed follows a change of the disk credit.

@@ -29,12 +29,14 @@ import (
 //
 //   - Its calls, tickets, seeds and eras are numbered from beyond any that the lost one can have used.
 //   - It takes every client's call from before the revival for one that may have run.
-//   - It answers an inquiry with Lost, and never with Rejected (retire.go). The calls that it had made end as Lost too.
+//   - Calls from before the revival, to it or from it, are settled by inquiries, which never take them to have not run (retire.go).
 //   - Its callees drop the lost one's calls that come late, or wait for one that never will (doubts.go).
 //
 // It begins empty, like a service that is being imported. The operator sends its data as for an import, and its unfinished work
 // with grid.MethodRevive. The loading ends only once it has the backup's code too, since a later migration may have changed
 // what the data means. The unfinished work may repeat effects, so nothing runs until grid.MethodResume.
+//
+// If it was lost with the destination of a move that had not ended, it needs no backup: the source still has its final state.
 
 const (
 	errWaiting   sandbox.Reject = "the service is being revived from a backup, and has not been resumed"
@@ -56,16 +58,45 @@ func (r *row) lostBelow() uint64 {
 	return r.firstNumber()
 }
 
-func (s *service) revived() bool { return s.shard.host.rows[s.id].Revivals > 0 }
-
 func (h *Host) revive(id grid.ServiceID, change *control.Row) {
-	r := &h.rows[id]
-	s, first := h.newService(id, h.placeByModule(recreatedSpace(id, r.Epoch), change.Module)), r.firstNumber()
-	s.head = head{sweepAt: grid.Never, importing: true, lastCall: first, lastTicket: first, handled: first}
-	s.clock = max(h.env.Now, h.env.Wall()).Add(time.Duration(r.Revivals) * incarnationGap)
+	s := h.newService(id, h.placeByModule(recreatedSpace(id, h.rows[id].Epoch), change.Module))
+	s.sweepAt = grid.Never
+	h.env.Note("service revived")
+	h.reincarnate(s)
+}
+
+// reviveFromCopy takes a service back as it left by a move.
+func (h *Host) reviveFromCopy(id grid.ServiceID, move grid.MoveID) {
+	s := h.newService(id, h.oldCopies[move].space)
+	delete(h.oldCopies, move)
+	h.tasksChanged = true
+	s.loadRecords()
+	s.sum = s.data
+	for _, records := range [...][2][]byte{{nil, {record.TagData}}, {{record.TagData + 1}, nil}} {
+		h.env.Store.Scan(s.space, records[0], records[1], func(key, value []byte) bool {
+			s.sum = s.sum.Plus(store.SumOf(key, value))
+			return true
+		})
+	}
+	if !s.partial() {
+		s.loaded = loadedAll
+	} else if h.rows[id].Revivals == 1 { // otherwise it already says what it waits for
+		s.loaded = loadedPartOfImport
+	}
+	h.env.Note("service revived from its old copy")
+	h.reincarnate(s)
+}
+
+// reincarnate sets a service apart from its lost incarnation, and makes it the copy that runs here.
+func (h *Host) reincarnate(s *service) {
+	r := &h.rows[s.id]
+	first, clock := r.firstNumber(), max(h.env.Now, h.env.Wall()).Add(time.Duration(r.Revivals)*incarnationGap)
+	s.importing, s.lastCall, s.handled, s.drawn = true, first, first, seeds{}
+	s.lastTicket = max(first, s.lastTicket+1<<calls.IncarnationBits) // an import's are beyond the first
+	s.excuse(s.clock, clock)
+	s.clock = clock
 	s.Forgotten = sessions.StampsUpTo(h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get()))
 	s.resumeClock()
-	h.env.Note("service revived")
 	h.adopt(s)
 }
 
@@ -74,28 +105,26 @@ func (w *shard) stepsRevival(t *handler) bool {
 	s, method := t.service, t.message.Method
 	var err error
 	switch {
-	case string(method) == grid.MethodRevive && s.importing && !s.loaded && s.revived():
+	case string(method) == grid.MethodRevive && s.phase() == awaitingBackup:
 		w.ledger.Charge(0, len(t.message.Body)*budgets.WriteByteWork)
 		w.ledger.Written += int64(len(t.message.Body))
 		w.stateHash = machine.Mix(w.stateHash, xxh3.Hash(t.message.Body))
 		err = store.EachChange(t.message.Body, s.inherit)
-	case string(method) == grid.MethodResume && s.loaded:
-		s.importing, s.loaded = false, false
-	case string(method) == grid.MethodResume && s.importing:
+	case string(method) == grid.MethodResume && s.phase() == awaitingResume:
+		s.importing, s.loaded = false, loadedNothing
+		w.ledger.Charge(s.outgoing.Len()*budgets.ReviewWork, 0)
+		w.inquire(s, true, func(grid.ServiceID) bool { return true })
+		s.giveChance() // to the outcomes that have come meanwhile
+	case string(method) == grid.MethodResume && s.phase() == awaitingBackup:
 		err = errNotLoaded
 	case string(method) != grid.MethodRevive && string(method) != grid.MethodResume:
 		return false
 	}
 	w.verdict = executor.Decided
-	switch {
-	case err != nil:
+	if err != nil {
 		w.conclude(s, &t.asker, grid.Rejected, []byte(err.Error()))
-	case s.loaded:
-		w.conclude(s, &t.asker, grid.Replied, []byte(grid.RevivalWaiting))
-	case s.importing:
-		w.conclude(s, &t.asker, grid.Replied, []byte(grid.RevivalLoading))
-	default:
-		w.conclude(s, &t.asker, grid.Replied, []byte(grid.RevivalOver))
+	} else {
+		w.conclude(s, &t.asker, grid.Replied, []byte(s.phase()))
 	}
 	return true
 }
@@ -113,11 +142,7 @@ func (s *service) inherit(key, value []byte, _ bool) error {
 	case record.TagRetry:
 		return s.inheritOutcome(timers.RetryID(k.Uint()), timers.ReadRetry(&v))
 	case record.TagPending:
-		id, lost := timers.RetryID(k.Uint()), timers.Retry{Pending: calls.ReadPending(&v), Status: grid.Lost, BodyBytes: len(reasonOutcomeLost)}
-		if lost.Handler > 0 {
-			s.inheritBody(id.BodyKey(), []byte(reasonOutcomeLost))
-			return s.inheritOutcome(id, lost)
-		}
+		return s.inheritCall(k.Uint(), calls.ReadPending(&v))
 	case record.TagTimer, record.TagTimeout:
 		name, timer := timers.ReadTimer(key, value)
 		if s.tickets.Find(name.Ticket) == nil { // a ticket must know of its timeout when it is added
@@ -137,7 +162,11 @@ func (s *service) inherit(key, value []byte, _ bool) error {
 		case len(value) > 0 && lost.module != s.module:
 			return errOtherCode
 		}
-		s.loaded, s.calendar = true, max(s.calendar, lost.calendar) // its data may have times from clocks that were ahead
+		s.loaded, s.calendar = loadedAll, max(s.calendar, lost.calendar) // its data may have times from clocks that were ahead
+		if lost.partial() {
+			s.loaded = loadedPartOfImport
+			s.avoidImportedTickets()
+		}
 	default:
 		return errBadImport
 	}
@@ -150,8 +179,23 @@ func (s *service) inheritBody(key, body []byte) {
 	}
 }
 
+func (s *service) mayInherit(p *calls.Pending) bool {
+	return p.Handler >= 0 && int(p.Handler) <= len(p.Note) && p.Bytes >= 0 && s.shard.host.knows(p.Callee)
+}
+
+// inheritCall leaves a call open, since it may still be waiting to run. Its callee is asked at the resume.
+func (s *service) inheritCall(number uint64, p calls.Pending) error {
+	if !s.mayInherit(&p) || number == 0 {
+		return errBadImport
+	}
+	if p.Handler > 0 && s.retries.Find(timers.RetryID(number)) == nil { // its outcome may have come since this page was first sent
+		s.outgoing.Inherit(number, p)
+	}
+	return nil
+}
+
 func (s *service) inheritOutcome(id timers.RetryID, r timers.Retry) error {
-	if r.Handler < 0 || int(r.Handler) > len(r.Note) || !s.shard.host.knows(r.Callee) {
+	if !s.mayInherit(&r.Pending) {
 		return errBadImport
 	}
 	r.Failure = r.Failure.Again(errWaiting, s.calendar, s.chances-1, s.shard.limits) // it has had another chance since, so it is due
@@ -171,7 +215,7 @@ func (h *Host) Revivals() (known uint64, unloaded []string) {
 		}
 	}
 	for s := range h.services {
-		if s.importing && s.revived() && !s.loaded && !s.deleted {
+		if s.phase() == awaitingBackup && !s.deleted {
 			unloaded = append(unloaded, h.rows[s.id].Address)
 		}
 	}
@@ -182,7 +226,7 @@ func (h *Host) Revivals() (known uint64, unloaded []string) {
 func (h *Host) describeRevivals() []string {
 	waiting := 0
 	for s := range h.services {
-		if s.importing && s.revived() && !s.deleted {
+		if phase := s.phase(); (phase == awaitingBackup || phase == awaitingResume) && !s.deleted {
 			waiting++
 		}
 	}
@@ -196,6 +240,13 @@ func (h *Host) describeRevivals() []string {
 type Estate struct {
 	Timers, Calls, Replies int // that it had set, was waiting for, and had put off
 	head                   []byte
+}
+
+// EstateOfImport is that of an imported service which is newer than the backup. It stands for the import's first moment.
+func EstateOfImport(module []byte) *Estate {
+	begun := head{importing: true}
+	copy(begun.module[:], module)
+	return &Estate{head: begun.appendValue(nil)}
 }
 
 // Sort takes the next pair, and says whether it is to be sent with grid.MethodImport or grid.MethodRevive, or for "" not at all.
@@ -232,9 +283,9 @@ func (e *Estate) Module() []byte {
 	return module[:]
 }
 
-// Partial reports whether the service had only part of its state, because it was being imported or revived.
+// Partial reports whether the service had only part of its state, because it was being imported.
 func (e *Estate) Partial() bool {
 	r := wire.Read(e.head)
 	head := readHead(&r)
-	return head.importing && !head.loaded
+	return head.partial()
 }

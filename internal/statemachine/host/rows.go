@@ -37,6 +37,8 @@ func (h *Host) onRow(change *control.Row) {
 		h.recreateDeleted(id, r.Epoch)
 	case mine && r.service == nil && change.Move == 0:
 		h.revive(id, change)
+	case mine && r.service == nil && h.oldCopies[grid.MoveID(change.Move)] != nil:
+		h.reviveFromCopy(id, grid.MoveID(change.Move))
 	case mine && r.service == nil:
 		h.takeOver(grid.MoveID(change.Move))
 	}

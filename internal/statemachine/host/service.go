@@ -85,7 +85,7 @@ type head struct {
 	data       store.Sum // of its own keys
 	largest    int       // of the values that it has ever stored: a replaced one may still lie in a table
 	importing  bool
-	loaded     bool // it is still importing, but is revived, and has all of its state: see revival.go
+	loaded     loadedState // what its revival has found, if it is still importing: see phase
 	deleted    bool
 	buried     bool  // it is deleted, and its old space has been freed
 	stripped   bool  // it is deleted, and all but its records and copies of outcomes has been freed: see deletion.go
@@ -111,11 +111,7 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.LargeBytes), d.buried)
 	b = wire.Uint(d.Overdue.Append(d.Watermarks.Append(wire.Bool(wire.Bool(b, d.standIn), d.stripped))), d.retainedBytes)
 	b = d.drawn.append(b)
-	var loaded uint64
-	if d.loaded {
-		loaded = 1
-	}
-	b = wire.Bool(wire.Flagged(wire.Uint(wire.Uint(appendSum(b, d.data), d.SavedBytes), d.largest), d.importing, loaded), d.deleted)
+	b = wire.Bool(wire.Flagged(wire.Uint(wire.Uint(appendSum(b, d.data), d.SavedBytes), d.largest), d.importing, uint64(d.loaded)), d.deleted)
 	return d.Expired.Append(b)
 }
 
@@ -127,8 +123,8 @@ func readHead(r *wire.Reader) (d head) {
 	d.standIn, d.stripped, d.Watermarks, d.Overdue, d.retainedBytes = r.Bool(), r.Bool(), sessions.ReadHistory(r), sessions.ReadHistory(r), int64(r.Uint())
 	d.drawn = readSeeds(r)
 	d.data, d.SavedBytes, d.largest = readSum(r), int64(r.Uint()), int(r.Uint())
-	importing, loaded := r.Flagged()
-	d.importing, d.loaded, d.deleted = importing, loaded != 0, r.Bool()
+	importing, found := r.Flagged()
+	d.importing, d.loaded, d.deleted = importing, loadedState(found), r.Bool()
 	d.Expired = sessions.ReadExpiredCalls(r)
 	return d
 }
@@ -145,10 +141,14 @@ func (h *Host) create(id grid.ServiceID, row *control.Row) {
 	s := h.newService(id, h.placeByModule(bornSpace(id), row.Module))
 	s.unsaved, s.head = true, head{sweepAt: grid.Never, importing: row.Importing}
 	if s.importing {
-		// Its data may hold another service's tickets, maybe from another grid. Its own begin far from any of those.
-		s.lastTicket = 1<<61 | machine.Mix(machine.Mix(0, uint64(id)), uint64(h.env.Wall()))>>3
+		s.avoidImportedTickets()
 	}
 	h.adopt(s)
+}
+
+// avoidImportedTickets is for data that may hold another service's tickets, maybe from another grid. Its own begin far from any of those.
+func (s *service) avoidImportedTickets() {
+	s.lastTicket = 1<<61 | machine.Mix(machine.Mix(0, uint64(s.id)), uint64(s.shard.env.Wall()))>>3
 }
 
 func (h *Host) newService(id grid.ServiceID, space store.SpaceID) *service {

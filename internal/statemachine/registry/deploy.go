@@ -50,7 +50,7 @@ func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.De
 		s.Tenant = r.tenantAt(s.Address)
 		r.services = append(r.services, s)
 		if wanted.Importing {
-			s.Export = wanted.Export
+			s.Export = cmp.Or(wanted.Export, "(unnamed)")
 		}
 		r.addresses.Set(s.Address, s)
 		r.group(s.Owner).Services++
@@ -61,14 +61,15 @@ func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.De
 	return response, owners, nil
 }
 
-// begunImport returns the service that an earlier try of the same import has made, unless that is not where it is wanted.
+// begunImport returns the service that an earlier try of the same import has made, unless that is not where it is wanted,
+// and no revival has taken it elsewhere.
 func (r *Registry) begunImport(d *apiv1.DeployRequest) *record.Service {
 	if len(d.Services) != 1 {
 		return nil
 	}
 	wanted := d.Services[0]
 	s, err := r.live(wanted.Address)
-	if err != nil || !wanted.Importing || s.Export == "" || s.Export != wanted.Export || wanted.Group != nil && wanted.GetGroup() != s.Owner {
+	if err != nil || !wanted.Importing || s.Export == "" || s.Export != wanted.Export || wanted.Group != nil && wanted.GetGroup() != s.Owner && s.Revivals == 0 {
 		return nil
 	}
 	return s

@@ -27,7 +27,7 @@ func (r *Registry) condemn(c *request.Command, id uint32) error {
 	if _, err := r.heirOf(g); err != nil {
 		return err
 	}
-	if _, err := r.planRevivals(g, c.RevivalBackup); err != nil {
+	if _, err := r.planRevivals(c, g); err != nil {
 		return err
 	}
 	for _, m := range r.movesOfGroup(id) {
@@ -68,7 +68,7 @@ func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error
 	}
 	notice := &control.Retire{Group: g.Id, Dead: q.Dead}
 	if q.Dead {
-		notice.LostServices, err = r.abandon(g, q.Backup)
+		notice.LostServices, err = r.abandon(c, g)
 	} else {
 		err = r.checkDrained(c, g)
 	}
@@ -135,13 +135,13 @@ func (r *Registry) movesOfGroup(id uint32) []*record.Move {
 // abandon does without a dead group what draining it would have done. It ends the group's moves, and gives its
 // deleted services another owner, which starts them afresh. It returns their ids, in order. After an error
 // nothing has changed.
-func (r *Registry) abandon(g *record.Group, backup string) (lost []uint32, err error) {
+func (r *Registry) abandon(c *request.Command, g *record.Group) (lost []uint32, err error) {
 	deleted := r.deletedOn(g.Id)
 	heir, err := r.heirOf(g)
 	if err != nil {
 		return nil, err
 	}
-	revivals, err := r.readyRevivals(g, backup)
+	revivals, err := r.readyRevivals(c, g)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +153,7 @@ func (r *Registry) abandon(g *record.Group, backup string) (lost []uint32, err e
 			r.moves.Release(m)
 		}
 	}
-	g.Backup = backup
+	g.Backup = c.GetRetireGroup().GetBackup()
 	r.revive(g, revivals)
 	if len(deleted) > 0 {
 		r.state.Version++

@@ -1,10 +1,14 @@
 package registry
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	apiv1 "meridian/api/v1"
+	"meridian/internal/statemachine/registry/moves"
 	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
 )
 
 // A group that is retired as dead may still own services, if they are to be revived from a backup. Each then gets another owner, with
@@ -14,10 +18,33 @@ import (
 type revival struct {
 	service *record.Service
 	heir    uint32
+	move    uint64 // by which it has left that group, if it is revived from the copy there
+}
+
+// unsettledMove returns the move that has brought a service to its owner, if the source still keeps its copy.
+func (r *Registry) unsettledMove(s *record.Service) *apiv1.Move {
+	m := r.moves.Of(s.Id)
+	if m == nil || moves.Undecided(m) || m.Settled || r.group(m.View.Source).Condemned || r.group(m.View.Source).Retired {
+		return nil
+	}
+	return m.View
+}
+
+func (r *Registry) describeLoss(group uint32) (imported, withSource []uint32) {
+	for _, s := range r.services {
+		if s.Export != "" && (s.Owner == group || s.Revivals > 0 && s.RevivedFrom == group) {
+			imported = append(imported, s.Id)
+		}
+		if s.Owner == group && r.unsettledMove(s) != nil {
+			withSource = append(withSource, s.Id)
+		}
+	}
+	return imported, withSource
 }
 
 // planRevivals finds room for a dead group's services, and sends their heirs the modules. It changes no row.
-func (r *Registry) planRevivals(g *record.Group, backup string) (revivals []revival, err error) {
+func (r *Registry) planRevivals(c *request.Command, g *record.Group) (revivals []revival, err error) {
+	backup := cmp.Or(c.RevivalBackup, c.GetRetireGroup().GetBackup())
 	if len(backup) > maxNameBytes {
 		return nil, invalid("the name of a backup has at most %d bytes", maxNameBytes)
 	} else if g.Services > 0 && backup == "" {
@@ -25,18 +52,26 @@ func (r *Registry) planRevivals(g *record.Group, backup string) (revivals []revi
 	}
 	byModule := map[string][]*record.Service{}
 	for _, s := range r.services {
-		if s.Owner == g.Id && !s.Deleted {
+		if s.Owner != g.Id || s.Deleted {
+			continue
+		}
+		if m := r.unsettledMove(s); m != nil && !slices.Contains(c.GetRetireGroup().GetBackedUpMoves(), m.Id) {
+			revivals = append(revivals, revival{s, m.Source, m.Id})
+		} else {
 			byModule[string(s.Module)] = append(byModule[string(s.Module)], s)
 		}
 	}
 	room, heirs := r.room(), slices.DeleteFunc(r.openGroups(), func(heir *record.Group) bool { return heir == g })
+	if fit := slices.DeleteFunc(slices.Clone(heirs), func(heir *record.Group) bool { return slices.Contains(c.Down, heir.Id) }); len(fit) > 0 {
+		heirs = fit
+	}
 	for _, module := range slices.Sorted(maps.Keys(byModule)) {
 		places, err := room.Place(make([]*record.Group, len(byModule[module])), heirs, []byte(module))
 		if err != nil {
 			return nil, err
 		}
 		for i, s := range byModule[module] {
-			revivals = append(revivals, revival{s, places[i]})
+			revivals = append(revivals, revival{service: s, heir: places[i]})
 		}
 	}
 	for _, v := range revivals {
@@ -46,8 +81,8 @@ func (r *Registry) planRevivals(g *record.Group, backup string) (revivals []revi
 }
 
 // readyRevivals is planRevivals for a retirement, which must wait until each heir has compiled its modules.
-func (r *Registry) readyRevivals(g *record.Group, backup string) ([]revival, error) {
-	revivals, err := r.planRevivals(g, backup)
+func (r *Registry) readyRevivals(c *request.Command, g *record.Group) ([]revival, error) {
+	revivals, err := r.planRevivals(c, g)
 	for _, v := range revivals {
 		if !r.compiled(v.heir, v.service.Module) {
 			return nil, conflict("group %d has yet to compile the module of %q", v.heir, v.service.Address)
@@ -63,10 +98,12 @@ func (r *Registry) revive(g *record.Group, revivals []revival) {
 	for _, v := range revivals {
 		s := v.service
 		s.Owner, s.Epoch, s.Revivals, s.RevivedFrom = v.heir, s.Epoch+1, s.Revivals+1, g.Id
-		s.Migrated = nil // its data goes back to the backup
+		if v.move == 0 {
+			s.Migrated = nil // its data goes back to the backup
+		}
 		g.Services--
 		r.group(v.heir).Services++
-		r.publish(s, g.Id)
+		r.publish(s, g.Id).Move = v.move
 	}
 }
 

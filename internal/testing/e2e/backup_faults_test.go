@@ -110,3 +110,20 @@ func TestANewGatewayOfARestoredGridLearnsOfItsRetiredGroups(t *testing.T) {
 		return topology.ReadSealed(folder.Path(topology.RetiredGroupsFile), &retired) == nil && slices.Contains(retired, 1)
 	})
 }
+
+func TestAnImportThatIsNewerThanTheBackupIsRunAgainAfterARevival(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("deploy hoard --address visits --group 0")
+	u.run("call visits add 5")
+	u.run("export visits visits.export")
+	u.run("backup backups")
+	u.run("import visits.export --address copy --group 1")
+	u.fault("kill", "1")
+	u.mentions("revive 1 backups --yes --resume", "Resumed 0 services")
+	u.fails("call copy get", "still being imported")
+	u.run("backup backups")
+	u.run("import visits.export --address copy --group 1")
+	u.prints("call copy get", "5")
+}

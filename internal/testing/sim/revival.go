@@ -55,6 +55,7 @@ func (s *simulation) revival() {
 	s.pass(s.Between(200*time.Millisecond, 2*time.Second))
 
 	retire := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: uint32(g.id), Dead: true, Backup: b.last.ID}}}
+	retire.GetRetireGroup().BackedUpMoves = b.backedUpMoves(g)
 	if s.operator.reviving = true; s.operator.loadedAt == nil {
 		s.operator.loadedAt = map[string]time.Duration{}
 	}
@@ -104,6 +105,14 @@ func (s *simulation) revival() {
 	for _, c := range revived {
 		s.checkRevived(c, s.clients.outcomes[:b.last.outcomes])
 	}
+}
+
+func (b *backups) backedUpMoves(lost *group) []uint64 {
+	catalog, err := backup.ReadCatalog(context.Background(), b.place, b.last.Manifest)
+	if err != nil {
+		b.s.fail("the backup can't be read: %v", err)
+	}
+	return catalog.BackedUpMoves(b.s.listServices(&apiv1.ListServicesRequest{Group: new(uint32(lost.id))}))
 }
 
 // changeCode does nothing to a service that has been upgraded before.
@@ -243,7 +252,7 @@ func (s *simulation) asOperator(address, method string, body []byte) *router.Out
 	call := func(method string, body []byte, era grid.Era) *router.Outcome {
 		return s.attemptOnce(router.Call{
 			Address: []byte(address), Method: []byte(method), Body: body, Session: grid.SessionID{s.Rand.Uint64()}, Number: 1,
-			FirstSent: s.TrueTime(), Eras: router.ClientsEra, Era: era,
+			FirstSent: s.TrueTime(), Eras: router.ClientsEra, Era: era, Caller: grid.NewCaller("", "operator", true),
 		})
 	}
 	return call(method, body, call(grid.MethodRevive, nil, 0).Era)

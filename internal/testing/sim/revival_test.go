@@ -28,6 +28,7 @@ func (b *backups) retireLast() *group {
 	s := b.s
 	g := s.groups[len(s.groups)-1]
 	retire := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: uint32(g.id), Dead: true, Backup: b.last.ID}}}
+	retire.GetRetireGroup().BackedUpMoves = b.backedUpMoves(g)
 	s.await(waitLimit, func() (refusal string) {
 		s.command(retire, nil, func(err error) { refusal = unless(err == nil, fmt.Sprint(err)) })
 		s.await(waitLimit, s.operator.pending)
@@ -47,6 +48,9 @@ func (b *backups) loadServicesOf(g *group) []*apiv1.Service {
 	catalog, err := backup.ReadCatalog(ctx, b.place, b.last.Manifest)
 	s.expect(err == nil, "%v", err)
 	for _, c := range list.Services {
+		if string(s.asOperator(c.Address, grid.MethodRevive, nil).Body) == grid.RevivalWaiting { // its source had its state
+			continue
+		}
 		saved, found := catalog.Find(c)
 		_, err := saved.Send(ctx, c.Module, func(method string, page []byte) error {
 			for range 2 { // as when an answer is lost

@@ -32,6 +32,7 @@ type Pending struct {
 	Bytes    int32
 	Handler  int32      // the length of the name of its outcome's handler
 	onItsWay bool       // its callee has said that it has sent the outcome
+	Revivals uint16     // of its callee, that the caller's group knew of when the call was made. No earlier incarnation can have had it
 	Note     []byte     // that name, then the context
 	Serves   tickets.ID // the deferred reply that waits for it, or 0
 	SentAt   grid.Time  // by the reply clock, if it serves one
@@ -43,14 +44,16 @@ func (n pendingKey) AppendKey(b []byte) []byte { return wire.Uint(append(b, reco
 
 // AppendValue implements record.Value.
 func (p Pending) AppendValue(b []byte) []byte {
-	b = wire.Bool(wire.Uint(wire.Uint(b, p.Serves), p.SentAt), p.onItsWay)
+	b = wire.Flagged(wire.Uint(wire.Uint(b, p.Serves), p.SentAt), p.onItsWay, uint64(p.Revivals))
 	return append(wire.Uint(wire.Uint(wire.Uint(b, p.Callee), int(p.Bytes)), int(p.Handler)), p.Note...)
 }
 
 // ReadPending reads what AppendValue wrote, to the end.
 func ReadPending(r *wire.Reader) Pending {
+	serves, sentAt := tickets.ID(r.Uint()), grid.Time(r.Uint())
+	onItsWay, revivals := r.Flagged()
 	return Pending{
-		Serves: tickets.ID(r.Uint()), SentAt: grid.Time(r.Uint()), onItsWay: r.Bool(),
+		Serves: serves, SentAt: sentAt, onItsWay: onItsWay, Revivals: uint16(revivals),
 		Callee: grid.ServiceID(r.Uint()), Bytes: int32(r.Uint()), Handler: int32(r.Uint()), Note: slices.Clone(r.Rest()),
 	}
 }
@@ -105,18 +108,53 @@ func (o *Outgoing) Begin(number uint64, p *Pending) (after, received uint64) {
 	c := o.callees.Edit(calleeKey(p.Callee))
 	if c.Calls == 0 {
 		c.received = number - 1
+	} else if incarnation(c.received+1) < incarnation(number) && !o.awaits(c.received+1, p.Callee) { // too far for the search below
+		c.received = o.oldestTo(p.Callee) - 1
 	}
 	// Move on over the calls that have ended. Those to other callees lie between them.
 	for tried := 0; c.received < number-1 && !o.account.Limits.ReceivedSearch.Reached(tried); tried++ {
-		if next := o.Find(c.received + 1); next != nil && next.Callee == p.Callee {
+		if o.awaits(c.received+1, p.Callee) {
 			break
 		}
 		o.account.Charge(budgets.ReviewWork, 0)
 		c.received++
 	}
-	after, c.Last = c.Last, number
+	if after, c.Last = c.Last, number; incarnation(after) < incarnation(number) {
+		after = 0 // that one may never come, and is dropped if it comes behind this one
+	}
 	o.add(number, p, c)
 	return after, c.received
+}
+
+func incarnation(number uint64) uint64 { return number >> IncarnationBits }
+
+func (o *Outgoing) awaits(number uint64, callee grid.ServiceID) bool {
+	p := o.Find(number)
+	return p != nil && p.Callee == callee
+}
+
+func (o *Outgoing) oldestTo(callee grid.ServiceID) uint64 {
+	o.account.Charge(o.Len()*budgets.ReviewWork, 0)
+	oldest := o.Callee(callee).Last
+	for number, p := range o.All {
+		if p.Callee == callee {
+			oldest = min(oldest, number)
+		}
+	}
+	return oldest
+}
+
+// Inherit takes a call that a lost incarnation of the service has made. They may come in any order, and more than once.
+func (o *Outgoing) Inherit(number uint64, p Pending) {
+	if o.Find(number) != nil {
+		return
+	}
+	c := o.callees.Edit(calleeKey(p.Callee))
+	if c.Calls == 0 || number <= c.received {
+		c.received = number - 1
+	}
+	c.Last, p.onItsWay = max(c.Last, number), false
+	o.add(number, &p, c)
 }
 
 func (o *Outgoing) add(number uint64, p *Pending, c *Callee) {

@@ -60,7 +60,7 @@ func start(t *testing.T, addresses ...string) fixture {
 }
 
 func startWith(t *testing.T, o localgrid.Options, addresses ...string) fixture {
-	o.Groups, o.DiskBytes = 2, *diskMiB<<20
+	o.Groups, o.DiskBytes = max(2, o.Groups), *diskMiB<<20
 	g := gridtest.StartWarm(t, o)
 	c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token(), Timeout: waitLimit()})
 	f := fixture{t, g, c}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/backup"
+	"meridian/internal/protocol/grid"
+)
+
+// maxLoadTries bounds how often a service is loaded in one run. An upgrade of it spoils the try that it falls in.
+const maxLoadTries = 10
+
+// loadSomewhere loads a service, though others may be upgrading it, and though its group's disks may fill up.
+func (v *revival) loadSomewhere(ctx context.Context, s *apiv1.Service, catalog backup.Catalog) error {
+	tried := map[uint32]bool{}
+	for tries := 1; ; tries++ {
+		err := v.load(ctx, s, catalog)
+		if connect.CodeOf(err) != connect.CodeFailedPrecondition || tries == maxLoadTries {
+			return err
+		}
+		if strings.Contains(err.Error(), "the group's disks are") && !v.moveOn(ctx, s, tried) {
+			return advise(err, "No other group has taken it. Free some space, or add a group.")
+		}
+		now, listing := v.list(ctx, &apiv1.ListServicesRequest{Addresses: []string{s.Address}})
+		if listing != nil || len(now) == 0 || now[0].Deleted {
+			return listing
+		}
+		s = now[0]
+	}
+}
+
+// moveOn moves a service to a group that has not been tried, and reports whether one has taken it.
+func (v *revival) moveOn(ctx context.Context, s *apiv1.Service, tried map[uint32]bool) bool {
+	tried[s.Group] = true
+	for _, group := range v.loss.Groups {
+		if tried[group] || group == v.group {
+			continue
+		}
+		tried[group] = true
+		order, err := ask(ctx, v.remote, v.api.Order, &apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: s.Address, Group: group}}})
+		if err != nil || len(order.Moves) == 0 {
+			continue
+		}
+		v.note("Group %d has no room for %s, which goes to group %d.", s.Group, s.Address, group)
+		moves, _ := follow(ctx, v.remote, &apiv1.ListMovesRequest{Order: order.Order})
+		if slices.ContainsFunc(moves, func(m *apiv1.Move) bool { return m.Phase == apiv1.Phase_PHASE_DONE }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *revival) load(ctx context.Context, s *apiv1.Service, catalog backup.Catalog) error {
+	if state, err := v.step(ctx, s, grid.MethodRevive); err != nil || state != grid.RevivalLoading {
+		return err
+	}
+	saved, _ := v.find(catalog, s)
+	_, err := saved.Send(ctx, s.Module, func(method string, page []byte) error {
+		_, err := ask(ctx, v.remote, v.api.Import, &apiv1.ImportRequest{Address: s.Address, Page: page, Revival: method == grid.MethodRevive})
+		return err
+	}, func(old *apiv1.Module) error {
+		_, err := ask(ctx, v.remote, v.api.Upgrade, &apiv1.UpgradeRequest{Address: s.Address, Module: old})
+		return err
+	})
+	return err
+}

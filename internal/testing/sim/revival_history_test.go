@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"meridian/internal/protocol/grid"
+	code "meridian/internal/protocol/outcome"
+)
+
+// loseAfterCommit has a bank with 5 in a backup and 105 at its move, whose destination takes 1000 more and is then lost.
+func loseAfterCommit(t *testing.T, backUpAgain bool, want string) {
+	module, engine := bankCode(t)
+	scenario(t, calm(3, 3), func(s *simulation) {
+		s.load = engine.Load
+		bank, b := s.create(module, 1)[0], s.newBackups()
+		s.await(waitLimit, s.operator.pending)
+		s.services = nil // it keeps no diary
+		s.atBank(bank, "deposit", "ann 5")
+		b.mustTake()
+		s.atBank(bank, "deposit", "ann 100")
+		s.watch.promptly = phaseCommitted
+		s.when(phaseCommitted, func(*sighting) { s.cutLinks(2, grid.Registry) })
+		s.awaitPhase(s.startMove(bank, 2), phaseCommitted)
+		s.expect(string(s.atBank(bank, "deposit", "ann 1000").body) == "1105", "the scenario has missed its case")
+		if backUpAgain {
+			b.mustTake()
+		}
+		s.killGroup(s.groups[2])
+
+		if dead := b.retireLast(); backUpAgain {
+			b.loadServicesOf(dead)
+		}
+		o := s.asOperator(bank.address, "total", nil)
+		s.expect(o.Code == code.Rejected && strings.Contains(string(o.Body), "resumed"), "before it is resumed, the bank says %v %q", o.Code, o.Body)
+		s.killGroup(s.groups[1])
+		s.restart(s.groups[1].members)
+		s.expectReply(bank, grid.MethodResume, "", grid.RevivalOver)
+		s.expectReply(bank, "total", "", want)
+		if bank.doomed, s.services = true, []*service{bank}; !backUpAgain { // so that its moves may begin at its heir
+			s.move(bank, 0) // which checks its digest
+		}
+		s.pass(time.Minute)
+		s.expectReply(bank, "total", "", want)
+		b.mustTake()
+	})
+}
+
+func TestAServiceIsRevivedFromTheCopyThatItsSourceStillHas(t *testing.T) {
+	loseAfterCommit(t, false, "105")
+}
+
+func TestABackupThatIsNewerThanTheSourcesCopyIsPreferred(t *testing.T) {
+	loseAfterCommit(t, true, "1105")
+}
