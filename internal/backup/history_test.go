@@ -22,3 +22,9 @@ func TestAGridsPastEndsAtEachBackupThatItWasRestoredFrom(t *testing.T) {
 		}
 	}
 }
+
+func TestBackupsThatBeginInOneSecondAreInOrder(t *testing.T) {
+	if earlier, later := newID(1, time.UnixMilli(90), "z"), newID(1, time.UnixMilli(100), "a"); earlier >= later {
+		t.Errorf("%s is taken for newer than %s", earlier, later)
+	}
+}

@@ -230,8 +230,9 @@ func NotFound(p place.Place, choice string) error {
 
 var idPattern = regexp.MustCompile(`^\d{8}-\d{8}T\d{6}Z-\w+$`)
 
+// newID has the milliseconds too, since backups that run at once have the same number, and their IDs say which is the newer.
 func newID(number int, began time.Time, nonce string) string {
-	return fmt.Sprintf("%08d-%s-%.6s", number, began.UTC().Format("20060102T150405Z"), nonce)
+	return fmt.Sprintf("%08d-%s-%03d%.6s", number, began.UTC().Format("20060102T150405Z"), began.Nanosecond()/1e6, nonce)
 }
 
 func numberOf(id string) int {

@@ -26,7 +26,7 @@ func (w *shard) programFor(t *handler) sandbox.Program {
 	switch phase := s.phase(); {
 	case s.deleted:
 		return failing{errDeleted}
-	case phase != running && !t.isCall(): // an outcome is kept after a failure, and dropped after a reject
+	case phase != running && t.message.Kind == sandbox.KindOutcome: // an outcome is kept after a failure, and dropped after a reject
 		return failing{errors.New(string(errWaiting))}
 	case phase == awaitingBackup && !t.operator: // any other page would spoil the backup's digest, and escape the quota
 		return failing{errWaiting}

@@ -20,7 +20,6 @@ import (
 	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/host/timers"
 	"meridian/internal/statemachine/machine"
-	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
 )
 
@@ -204,14 +203,19 @@ func (s *service) inheritOutcome(id timers.RetryID, r timers.Retry) error {
 }
 
 // Revivals returns how many the group has heard of, and which of its services have yet to be loaded. It leaves out those of a service
-// that it may be about to take over: no group would say whether that one is loaded.
+// that has left it unloaded, until the move has settled: perhaps no group runs that one just now.
 func (h *Host) Revivals() (known uint64, unloaded []string) {
 	for i := range h.rows {
 		known += uint64(h.rows[i].Revivals)
 	}
-	for _, a := range h.arrivals {
-		if a.state == movestate.Prepared && h.knows(a.service.id) {
-			known -= uint64(h.rows[a.service.id].Revivals)
+	for _, old := range h.oldCopies {
+		if old.freeAt != grid.Never {
+			continue
+		}
+		value, _ := h.env.Store.Get(old.space, headKey)
+		r := wire.Read(value)
+		if left := readHead(&r); left.importing && left.loaded == loadedNothing {
+			known -= left.handled >> calls.IncarnationBits
 		}
 	}
 	for s := range h.services {

@@ -10,7 +10,8 @@ import (
 
 // This is a model of the inquiries that follow the retirement of a dead group (host/retire.go), with one caller and
 // one callee. It has no groups: messages arrive in any order, which covers every route that moves could give them.
-// A retirement loses any of the messages that are on their way.
+// A retirement loses any of the messages that are on their way. It may also be a revival of the callee, which loses its
+// records, or of the caller, which waits again for all of its calls.
 
 func TestInquiriesKeepEveryPromise(t *testing.T) {
 	r := model.Search(inquiries{}, exchange{})
@@ -20,7 +21,7 @@ func TestInquiriesKeepEveryPromise(t *testing.T) {
 }
 
 func TestEachRuleOfInquiriesIsNeeded(t *testing.T) {
-	for _, without := range []rule{inquiring, dropping, keeping} {
+	for _, without := range []rule{inquiring, dropping, keeping, doubting} {
 		r := model.Search(inquiries{without}, exchange{})
 		if t.Logf("without the rule that %s: %v", without, r); r.Finding == "" {
 			t.Fail()
@@ -32,6 +33,7 @@ const (
 	inquiring rule = "a caller inquires after a retirement"
 	dropping  rule = "a callee drops a call that it has skipped"
 	keeping   rule = "a callee that has skipped a call never forgets its caller"
+	doubting  rule = "a call from before a revival is never taken to have not run"
 )
 
 const (
@@ -50,6 +52,8 @@ func (s callSet) has(n uint8) bool { return s&(1<<n) != 0 }
 type exchange struct {
 	sent, retired uint8
 	unanswered    callSet
+	beforeRevival callSet // of either end
+	inherited     callSet // from the lost caller
 	after         [inquiryCalls + 1]uint8
 
 	lastRun         uint8
@@ -108,10 +112,20 @@ func (m inquiries) Next(x *exchange, yield func(action, *exchange)) {
 	for lost := callSet(0); lost < 2<<x.sent; lost += 2 {
 		step(x.retired < retirements, "a group is retired with the messages of calls %04b", uint8(lost), func(x *exchange) { m.retire(x, lost) })
 	}
+	step(x.early&x.inherited != 0, "the lost caller's early calls %04b are given up", uint8(x.early), func(x *exchange) { x.early &^= x.inherited })
+	all := callSet(2)<<x.sent - 2
+	step(x.retired == 0, "the callee is revived after call %d", x.sent, func(x *exchange) {
+		x.beforeRevival, x.lastRun, x.early, x.deferred = all, 0, 0, 0
+		m.retire(x, 0)
+	})
+	step(x.retired == 0, "the caller is revived after call %d", x.sent, func(x *exchange) {
+		x.beforeRevival, x.inherited, x.unanswered = all, all, all
+		m.retire(x, 0)
+	})
 }
 
 func (x *exchange) send() {
-	if x.sent++; x.unanswered != 0 {
+	if x.sent++; x.unanswered != 0 && !x.inherited.has(x.sent-1) {
 		x.after[x.sent] = x.sent - 1
 	}
 	x.unanswered |= 1 << x.sent
@@ -134,6 +148,7 @@ func (m inquiries) retire(x *exchange, lost callSet) {
 func (m inquiries) onCall(x *exchange, n uint8) {
 	switch {
 	case x.skipped && n <= x.lastRun && m.without != dropping:
+	case x.inherited.has(n) && !x.inherited.has(x.lastRun):
 	case x.lastRun < x.after[n]:
 		x.early |= 1 << n
 	case x.ran>>n != 0 || x.ended.has(n):
@@ -155,8 +170,12 @@ func (m inquiries) onInquiry(x *exchange, i uint8) {
 	q := x.inquiry[i]
 	x.inquiry[i].about, x.inquiry[i].last = 0, 0
 	upTo := func(n uint8) callSet { return 2<<n - 1 }
-	x.rejects |= q.about &^ x.deferred &^ upTo(x.lastRun)
-	x.losts |= q.about &^ x.deferred & upTo(x.lastRun)
+	mayHaveRun := upTo(x.lastRun)
+	if m.without != doubting {
+		mayHaveRun |= x.beforeRevival
+	}
+	x.rejects |= q.about &^ x.deferred &^ mayHaveRun
+	x.losts |= q.about &^ x.deferred & mayHaveRun
 	if q.last > x.lastRun {
 		x.lastRun, x.skipped, x.early = q.last, true, x.early&^upTo(q.last)
 		m.releaseEarly(x)
@@ -166,7 +185,7 @@ func (m inquiries) onInquiry(x *exchange, i uint8) {
 func (inquiries) Key(x *exchange) uint64 { return maphash.Comparable(seed, *x) }
 
 func (inquiries) Finding(x *exchange) string {
-	atRest := x.calls|x.replies|x.rejects|x.losts|x.deferred|x.inquiry[0].about|x.inquiry[1].about == 0
+	atRest := x.calls|x.replies|x.rejects|x.losts|x.deferred|x.early&x.inherited|x.inquiry[0].about|x.inquiry[1].about == 0
 	if x.broken == "" && atRest && x.unanswered|x.early != 0 {
 		return "at rest a call has no outcome, or still waits"
 	}

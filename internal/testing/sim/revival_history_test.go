@@ -54,3 +54,22 @@ func TestAServiceIsRevivedFromTheCopyThatItsSourceStillHas(t *testing.T) {
 func TestABackupThatIsNewerThanTheSourcesCopyIsPreferred(t *testing.T) {
 	loseAfterCommit(t, true, "1105")
 }
+
+func TestAMoveOfAServiceThatWasOnceRevivedHoldsUpNoBackup(t *testing.T) {
+	scenario(t, calm(3, 3), func(s *simulation) {
+		lost, b := s.deployOn(0, 1, 2)[2], s.newBackups()
+		b.mustTake()
+		s.killGroup(s.groups[2])
+		b.reviveLast()
+		lost.doomed = true // so that its moves may begin at its heir
+		s.expectReply(lost, grid.MethodResume, "", grid.RevivalOver)
+		var mend func()
+		s.when(phasePrepared, func(*sighting) { mend = s.cutLinks(grid.Registry, 1) })
+		move := s.startMove(lost, 1)
+		s.awaitPhase(move, phaseCommitted)
+		s.pass(time.Second)
+		b.mustTake()
+		mend()
+		s.expectDone(move)
+	})
+}
