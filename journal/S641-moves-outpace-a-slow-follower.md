@@ -1,6 +1,6 @@
 # S641: moves outpace a follower whose copies take many seconds
 
-No answer was wrong, but the group had one replica less to spare until the moves stopped.
+Mended, except in groups with 24 modules or more. No answer was wrong, but the group had one replica less to spare until the moves stopped.
 
 **How it showed.** Wide seeds 1000204 and 1201017 failed at `610bd599`: a replica with pages of 128 bytes was not ready after a minute in which moves kept arriving.
 The seeds were [given an excuse](seeds-that-lost-their-aim.md#replicas-that-moves-outpace), and then no test showed the fault.
@@ -15,11 +15,15 @@ How far a follower fell behind in the simulation, at ten moves a second:
 | 1.5 s | 18.2 s | 27.3 s |
 
 **The fix** (`replica/readahead.go`). While its machine waits at a takeover, a replica reads on in the committed log, and begins the copies of the moves whose mirrors start there.
-The log does have all that a copy needs: its space follows from the move's number. With 1.5 s and 200 moves the follower now falls 3.8 s behind. In the case of S531 it falls 0.4 s behind, where it fell 3.5.
+With 1.5 s and 200 moves the follower now falls 3.8 s behind. In the case of S531 it falls 0.4 s behind, where it fell 3.5.
 To wait for such a replica instead would have cost every move 10 s.
 
 **What it costs.** Such a replica reads those entries twice. It holds up to 256 copies early, in at most half of the disk space that copies may use.
 
-**What is left.** A replica whose link or disk can't carry the moves' bytes still falls behind. It is not ready meanwhile.
+**My wrong guess** was that a copy's space always follows from the move's number. Among many modules it depends on the state (`placeByModule`). Wide seed 393 showed a copy in the wrong space, which then failed its digest.
+`TestAFollowerAmongManyModulesFetchesNoCopyIntoTheWrongSpace` now guards that.
+
+**What is left.** So in such a group a replica begins early only the moves that its machine expects already. `TestAFollowerAmongManyModulesWhoseCopiesTakeManySecondsDoesNotLoseGround` is expected to fail, and the seeds keep their excuse.
+It would be mended if the registry chose the shard, and named it in `Expect`. And a replica whose link or disk can't carry the moves' bytes still falls behind. It is not ready meanwhile.
 
 **The tests.** `sim`: `TestAFollowerWhoseCopiesTakeManySecondsDoesNotLoseGround` and `TestAReturningFollowerCatchesUpWhileMovesKeepComing`, both with the tag `slow`.
