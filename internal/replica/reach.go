@@ -12,6 +12,21 @@ import (
 // its leader doesn't, a follower is told to try. If that gets through to a leader, and ours still doesn't, the follower takes over.
 // If none of that group answers ours, it is enough that one answers the follower: that group's leader may have to give way too.
 // A follower also passes on that a group has asked it who leads: that may be all that the leader learns of the trouble.
+//
+// But a leader's questions wait behind its slices, and a follower's don't. So in a backlog any follower gets through sooner, and
+// would be as late once it led. A leader therefore waits far longer if its link has just been shown to work: because it got through
+// as a follower, or because an answer has come after all. See journal/S962-the-lead-went-round-for-late-answers.md.
+
+const (
+	// provenFor is for how many times LeastTenure such a sign counts.
+	provenFor = 2
+	// provenPatience multiplies DoubtTimeout for a doubt that arises in that time.
+	provenPatience = 16
+)
+
+func (r *Replica) proveLink(group grid.GroupID) {
+	r.provenUntil[group] = r.world.Elapsed() + provenFor*r.limits.LeastTenure.Get()
+}
 
 // A doubt is a leader's inquiry into a group's silence. An answer from that group's leader ends it, and so does news
 // of another. That leader's slices and polls don't: they also come over a link that is cut the other way.
@@ -30,6 +45,14 @@ func (d *doubt) getsThrough(r *Replica) bool {
 }
 
 func (c *streamSender) endDoubt(k *link) { k.doubt = doubt{answeredAt: c.r.world.Elapsed()} }
+
+// answered takes an answer from the group's leader.
+func (c *streamSender) answered(k *link) {
+	if k.doubt.reachedAt != 0 {
+		c.r.proveLink(k.group)
+	}
+	c.endDoubt(k)
+}
 
 // doubtSelf is called at each tick at which the group owes an answer.
 func (c *streamSender) doubtSelf(k *link) {
@@ -54,7 +77,9 @@ func (c *streamSender) doubtSelf(k *link) {
 
 func (r *Replica) heardAsFollower(group grid.GroupID, how *control.ReplicaStatus) {
 	if r.leader == nil && r.known.Known && group != r.cfg.Self.Group && group <= grid.Registry {
-		how.Reach = new(uint32(group))
+		if how.Reach = new(uint32(group)); how.Answered && !how.NotByLeader {
+			r.proveLink(group)
+		}
 		r.sendStatus(int(r.known.Index), how)
 	}
 }
@@ -86,7 +111,11 @@ func (r *Replica) onReach(from int, group grid.GroupID, how *control.ReplicaStat
 		k.doubt.reachedAt, k.doubt.follower = now, from
 	}
 	k.doubt.throughAt = now
-	if r.limits.DoubtTimeout.Reached(now-k.doubt.reachedAt) && r.limits.LeastTenure.Reached(now-l.since) {
+	waited := now - k.doubt.reachedAt
+	if k.doubt.reachedAt < r.provenUntil[group] {
+		waited /= provenPatience
+	}
+	if r.limits.DoubtTimeout.Reached(waited) && r.limits.LeastTenure.Reached(now-l.since) {
 		r.cfg.Log.Warn("this leader can't reach a group that a follower can", "group", group.String(), "follower", from)
 		l.streamSender.endDoubt(k)
 		l.handOverTo(from)

@@ -78,6 +78,8 @@ type Replica struct {
 	lastAtTick uint64 // the log's last index
 	ticks      int
 
+	provenUntil [grid.Registry + 1]time.Duration // its links to other groups: see reach.go
+
 	timelineLane world.Lane // made for the first question about the timeline
 	advanced     struct {   // the entry that it is working toward, and since when: see stalledFor
 		index uint64

@@ -295,7 +295,7 @@ func (c *streamSender) takeAck(k *link, acked uint64) {
 	}
 	flying, now := k.flying, c.r.world.Elapsed()
 	c.drop(k, acked)
-	c.endDoubt(k)
+	c.answered(k)
 	if !k.unlogged {
 		k.unlogged, k.freed, c.unlogged = true, 0, append(c.unlogged, k)
 		if len(c.unlogged) == 1 {
@@ -416,7 +416,7 @@ func (c *streamSender) onHint(from grid.NodeID, content []byte) {
 	if k.hintedAt = c.r.world.Elapsed(); c.learn(k, from, hint) {
 		c.sendWith(k, stream.Header{})
 	} else if hint == k.leader && from.Index == hint.Index {
-		c.endDoubt(k)
+		c.answered(k)
 	}
 	if from.Group == grid.Registry {
 		c.l.reviewSeals()
