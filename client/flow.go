@@ -86,6 +86,7 @@ type call struct {
 	tag       uint64        // of the attempt that is in flight; 0 if none is
 	doubted   bool          // some earlier attempt may have run, or may yet
 	orphaned  bool          // the call before it had expired when the latest attempt was sent
+	wasFirst  bool          // all calls before it had ended by then
 	acksAll   bool          // it was alone at its latest attempt, which so acknowledged all other outcomes
 	overdue   bool          // counted in its flow's
 	refusal   outcome.Code  // of the latest attempt; 0 if there was none
@@ -260,7 +261,8 @@ func (l *link) send(c *call) {
 	f := c.flow
 	c.tag, c.sentAt, c.madeThen = l.nextTag(), l.now, f.made
 	l.attempts[c.tag], c.acksAll = c, c == f.first && c == f.last
-	c.orphaned = c == f.first && f.expired != 0 && f.expired == c.number-1
+	c.wasFirst = c == f.first
+	c.orphaned = c.wasFirst && f.expired != 0 && f.expired == c.number-1
 	// The gateway gives up a little before the caller does, so that it can say if the call never left it.
 	waitLimit := attemptTimeout
 	if left := c.deadline - l.now - 2*sweepEvery; c.done != nil && left > 0 {
@@ -289,6 +291,9 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 	c.doubted = c.doubted && o.Code != outcome.Forbidden // every attempt had this token
 	if *f.era = cmp.Or(o.Era, *f.era); o.Code == outcome.StaleEra && c.doubted && c.prev == nil {
 		o.Code = outcome.Expired // a later call waits, since the refusal of one before it may yet show that it has not run
+	}
+	if o.Code == outcome.UnknownSession && c.doubted && c.wasFirst && !c.orphaned && !f.closed && l.now-f.ranAt >= flowTTL {
+		o.Code = outcome.Expired // the service has forgotten the numbers before it, which nobody will send again, so it can never run
 	}
 	switch code := o.Code; {
 	case code == outcome.Timeout:
