@@ -38,6 +38,9 @@ func (t *tracker) takeAnswer(from *group, a *grid.Answer) {
 	}
 	backlog := s.backlog()
 	if c != nil && slices.Contains(c.sentTo, from) {
+		if c.state == flying && (a.Status < grid.Expired || a.Status == grid.Taken) {
+			from.answerTime.note(t.now-c.opened, a.Wait)
+		}
 		t.settle(c, a)
 	} else {
 		t.takeCarried(s, from, a)
@@ -140,7 +143,7 @@ func (t *tracker) acknowledged(c *call) {
 	// between look overtaken, and each of those resends would do the same in its turn.
 	s.answeredAt, s.reached = t.now, max(s.reached, c.opened)
 	s.pause = 0
-	c.countAnswer()
+	t.countAnswer(c)
 }
 
 func (t *tracker) answered(c *call, code outcome.Code, a *grid.Answer) {

@@ -46,7 +46,8 @@ type group struct {
 
 	answerFrames map[uint16]uint64 // by replica: how many it has sent us, if none has been lost since it last said
 
-	large largeCalls
+	large      largeCalls
+	answerTime answerTime
 
 	longWaits []*control.LongWait // at the last survey
 

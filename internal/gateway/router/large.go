@@ -10,6 +10,8 @@ import "time"
 //
 // Nothing says when a call has reached the log, and its answer may be long in coming, if its service is slow or frozen.
 // So a call stops counting when it is answered, or after one to two periods, each of QueueTarget and a round trip.
+//
+// A slow group takes longer than that over every call. So an answer is also in time if it is not much later than the group's quickest.
 
 // largeCalls is the window for the large calls to one group.
 type largeCalls struct {
@@ -24,16 +26,20 @@ func (t *tracker) isLarge(c *call) bool {
 	return t.cfg.Limits.Replica.SmallCallBytes.Exceeded(len(c.payload))
 }
 
-// hasRoom also ends the period, if that is due.
-func (t *tracker) hasRoom(g *group) bool {
+// endPeriod does so if that is due.
+func (t *tracker) endPeriod(g *group) {
 	w := &g.large
 	if age := t.now - w.since; t.limits.QueueTarget.Reached(g.overdue(age)) {
 		if w.recent, w.older, w.since = nil, w.recent, t.now; t.limits.QueueTarget.Reached(g.overdue(age / 2)) {
 			w.older = nil
 		}
 	}
+}
+
+func (t *tracker) hasRoom(g *group) bool {
+	t.endPeriod(g)
 	var sum largeBytes
-	for _, bytes := range [...]*largeBytes{w.recent, w.older} {
+	for _, bytes := range [...]*largeBytes{g.large.recent, g.large.older} {
 		if bytes != nil {
 			sum.out, sum.answered = sum.out+bytes.out, sum.answered+bytes.answered
 		}
@@ -41,19 +47,31 @@ func (t *tracker) hasRoom(g *group) bool {
 	return !t.limits.LargeCallsBytes.Reached(sum.out) && !t.limits.FirstLargeCallsBytes.Reached(sum.out-sum.answered)
 }
 
-// count counts a call that is being sent, until uncount.
-func (w *largeCalls) count(c *call) {
+func (w *largeCalls) thisPeriod() *largeBytes {
 	if w.recent == nil {
 		w.recent = new(largeBytes)
 	}
-	c.countedIn = w.recent
+	return w.recent
+}
+
+// count counts a call that is being sent, until uncount.
+func (w *largeCalls) count(c *call) {
+	c.countedIn = w.thisPeriod()
 	c.countedIn.out += len(c.payload)
 }
 
 // countAnswer is called when a call's service has acknowledged it.
-func (c *call) countAnswer() {
-	if c.countedIn != nil {
+func (t *tracker) countAnswer(c *call) {
+	if c.countedIn == nil {
+		return
+	}
+	g := c.service.group
+	t.endPeriod(g)
+	w := &g.large
+	if c.countedIn == w.recent || c.countedIn == w.older {
 		c.countedIn.answered += len(c.payload)
+	} else if t.now-c.sentAt < 2*(g.answerTime.least()+t.limits.QueueTarget.Get()) {
+		w.thisPeriod().answered += 2 * len(c.payload) // once for the place that it would have freed
 	}
 }
 

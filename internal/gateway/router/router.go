@@ -231,6 +231,7 @@ func (r *Router) survey() {
 	r.sampleQueues()
 	r.tracker.findLongWaits()
 	for _, g := range r.links.ordered {
+		g.answerTime.age()
 		r.links.survey(g)
 	}
 	r.after(r.limits.SurveyEvery.Use(), r.survey)

@@ -46,7 +46,8 @@ func (t *tracker) pace(s *service, wait time.Duration, first bool) {
 		s.queue.Serve(t.now)
 	}
 	t.admitter.noteDelay(s.groupQueue, s.kind, wait)
-	if t.limits.QueueTarget.Exceeded(wait) && s.calls.first != nil {
+	lasts := wait > min(s.group.answerTime.least(), t.limits.DelayTolerance.Get()) // until a call that is sent now can be there
+	if lasts && t.limits.QueueTarget.Exceeded(wait) && s.calls.first != nil {
 		t.shrink(s, 1)
 	} else if first && (len(s.held) > 0 || !s.groupQueue.overloaded()) { // else only refusals have left it nothing to hold
 		s.window.Grow(len(s.held))

@@ -31,7 +31,8 @@ type session struct {
 	began    grid.Time
 	skew     time.Duration // of its clock
 	eras     router.EraSource
-	marksAll bool // it marks all of its calls as in doubt
+	marksAll bool        // it marks all of its calls as in doubt
+	attempt  func(*call) // a scenario's own way to make and repeat attempts
 	numbers  uint64
 	pending  []*call // by number
 	over     bool    // it has been told that a record has expired, and makes no more calls
@@ -112,6 +113,10 @@ func (s *simulation) call(from *session, method string, body []byte, done func(*
 }
 
 func (s *simulation) attempt(c *call) {
+	if c.session.attempt != nil {
+		c.session.attempt(c)
+		return
+	}
 	if c.attempts > 0 || s.Chance(s.setup.wandering) {
 		c.session.gateway = pick(s.Rand, s.gateways...)
 	}

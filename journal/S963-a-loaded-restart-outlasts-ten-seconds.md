@@ -1,0 +1,26 @@
+# S963: after a loaded restart on starved machines, calls take over 10 s to end
+
+Open. It is what [P642](P642-sessions-crawl-after-an-outage.md) and [S961](S961-a-backlog-crawled-to-a-slow-group.md) have left. No answer is wrong.
+
+**Found by** whoever ran the check from outside.
+
+**How it shows.** These are single runs of that check with `--slack 1 --rate 100 --largest 16`, three groups and a real disk. All nodes and the check shared 5 cores of a busy machine.
+Where both faults are dealt, the second begins while the first one's calls are still open.
+
+| seconds until the last outcome | `restart-loaded` alone, seed 52003 | `restart-loaded`, `restart-two`, seed 52001 | the same, in groups of 3 |
+|---|---|---|---|
+| before S961 | 16.6 | 42.6, 19.9 | 9.3, 9.6 |
+| no group ever counts as overloaded, and both windows are wide | | 46.2, 22.9 | |
+| after S961 | 19.6 | 48.0, 26.5 | 9.5, 9.1 |
+
+**The cause** in those runs is want of CPU, as in [P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md), and not admission. The cores were about 90% busy or more in every second of the backlog.
+That is 960 calls after `restart-loaded`, and 1,536 after `restart-two`. Each takes some 90 KiB through seven logs. With the other traffic ended, the cores finished 100 to 200 of them a second.
+
+A profile of all nodes is flat: 27% in system calls, and of the whole 11% in handlers, 10% in checkpoints and 5% in HTTP. So no one saving would halve it. Two things add to the work:
+
+- Each change of leader has all open calls sent again. Leaders gave way four times in one run, for lack of CPU time.
+- A gateway refuses what it expects to wait for over half of its timeout, and these clients resend each refusal after 200 ms. That made up to 1,800 requests a second.
+
+Slow commits cap a group's work too. An entry holds at most 48 ms of handlers, and four entries may wait for their commits.
+
+**The test.** `TestABacklogEndsWithinTenSecondsThoughCommitsAreVerySlow` (`sim`) is expected to fail. The simulation has no shared cores, so it starves the groups with flushes of 200 ms.
