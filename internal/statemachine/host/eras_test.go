@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/testing/knownbug"
 )
 
 func (g *bench) freshCall(session uint64, era grid.Era) grid.ClientCall {
@@ -24,6 +25,43 @@ func (g *bench) expectStatus(c grid.ClientCall, want grid.Status) grid.Era {
 }
 
 func TestFreshCallsAreServedWhenTheTrueTimeReachesForgottenStamps(t *testing.T) {
+	if knownbug.Open(t, "L31", `got 1 expired, want 1 replied`) {
+		return
+	}
+	g, _ := overflowAhead(t)
+	g.wait(2 * time.Hour)
+	g.expect(g.firstOf(1000, g.now), "1 replied")
+}
+
+// L960.
+func TestOneClientsOldCallsKeepNoOthersFreshOnesRefused(t *testing.T) {
+	g, resendAll := overflowAhead(t)
+	g.wait(2 * time.Hour)
+	era := func() grid.Era { return g.expectStatus(g.freshCall(1000, 0), grid.Expired) }
+	withdraw := func(session uint64, stamp grid.Time) grid.ClientCall {
+		c := g.freshCall(session, g.host.rows[a].service.sessions.Era())
+		c.FirstSent, c.Deadline = stamp, grid.Withdrawn
+		g.expectStatus(c, grid.Expired)
+		c.Deadline = 0
+		return c
+	}
+	era()
+	g.setWall(time.Hour)
+	withdraw(2000, g.now.Add(30*time.Minute))
+	withdrawn := withdraw(2001, g.now)
+	g.setWall(0)
+	for minute := range uint64(15) {
+		g.wait(time.Minute)
+		fresh := g.freshCall(3000+minute, era())
+		withdraw(4000+minute, g.now.Add(-time.Hour))
+		g.restart()
+		g.expectStatus(fresh, grid.Replied)
+		g.expectStatus(withdrawn, grid.Expired)
+		resendAll()
+	}
+}
+
+func TestCallsWithErasAreServedWhenTheTrueTimeReachesForgottenStamps(t *testing.T) {
 	g, resendAll := overflowAhead(t)
 	g.wait(2 * time.Hour)
 	era := g.expectStatus(g.freshCall(1000, 0), grid.Expired)

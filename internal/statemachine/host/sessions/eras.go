@@ -36,27 +36,40 @@ func (t *Table) recent(era grid.Era) bool {
 	return era != 0 && era <= t.Era() && !t.service.StandIn() && t.service.Clock().Sub(grid.Time(era-1)*eraLength) < t.ttl.SessionTTL.Get()
 }
 
-// ExpiredCalls has the highest era and the highest stamp of the calls that have expired for their age, and whose eras are still recent.
-// A fresh call is above one of the two.
-type ExpiredCalls struct {
+// ExpiredCalls covers the calls that have expired for their age, and whose eras are still recent. Those from before the wall
+// time went back are kept apart. Else each later one would keep their stamps, which fresh calls now have, refused for longer.
+type ExpiredCalls struct{ latest, beforeJump ceiling }
+
+// A ceiling is the highest era and the highest stamp of some calls. A fresh call is above one of the two.
+type ceiling struct {
 	era   grid.Era
 	stamp grid.Time
 }
 
+func (e ceiling) covers(c *grid.ClientCall) bool { return c.Era <= e.era && c.FirstSent <= e.stamp }
+
+func (e ceiling) with(other ceiling) ceiling {
+	return ceiling{max(e.era, other.era), max(e.stamp, other.stamp)}
+}
+
 // Append ends a head. Most heads have none, and so stay as they were before there were eras.
 func (e ExpiredCalls) Append(b []byte) []byte {
-	if e.era == 0 {
-		return b
+	for _, c := range [...]ceiling{e.latest, e.beforeJump} {
+		if c.era != 0 {
+			b = wire.Uint(wire.Uint(b, c.era), c.stamp)
+		}
 	}
-	return wire.Uint(wire.Uint(b, e.era), e.stamp)
+	return b
 }
 
 // ReadExpiredCalls reads what Append wrote.
-func ReadExpiredCalls(r *wire.Reader) ExpiredCalls {
-	if !r.More() {
-		return ExpiredCalls{}
+func ReadExpiredCalls(r *wire.Reader) (e ExpiredCalls) {
+	for _, c := range [...]*ceiling{&e.latest, &e.beforeJump} {
+		if r.More() {
+			*c = ceiling{grid.Era(r.Uint()), grid.Time(r.Uint())}
+		}
 	}
-	return ExpiredCalls{grid.Era(r.Uint()), grid.Time(r.Uint())}
+	return e
 }
 
 // expire keeps a call that is too old from ever running, even if the wall time goes back.
@@ -64,10 +77,16 @@ func (t *Table) expire(c *grid.ClientCall) {
 	if t.forget(ID(c.Session), c.FirstSent); !t.recent(c.Era) {
 		return
 	}
-	if !t.recent(t.head.Expired.era) {
-		t.head.Expired = ExpiredCalls{}
+	e := &t.head.Expired
+	for _, old := range [...]*ceiling{&e.latest, &e.beforeJump} {
+		if !t.recent(old.era) {
+			*old = ceiling{}
+		}
 	}
-	t.head.Expired = ExpiredCalls{max(t.head.Expired.era, c.Era), max(t.head.Expired.stamp, c.FirstSent)}
+	if !t.ttl.OutcomeTTL.Exceeded(t.env.Wall().Sub(e.latest.stamp)) {
+		e.latest, e.beforeJump = ceiling{}, e.beforeJump.with(e.latest)
+	}
+	e.latest = e.latest.with(ceiling{c.Era, c.FirstSent})
 }
 
 // mayBeForgotten reports whether a call may have run or expired, and left no record.
@@ -78,7 +97,7 @@ func (t *Table) mayBeForgotten(c *grid.ClientCall) bool {
 	if !t.forgot(ID(c.Session), c.FirstSent) {
 		return false
 	}
-	if c.FirstSent <= 0 || !t.recent(c.Era) || c.Era <= t.head.Expired.era && c.FirstSent <= t.head.Expired.stamp {
+	if c.FirstSent <= 0 || !t.recent(c.Era) || t.head.Expired.latest.covers(c) || t.head.Expired.beforeJump.covers(c) {
 		return true
 	}
 	t.env.Note("call known to be fresh by its era")
