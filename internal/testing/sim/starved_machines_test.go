@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/replica"
+	"meridian/internal/testing/knownbug"
+	"meridian/internal/testing/sim/testservice"
+)
+
+// It is a fortieth of the group that showed this: its log grows by 400 kB a second, and a machine can send 3 MB a second.
+func TestReturningFollowersDoNotStallALeaderWithLittleToSpare(t *testing.T) {
+	if knownbug.Open(t, "S964", `after their return a call waited`) {
+		return
+	}
+	shape := calm(1, 7)
+	shape.tuning = func() replica.Tuning {
+		tuning := smallTuning()
+		tuning.KeepLogBytes = 16 << 20
+		return tuning
+	}
+	shape.limits = func(l *limits.Set) {
+		l.Consensus.BusyBytes.Set(l.Consensus.BusyBytes.Get() / 40)
+		l.Consensus.BackfillRate.Set(l.Consensus.BackfillRate.Get() / 40)
+		l.Consensus.MaxMessageBytes.Set(l.Consensus.MaxMessageBytes.Get() / 40)
+	}
+	scenario(t, shape, func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		s.Tap = func(from, to grid.NodeID, frame []byte) {
+			s.overhear(from, to, frame)
+			s.Spend(time.Duration(len(frame)) * 330)
+		}
+		longestIn := func(d time.Duration) time.Duration {
+			before := len(s.clients.outcomes)
+			s.pass(d)
+			return s.longestWait(c, before)
+		}
+		going := true
+		s.often(25*time.Millisecond, func() bool { s.ask(c, largeCall(10<<10)); return going })
+		whole, away := longestIn(5*time.Second), except(g.members, g.leader())[:3]
+		for _, m := range away {
+			m.kill()
+		}
+		without := longestIn(18 * time.Second)
+		s.expect(max(whole, without) < time.Second, "calls waited %v in the whole group, and %v without three", whole, without)
+		elections := s.reached["event: elected"]
+		s.restart(away)
+		after, changes := longestIn(20*time.Second), s.reached["event: elected"]-elections
+		s.expect(after < time.Second && changes == 0, "after their return a call waited %v, and the leader changed %d times", after, changes)
+		going = false
+	})
+}
+
+func TestNoCallWaitsForACheckpointThatASlowDiskHoldsUp(t *testing.T) {
+	if knownbug.Open(t, "S965", `a call that writes little waited`) {
+		return
+	}
+	scenario(t, calm(1, 3), func(s *simulation) {
+		services := s.deployOn(0, 0, 0, 0, 0, 0, 0, 0, 0)
+		writeIn := func(d time.Duration) {
+			for _, m := range s.groups[0].members {
+				m.hardware.Floor[world.Background] = d
+			}
+		}
+		for _, c := range services {
+			s.outcomeOf(s.ask(c, testservice.Task{}))
+		}
+		writeIn(3 * time.Second)
+		stops := []func(){s.keepCalling(services[0], 50*time.Millisecond, testservice.Task{})}
+		for _, writer := range services[1:] {
+			stops = append(stops, s.keepCalling(writer, 100*time.Millisecond, testservice.Task{Keys: 1000, Writes: 10, ValueBytes: 2000}))
+		}
+		s.pass(12 * time.Second)
+		for _, stop := range stops {
+			stop()
+		}
+		writeIn(0)
+		s.awaitCalls()
+		s.expect(s.longestWait(services[0], 0) < time.Second, "a call that writes little waited %v", s.longestWait(services[0], 0))
+	})
+}
+
+// With steps of 6 s it is ready after 90 s.
+func TestACatchUpAdvancesHoweverSlowItsSendersAre(t *testing.T) {
+	if knownbug.Open(t, "S966", `it has fetched nothing`) {
+		return
+	}
+	scenario(t, calm(1, 3), func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		for range 10 {
+			s.outcomeOf(s.ask(c, testservice.Task{Keys: 100, Writes: 10, ValueBytes: 2000}))
+		}
+		stop := s.keepCalling(c, 200*time.Millisecond, largeCall(10<<10))
+		s.pass(25 * time.Second)
+		stepIn := func(d time.Duration, members ...*member) {
+			for _, m := range members {
+				m.hardware.Floor[world.Background] = d
+			}
+		}
+		stepIn(12*time.Second, g.members...)
+		m := s.wipeFollower(g)
+		stepIn(0, m)
+		s.pass(10 * time.Minute)
+		s.expect(m.replica.Health().CatchUpBytes > 0, "after ten minutes it has fetched nothing")
+		stop()
+		stepIn(0, g.members...)
+	})
+}
