@@ -21,6 +21,10 @@ can only be in the gap of a jump that is longer than the time since. Clients tha
 space has fewer states than there are sets of first calls, so two sets leave the same state, and a call that is a resend after one is fresh after the other. When the clocks show its stamp, the service must refuse it in both, or run it twice in one.
 Nor can it refuse new sessions in place of forgetting: it can't tell a wrong time from the true one, so it could never forget any. More room only takes more sessions. So a call now also carries a number that the service has chosen: its [era](eras.md).
 
+**That is still open for a call with no era,** and `TestFreshCallsAreServedWhenTheTrueTimeReachesForgottenStamps` (`host`) is expected to fail. A second reader checked the argument above, and three ways round it.
+A filter of forgotten names only takes more sessions to fill. A gateway can't lend an era to a client's identity, since it would lend a new one to the resend. And to forget the spans once clocks are right would run a resend twice,
+which `TestCallsWithErasAreServedWhenTheTrueTimeReachesForgottenStamps` forbids. So the safe answer stays: `expired` says only that the call may have run, and won't now.
+
 **The tests.** In `internal/testing/sim`: `TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock`, and `TestAServiceThatIsShortOfRoomForgetsItsSessionsAfterAnOutage` for the other side;
 `TestAServiceThatIsShortOfRoomServesOnceClocksAreRightAgain`, `TestFreshCallsAreServedOnceClocksAreRightAgain` and `TestFreshCallsAreServedAfterAMoveOnceClocksAreRightAgain`. In `host`:
 `TestStampsFromTheFutureStopOnlyTheirOwnSessions` and `TestNoCallRunsAgainOnceItsMarkHasGone`. For the spans, `TestAServiceWhoseMarksOverflowedServesOnceClocksAreRightAgain` in `internal/testing/sim`, and those of `host/stamps_test.go`.

@@ -12,4 +12,4 @@ and its followers idled. It then went through thirteen terms in a tenth of a sec
 
 **The tests.** `TestASlowLeaderGivesWayOnceWhateverTheCause` (`sim`), and `TestTheLeadComesToRestThoughNoBackoffIsPassedOn` (`handover`).
 
-**Left as it is.** A leader that is only behind with its frames also takes other groups for unreachable, and hands over for that: 91 times in that run.
+**Left as it is.** A leader that is only behind with its frames also takes other groups for unreachable, and hands over for that: 91 times in that run. That became [S962](S962-the-lead-went-round-for-late-answers.md).
