@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -37,16 +37,13 @@ func (r *remote) checkBuild(ctx context.Context) error {
 	if r.upToDate.Load() {
 		return nil
 	}
-	var header http.Header
-	response, err := r.api.ListMoves(ctx, connect.NewRequest(&apiv1.ListMovesRequest{Limit: 1}))
-	if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Code() == connect.CodePermissionDenied && connect.IsWireError(err) {
-		header = refusal.Meta()
-	} else if err != nil {
+	// Every response names the formats. A gateway refuses this request by itself, so it doesn't wait for a registry that is down.
+	_, err := r.api.Where(ctx, connect.NewRequest(&apiv1.WhereRequest{Address: strings.Repeat("?", 1024)}))
+	refusal, ok := errors.AsType[*connect.Error](err)
+	if !ok || !connect.IsWireError(err) || !slices.Contains([]connect.Code{connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodePermissionDenied}, refusal.Code()) {
 		return err
-	} else {
-		header = response.Header()
 	}
-	if slices.Compare(versions.Parse(header.Get(apiv1.FormatsHeader)), formats.Current) < 0 {
+	if slices.Compare(versions.Parse(refusal.Meta().Get(apiv1.FormatsHeader)), formats.Current) < 0 {
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the grid is older than this program (formats %v), and might ignore part of the request, "+
 			`which was not sent. Use the grid's own program, or first run "meridian rollout"`, formats.Current))
 	}

@@ -77,7 +77,7 @@ func finishFounding(folder topology.Folder, config *topology.Config, marks marks
 	if err := topology.RemoveFile(mark); err != nil {
 		return err
 	}
-	return errors.Join(topology.RemoveFile(permit), os.RemoveAll(folder.Path(restoredFolder)))
+	return errors.Join(topology.RemoveFile(permit), os.RemoveAll(folder.Path(topology.RestoredFolder)))
 }
 
 // spendPermit makes sure that a replica which takes part in its group can't be founded afterwards.

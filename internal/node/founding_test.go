@@ -41,7 +41,7 @@ func TestAFoundingThatWasInterruptedIsFinished(t *testing.T) {
 			config, err := folder.Config()
 			must(err)
 			data, permit := folder.Path(config.Data), folder.Path(topology.FounderFile)
-			restored := filepath.Join(folder.Path(restoredFolder), replica.StateFolder)
+			restored := filepath.Join(folder.Path(topology.RestoredFolder), replica.StateFolder)
 			must(errors.Join(os.MkdirAll(restored, 0o700), os.WriteFile(filepath.Join(restored, "7.sst"), []byte("pairs"), 0o600)))
 			must(topology.WriteSealed(permit, index))
 
@@ -51,7 +51,7 @@ func TestAFoundingThatWasInterruptedIsFinished(t *testing.T) {
 			if Found(folder, config) == nil {
 				t.Fatal("the founding was not interrupted")
 			}
-			must(errors.Join(os.Remove(obstacle), cloneState(folder.Path(restoredFolder), data, false))) // had it got that far
+			must(errors.Join(os.Remove(obstacle), cloneState(folder.Path(topology.RestoredFolder), data, false))) // had it got that far
 
 			must(goOn(folder, config))
 			log, err := wal.Open(vfs.Default, filepath.Join(data, "log"), wal.Options{})

@@ -24,7 +24,6 @@ import (
 
 // A restored grid is a new one, with keys of its own, whose replicas are founded on their groups' states. Until then each has
 // that state in its node's folder, so that it travels with the folder. The founder's permit then holds the state's log index.
-const restoredFolder = "restored"
 
 // Restore gives the folders of a new plan the states of a backup. It is a provision.Spec's Furnish.
 // The grid will run no call that was first sent up to lostUntil.
@@ -45,7 +44,7 @@ func Restore(ctx context.Context, plan *provision.Plan, from place.Place, m *bac
 	err := all.Wait()
 	for _, member := range plan.Grid.Members {
 		if folder := plan.Folder(member.ID()); err != nil {
-			_ = os.RemoveAll(folder.Path(restoredFolder)) // the rest is as any interrupted provisioning leaves it
+			_ = os.RemoveAll(folder.Path(topology.RestoredFolder)) // the rest is as any interrupted provisioning leaves it
 		} else if len(m.Retired) > 0 {
 			err = noteRetired(folder, member.Node.Group, m.Retired)
 		}
@@ -64,12 +63,12 @@ func restoreGroup(ctx context.Context, plan *provision.Plan, from place.Place, m
 	members := plan.Grid.Group(g.Group)
 	first := plan.Folder(members[0].ID())
 	config := replicaConfig(first, plan.Config(members[0]))
-	config.FS, config.Dir = vfs.Default, first.Path(restoredFolder)
+	config.FS, config.Dir = vfs.Default, first.Path(topology.RestoredFolder)
 	index, err := backup.Restore(ctx, from, m, g, config, r)
 	for i := 0; i < len(members) && err == nil; i++ {
 		folder := plan.Folder(members[i].ID())
 		if err = topology.WriteSealed(folder.Path(topology.FounderFile), index); err == nil && i > 0 {
-			err = cloneState(config.Dir, folder.Path(restoredFolder), true)
+			err = cloneState(config.Dir, folder.Path(topology.RestoredFolder), true)
 		}
 	}
 	return err
@@ -104,7 +103,7 @@ func cloneState(from, to string, share bool) error {
 // format makes a founder's disk, on its restored state if its permit names one.
 func format(folder topology.Folder, config *topology.Config) error {
 	cfg, permit := replicaConfig(folder, config), folder.Path(topology.FounderFile)
-	if info, err := os.Stat(permit); err == nil && info.Size() == 0 && !exists(folder.Path(restoredFolder)) {
+	if info, err := os.Stat(permit); err == nil && info.Size() == 0 && !exists(folder.Path(topology.RestoredFolder)) {
 		return replica.Format(cfg)
 	}
 	var index uint64
@@ -112,7 +111,7 @@ func format(folder topology.Folder, config *topology.Config) error {
 		return err
 	}
 	// Data inside the folder has yet to be copied to its host. Anywhere else a replica needs files that no peer's damage can reach.
-	if err := cloneState(folder.Path(restoredFolder), cfg.Dir, filepath.IsLocal(config.Data)); err != nil {
+	if err := cloneState(folder.Path(topology.RestoredFolder), cfg.Dir, filepath.IsLocal(config.Data)); err != nil {
 		return fmt.Errorf("copying the restored state, which belongs in the node's folder: %w", err)
 	}
 	return replica.FormatAt(cfg, index)

@@ -26,6 +26,8 @@ const (
 	TokenKeyFile  = "token.key" // what a gateway signs and checks tokens with
 	// FounderFile permits one founding of the replica's disk, which removes it.
 	FounderFile = "founder"
+	// RestoredFolder holds the state that a restored grid's replica is to be founded on.
+	RestoredFolder = "restored"
 	// PeersFile holds the members that the node has learned of since it was provisioned.
 	PeersFile = "peers.json"
 	// PeersReserveFile holds those of its own group once more, in space that is set aside: for when PeersFile is damaged, or the disk too full for it.

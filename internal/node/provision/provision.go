@@ -148,6 +148,11 @@ func Create(dir string, s Spec) (*Plan, error) {
 	if err := p.checkVacant(); err != nil {
 		return nil, fmt.Errorf("%w, and a new grid is not made over another: choose another folder, or put back the other's authority/", err)
 	}
+	for _, m := range p.Grid.Members { // what an interrupted restore has left is only a copy, and may take most of the disk
+		if err := os.RemoveAll(p.Folder(m.ID()).Path(topology.RestoredFolder)); err != nil {
+			return nil, err
+		}
+	}
 	if err := p.makeKeys(); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -183,5 +184,25 @@ func TestNoGridIsMadeInTheFolderOfANode(t *testing.T) {
 	folder := plan.Folder(grid.NodeID{})
 	if _, err := Create(string(folder), example()); err == nil || has(folder, AsideFolder) {
 		t.Errorf("a grid was made in %s: %v", folder, err)
+	}
+}
+
+// P951.
+func TestANewGridKeepsNoStateOfAnInterruptedRestore(t *testing.T) {
+	dir, spec, interrupted := t.TempDir(), example(), errors.New("interrupted")
+	spec.Furnish = func(p *Plan) error {
+		return cmp.Or(os.MkdirAll(filepath.Join(p.Folder(grid.NodeID{}).Path(topology.RestoredFolder), "state"), 0o700), interrupted)
+	}
+	if _, err := Create(dir, spec); !errors.Is(err, interrupted) {
+		t.Fatal(err)
+	} else if _, err := Create(dir, example()); err != nil {
+		t.Fatal(err)
+	}
+	aside := func(name string) int {
+		found, _ := filepath.Glob(filepath.Join(dir, AsideFolder, "*/nodes/*", name))
+		return len(found)
+	}
+	if aside(topology.ConfigFile) == 0 || aside(topology.RestoredFolder) > 0 {
+		t.Errorf("%d folders were set aside, with %d states", aside(topology.ConfigFile), aside(topology.RestoredFolder))
 	}
 }

@@ -184,6 +184,7 @@ type compactionGate struct {
 	space   *diskspace.Space // nil if compactions have no rank
 	images  atomic.Int32     // the snapshots that Store.Pin has made, and that are still open
 	pile    atomic.Int64     // see Store.countPile
+	closing atomic.Bool      // Pebble would wait for a compaction to end, and in a rollout calls wait for that
 	maxPile int64
 
 	mu        sync.Mutex
@@ -333,6 +334,9 @@ type compactionFile struct {
 }
 
 func (f compactionFile) Write(p []byte) (int, error) {
+	if f.gate.closing.Load() {
+		return 0, pebble.ErrCancelledCompaction
+	}
 	n, err := f.File.Write(p)
 	return n, f.gate.wrote(len(p), err)
 }

@@ -391,6 +391,7 @@ func (s *Store) rewind() {
 // Close waits for the background calls in progress, and releases the store. The machine lane must
 // have stopped. Writes since the last checkpoint are lost, as they would be in a crash.
 func (s *Store) Close() (err error) {
+	s.compactions.closing.Store(true)
 	s.life.Lock()
 	defer s.life.Unlock()
 	if s.closed {

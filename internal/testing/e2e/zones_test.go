@@ -24,6 +24,10 @@ func TestAnOperatorSeesWhichZonesTheGridCanLose(t *testing.T) {
 	u.fails("can-stop registry/0", "group registry would be without")
 	u.shows("can-stop 0/1", "Yes")
 
+	u.fault("kill", "registry/0")
+	u.shows("can-stop 0/1 --timeout 10s", "Yes") // P950
+	u.fault("restart", "registry/0")
+
 	rest := []string{"0/0", "0/2", "registry/0", "registry/2"}
 	u.fault("kill", rest...)
 	u.fault("restart", rest...)
