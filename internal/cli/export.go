@@ -37,11 +37,7 @@ an export. A service that has any is refused, unless --data-only says to do with
 		Args:              arguments("ADDRESS", "FILE"),
 		ValidArgsFunction: completeFirst(completeAddresses),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			var end *apiv1.ExportEnd
-			err := writeWhole(args[1], func(w io.Writer) (err error) {
-				end, err = r.export(ctx, &apiv1.ExportRequest{Address: args[0], DataOnly: dataOnly}, archive.NewWriter(w))
-				return err
-			})
+			end, err := r.exportTo(ctx, &apiv1.ExportRequest{Address: args[0], DataOnly: dataOnly}, args[1])
 			if err != nil {
 				return err
 			}
@@ -52,6 +48,14 @@ an export. A service that has any is refused, unless --data-only says to do with
 	// those. Turn it on if the data alone is what you need. See journal/L24-export-drops-timers.md.
 	cmd.Flags().BoolVar(&dataOnly, "data-only", false, "export even if that leaves out timers and calls under way")
 	return cmd
+}
+
+func (r *remote) exportTo(ctx context.Context, request *apiv1.ExportRequest, path string) (end *apiv1.ExportEnd, err error) {
+	err = writeWhole(path, func(w io.Writer) (err error) {
+		end, err = r.export(ctx, request, archive.NewWriter(w))
+		return err
+	})
+	return end, err
 }
 
 func contentsText(end *apiv1.ExportEnd) string {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -141,7 +142,8 @@ func readModule(ctx context.Context, path string) ([]byte, error) {
 
 func deleteCommand() *cobra.Command {
 	var flagged []string
-	var dead bool
+	var dead, dataOnly bool
+	var file string
 	cmd := &cobra.Command{
 		Use:   "delete ADDRESS...",
 		Short: "End a service and free its state, for good",
@@ -150,28 +152,59 @@ Every address is tried, even if some fail. A service whose group doesn't answer 
 may take calls until that group hears of it. So the command then fails, unless --dead says that the
 group is gone for good.
 
-To keep its data, stop its callers and then export it: an export lacks the calls that come after it has begun.`,
-		Example:           "  meridian export visits visits.export && meridian delete visits",
+To keep its data, give --export. The service is then deleted only if FILE has all that it has
+ever confirmed. If a call changes it meanwhile, the command fails, and the service goes on.`,
+		Example: `  meridian delete visits --export visits.export
+  meridian delete scratch-1 scratch-2`,
 		ValidArgsFunction: completeAddresses,
 		PreRunE: func(cmd *cobra.Command, args []string) error {
+			switch exports := cmd.Flags().Changed("export"); {
+			case exports && (file == "" || len(args)+len(flagged) > 1):
+				return misuse(cmd, errors.New("--export needs a file, and takes one service"))
+			case dataOnly && !exports:
+				return misuse(cmd, errors.New("--data-only needs --export"))
+			}
 			return arguments("ADDRESS...")(cmd, append(args, flagged...))
 		},
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			return forEachAddress(append(args, flagged...), concurrentDeletes, func(a string) error { return deleteService(ctx, r, a, dead) })
+			return forEachAddress(append(args, flagged...), concurrentDeletes, func(a string) error {
+				if file != "" {
+					return exportAndDelete(ctx, r, &apiv1.ExportRequest{Address: a, DataOnly: dataOnly}, file)
+				}
+				return deleteService(ctx, r, &apiv1.DeleteRequest{Address: a}, dead)
+			})
 		}),
 	}
 	cmd.Flags().StringSliceVar(&flagged, "address", nil, "another way to give the address, as for deploy")
 	// Gains a deletion that succeeds without its group; that was not measured. Off, since a group that is only out of touch has
 	// not yet heard of the deletion. Turn it on only for a group that is gone for good. See journal/P8-export-and-delete.md.
 	cmd.Flags().BoolVar(&dead, "dead", false, "the services' group is gone for good: succeed without its confirmation")
+	cmd.Flags().StringVar(&file, "export", "", "first save the service to this `file`, and delete it only if it has not changed since")
+	cmd.Flags().BoolVar(&dataOnly, "data-only", false, "with --export: do without its timers and calls under way")
+	cmd.MarkFlagsMutuallyExclusive("export", "dead")
 	return cmd
 }
 
 // concurrentDeletes is how many services are deleted at once. Each waits 20 s for its group, if that is down.
 const concurrentDeletes = 64
 
+func exportAndDelete(ctx context.Context, r *remote, request *apiv1.ExportRequest, file string) error {
+	end, err := r.exportTo(ctx, request, file)
+	if err != nil {
+		return err
+	}
+	r.note("%s is saved in %s: %s", request.Address, file, contentsText(end))
+	exported := &apiv1.Exported{Address: request.Address, Digest: end.Digest, DataOnly: request.DataOnly}
+	err = deleteService(ctx, r, &apiv1.DeleteRequest{Exported: exported}, false)
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		return advise(errors.New(printable(reason(err))), "The service goes on. Stop its callers, and run this again.")
+	}
+	return err
+}
+
 // deleteService succeeds once the service's group has confirmed the deletion or, if that is dead, the registry has saved it.
-func deleteService(ctx context.Context, r *remote, address string, dead bool) error {
+func deleteService(ctx context.Context, r *remote, request *apiv1.DeleteRequest, dead bool) error {
+	address := cmp.Or(request.Address, request.Exported.GetAddress())
 	where := &apiv1.WhereRequest{Address: address}
 	row, err := ask(ctx, r, r.api.Where, where)
 	if err != nil {
@@ -192,7 +225,7 @@ func deleteService(ctx context.Context, r *remote, address string, dead bool) er
 		}
 		return connect.NewResponse(new(apiv1.DeleteResponse)), nil
 	}
-	deleted, err := ask(ctx, r, attempt, &apiv1.DeleteRequest{Address: address})
+	deleted, err := ask(ctx, r, attempt, request)
 	switch {
 	case err != nil && confirmation != "":
 		return advise(fmt.Errorf("the deletion is saved%s: the service may take calls until that group hears of it", confirmation),

@@ -28,8 +28,12 @@ type waitingMigration struct {
 
 func (h *Host) onMigrate(m *control.Migrate) {
 	id := grid.ServiceID(m.Service)
-	if !h.knows(id) || h.rows[id].service == nil || len(m.Module) != len(moduleHash{}) {
+	if !h.knows(id) || h.rows[id].service == nil || m.DeleteIf == nil && len(m.Module) != len(moduleHash{}) {
 		h.tellMigrated(&control.Migrated{Service: m.Service, Number: m.Number, Failure: []byte("its group doesn't have the service")})
+		return
+	}
+	if m.DeleteIf != nil {
+		h.tellMigrated(&control.Migrated{Service: m.Service, Number: m.Number, Failure: h.deleteExported(h.rows[id].service, m.DeleteIf)})
 		return
 	}
 	message := grid.Message{Kind: grid.KindMigrate, To: id, From: id, Epoch: h.rows[id].Epoch, Number: m.Number, Body: slices.Concat(m.Module, []byte(m.Method))}

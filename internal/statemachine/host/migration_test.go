@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"testing"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 )
@@ -37,4 +38,22 @@ func TestAMigrationWaitsForTheClientsCallsBeforeItAndNoLonger(t *testing.T) {
 	if ran := len(g.attemptsTold(grid.Replied)); ran < before || ran > before+20 {
 		t.Errorf("%d calls were waiting, and %d ran before it", before, ran)
 	}
+}
+
+func TestAnExportedServiceIsDeletedOnlyIfTheExportHasAllOfIt(t *testing.T) {
+	g := newBench(t)
+	digest := func() uint64 { return g.host.rows[a].service.data.Digest }
+	deletes := func(export *apiv1.Exported) bool {
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Migrate{Migrate: &control.Migrate{Service: uint32(a), DeleteIf: export}}}).Encode())
+		g.restart()
+		return g.host.rows[a].service.deleted
+	}
+	g.client(1, g.now, "set")
+	exported := digest()
+	g.expect(g.client(2, g.now, "set"), "2 replied 1")
+	g.expect(deletes(&apiv1.Exported{Digest: exported, DataOnly: true}), "false")
+	g.client(3, g.now, "arm")
+	g.expect(deletes(&apiv1.Exported{Digest: digest()}), "false")
+	g.expect(deletes(&apiv1.Exported{Digest: digest(), DataOnly: true}), "true")
+	g.expect(g.client(4, g.now, "set"), "4 rejected the service has been deleted") // though its row has yet to say so
 }

@@ -239,7 +239,7 @@ func (r *Registry) changeRows(c *request.Command) (body proto.Message, owners []
 	case *request.Command_SetAudience:
 		return r.setAudience(c, kind.SetAudience)
 	}
-	return r.delete(c, c.GetDelete().GetAddress())
+	return r.delete(c, c.GetDelete())
 }
 
 func (r *Registry) advancePending() {

@@ -193,12 +193,16 @@ func (r *Registry) switchModule(c *request.Command, s *record.Service) *apiv1.Up
 //
 // A move that is committed doesn't stand in the way. Its destination is the owner, and if that is gone for good, the
 // move ends only when the group is retired, for which it must have no services.
-func (r *Registry) delete(c *request.Command, address string) (*apiv1.DeleteResponse, []uint32, error) {
+func (r *Registry) delete(c *request.Command, q *apiv1.DeleteRequest) (*apiv1.DeleteResponse, []uint32, error) {
+	address, conditional := cmp.Or(q.GetAddress(), q.GetExported().GetAddress()), q.GetExported() != nil
+	if conditional && q.Address != "" {
+		return nil, nil, invalid("give an address or an exported service, but not both")
+	}
 	if err := r.mayChange(c, address); err != nil {
 		return nil, nil, err
 	}
 	s, err := r.live(address)
-	if err == nil && s.Migration == 0 && r.moves.Of(s.Id) != nil && moves.Undecided(r.moves.Of(s.Id)) {
+	if err == nil && (conditional || s.Migration == 0 && r.moves.Of(s.Id) != nil && moves.Undecided(r.moves.Of(s.Id))) {
 		_, err = r.still(address)
 	}
 	if err == nil {
@@ -207,13 +211,19 @@ func (r *Registry) delete(c *request.Command, address string) (*apiv1.DeleteResp
 	if err != nil {
 		return nil, nil, err
 	}
-	r.moves.Unstage(s.Id, "the service was deleted")
-	r.audit(c, 0, "delete", "%s", address)
+	if r.moves.Unstage(s.Id, "the service was deleted"); conditional {
+		return nil, nil, errMigrateFirst
+	}
+	return r.markDeleted(c, s), []uint32{s.Owner}, nil
+}
+
+func (r *Registry) markDeleted(c *request.Command, s *record.Service) *apiv1.DeleteResponse {
+	r.audit(c, 0, "delete", "%s", s.Address)
 	r.state.Version++
 	s.Deleted, s.Pinned, r.untidied = true, false, append(r.untidied, s.Owner)
 	r.group(s.Owner).Services--
 	r.publish(s, s.Owner)
-	return &apiv1.DeleteResponse{Version: r.state.Version}, []uint32{s.Owner}, nil
+	return &apiv1.DeleteResponse{Version: r.state.Version}
 }
 
 // some names the first few of n things.

@@ -2,7 +2,9 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -20,12 +22,14 @@ import (
 //   - Its rows name no module, or one for a new audience would bring back the old code.
 //   - The command stays pending, with no timeout. Only the service's deletion, or the loss of its group, ends it sooner.
 //
+// The deletion of an exported service goes the same way, since only the owner knows whether that has changed since.
+//
 // journal/migrations.md has the designs that were rejected.
 
 // migrationShare is the part of MaxPending that one tenant's migrations may take.
 const migrationShare = 16
 
-// errMigrateFirst is the error of an upgrade that has passed all checks, and has a migration.
+// errMigrateFirst is the error of a command that has passed all checks, and is now for the service's owner to decide.
 var errMigrateFirst = errors.New("waiting for a migration")
 
 func (r *Registry) migrationsOf(tenant string) (of []*record.Pending) {
@@ -91,13 +95,14 @@ func (r *Registry) vetMigration(s *record.Service, u *apiv1.UpgradeRequest) erro
 }
 
 func (r *Registry) beginMigration(p *record.Pending) {
-	u := p.Command.GetUpgrade()
-	s, _ := r.addresses.Get(u.Address)
-	s.Migration, p.Migration, p.Command, p.Module, p.Compiling = p.Number, p.Command, nil, u.Module.Hash, nil
+	u, exported := p.Command.GetUpgrade(), p.Command.GetDelete().GetExported()
+	s, _ := r.addresses.Get(cmp.Or(u.GetAddress(), exported.GetAddress()))
+	s.Migration, p.Migration, p.Command, p.Module, p.Compiling = p.Number, p.Command, nil, u.GetModule().GetHash(), nil
 	r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
 	r.records.Put(record.Key(record.PendingKeys, p.Number), p)
 	r.sendRows() // those name the old module
-	r.tell(s.Owner, &control.Message{Kind: &control.Message_Migrate{Migrate: &control.Migrate{Service: s.Id, Number: p.Number, Module: p.Module, Method: u.Migration}}})
+	order := &control.Migrate{Service: s.Id, Number: p.Number, Module: p.Module, Method: u.GetMigration(), DeleteIf: exported}
+	r.tell(s.Owner, &control.Message{Kind: &control.Message_Migrate{Migrate: order}})
 }
 
 func (r *Registry) onMigrated(from uint32, m *control.Migrated) {
@@ -105,14 +110,26 @@ func (r *Registry) onMigrated(from uint32, m *control.Migrated) {
 		return
 	}
 	s := r.services[m.Service-1]
+	if s.Migration == 0 || s.Migration != m.Number || s.Owner != from {
+		return
+	}
+	failure, deletes := strings.ToValidUTF8(string(m.Failure), "?"), r.migrationOf(s).Migration.GetDelete() != nil
 	switch {
-	case s.Migration == 0 || s.Migration != m.Number || s.Owner != from:
+	case m.Failure != nil && deletes:
+		r.refuseMigration(s, fmt.Sprintf("%q was not deleted: %s", s.Address, failure))
 	case m.Failure != nil:
-		r.refuseMigration(s, "the migration failed, so nothing was changed: "+strings.ToValidUTF8(string(m.Failure), "?"))
+		r.refuseMigration(s, "the migration failed, so nothing was changed: "+failure)
+	case deletes:
+		p, c := r.endMigration(s)
+		r.decide(p, request.NewResponse(r.markDeleted(c, s), nil), []uint32{s.Owner})
 	default:
 		p, c := r.endMigration(s)
 		r.decide(p, request.NewResponse(r.switchModule(c, s), nil), []uint32{s.Owner})
 	}
+}
+
+func (r *Registry) migrationOf(s *record.Service) *record.Pending {
+	return r.pending[slices.IndexFunc(r.pending, func(p *record.Pending) bool { return p.Number == s.Migration })]
 }
 
 func (r *Registry) refuseMigration(s *record.Service, reason string) {
@@ -123,7 +140,7 @@ func (r *Registry) refuseMigration(s *record.Service, reason string) {
 }
 
 func (r *Registry) endMigration(s *record.Service) (p *record.Pending, c *request.Command) {
-	p = r.pending[slices.IndexFunc(r.pending, func(p *record.Pending) bool { return p.Number == s.Migration })]
+	p = r.migrationOf(s)
 	c, p.Migration, p.Since, s.Migration = p.Migration, nil, r.state.Clock, 0
 	return p, c
 }

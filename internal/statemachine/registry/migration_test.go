@@ -97,3 +97,24 @@ func TestTheModulesOfWaitingMigrationsCountAgainstTheBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOwnerDecidesTheDeletionOfAnExportedService(t *testing.T) {
+	h := newTenancy(t)
+	for _, failure := range [][]byte{[]byte("its keys have changed"), nil} {
+		id, orders := h.begin(parse(t, `delete{exported{address:"s1" digest:7}}`, new(request.Command)))
+		if len(orders) != 1 || orders[0].GetMigrate().DeleteIf.GetDigest() != 7 {
+			t.Fatalf("the owner was told %v", orders)
+		}
+		h.want("", `where{address:"s1"}`, "")
+		h.want("", `upgrade{address:"s1" module{code:"code"}}`, "is being deleted")
+		h.migrated(orders[0], failure)
+		if _, err := request.Decode(h.responses[id][0], nil); failure != nil {
+			h.expectRefusal(err, `"s1" was not deleted: its keys have changed`)
+		} else {
+			must(0, err)(t)
+		}
+	}
+	h.want("", `where{address:"s1"}`, "has been deleted")
+	h.want("acme", `delete{exported{address:"s1"}}`, "not an address of the tenant")
+	h.want("", `delete{address:"a" exported{address:"b"}}`, "not both")
+}
