@@ -7,7 +7,7 @@
 **The cause.** Each command draws its own key, and the registry began a migration whether or not the service had just run it.
 
 **The fix.** A service's record lists the migrations that it has run since it got its module. An upgrade that names one of those succeeds, and runs nothing. A list, and not
-only the last, so that a script of two migrations can be run again too. Another module or a revival empties it.
+only the last, so that a script of two migrations can be run again too. Another module or a revival empties it: see [L933](L933-a-revived-service-migrates-twice.md).
 
 A plain `--force` would have brought the bug back for whoever needs it. So `--again` takes a label, and runs once for each.
 

@@ -1670,14 +1670,16 @@ func (x *Module) GetCode() []byte {
 
 // Migrate has a service's owner run a handler of another module, and switch to that if it succeeds: see registry/migration.go.
 type Migrate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Module        []byte                 `protobuf:"bytes,3,opt,name=module,proto3" json:"module,omitempty"`
-	Method        string                 `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
-	DeleteIf      *v1.Exported           `protobuf:"bytes,5,opt,name=delete_if,json=deleteIf,proto3" json:"delete_if,omitempty"` // in place of the last two: delete the service, if it is as it was exported
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Service        uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Number         uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Module         []byte                 `protobuf:"bytes,3,opt,name=module,proto3" json:"module,omitempty"`
+	Method         string                 `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
+	DeleteIf       *v1.Exported           `protobuf:"bytes,5,opt,name=delete_if,json=deleteIf,proto3" json:"delete_if,omitempty"`                    // in place of the last two: delete the service, if it is as it was exported
+	Run            uint64                 `protobuf:"fixed64,6,opt,name=run,proto3" json:"run,omitempty"`                                            // names the method and its label
+	UnlessRecorded bool                   `protobuf:"varint,7,opt,name=unless_recorded,json=unlessRecorded,proto3" json:"unless_recorded,omitempty"` // don't run it if the service's own record has that run
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Migrate) Reset() {
@@ -1745,11 +1747,26 @@ func (x *Migrate) GetDeleteIf() *v1.Exported {
 	return nil
 }
 
+func (x *Migrate) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Migrate) GetUnlessRecorded() bool {
+	if x != nil {
+		return x.UnlessRecorded
+	}
+	return false
+}
+
 type Migrated struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Failure       []byte                 `protobuf:"bytes,3,opt,name=failure,proto3,oneof" json:"failure,omitempty"`
+	RanBefore     bool                   `protobuf:"varint,4,opt,name=ran_before,json=ranBefore,proto3" json:"ran_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1803,6 +1820,13 @@ func (x *Migrated) GetFailure() []byte {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *Migrated) GetRanBefore() bool {
+	if x != nil {
+		return x.RanBefore
+	}
+	return false
 }
 
 // ModuleReady says that the group's live replicas have compiled the module.
@@ -7209,17 +7233,21 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04code\x18\x02 \x01(\fR\x04code\"\x9f\x01\n" +
+	"\x04code\x18\x02 \x01(\fR\x04code\"\xda\x01\n" +
 	"\aMigrate\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06module\x18\x03 \x01(\fR\x06module\x12\x16\n" +
 	"\x06method\x18\x04 \x01(\tR\x06method\x122\n" +
-	"\tdelete_if\x18\x05 \x01(\v2\x15.meridian.v1.ExportedR\bdeleteIf\"g\n" +
+	"\tdelete_if\x18\x05 \x01(\v2\x15.meridian.v1.ExportedR\bdeleteIf\x12\x10\n" +
+	"\x03run\x18\x06 \x01(\x06R\x03run\x12'\n" +
+	"\x0funless_recorded\x18\a \x01(\bR\x0eunlessRecorded\"\x86\x01\n" +
 	"\bMigrated\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
-	"\afailure\x18\x03 \x01(\fH\x00R\afailure\x88\x01\x01B\n" +
+	"\afailure\x18\x03 \x01(\fH\x00R\afailure\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"ran_before\x18\x04 \x01(\bR\tranBeforeB\n" +
 	"\n" +
 	"\b_failure\"!\n" +
 	"\vModuleReady\x12\x12\n" +

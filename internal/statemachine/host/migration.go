@@ -36,7 +36,7 @@ func (h *Host) onMigrate(m *control.Migrate) {
 		h.tellMigrated(&control.Migrated{Service: m.Service, Number: m.Number, Failure: h.deleteExported(h.rows[id].service, m.DeleteIf)})
 		return
 	}
-	message := grid.Message{Kind: grid.KindMigrate, To: id, From: id, Epoch: h.rows[id].Epoch, Number: m.Number, Body: slices.Concat(m.Module, []byte(m.Method))}
+	message := grid.Message{Kind: grid.KindMigrate, To: id, From: id, Epoch: h.rows[id].Epoch, Number: m.Number, Body: encodeMigration(m)}
 	s := h.rows[id].service
 	h.migrations = append(h.migrations, waitingMigration{s, s.clientsTaken + s.mail.Clients.Len(), message.Append(nil)})
 	h.postMigrations()
@@ -85,10 +85,13 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 	if w.host.rows[s.id].Deleted { // the registry has ended it, and may have taken the module back
 		return 0
 	}
-	before := s.module
-	s.module = moduleHash(m.Body)
-	e := w.run(w.prepare(s, fromMail, sandbox.KindMigration, m.Body[len(before):], nil))
+	before, order := s.module, decodeMigration(m.Body)
 	result := &control.Migrated{Service: uint32(s.id), Number: m.Number}
+	if s.module = order.module; order.unlessRecorded && before == s.module && slices.Contains(s.migrationRuns(), order.run) {
+		result.RanBefore, w.migrated = true, append(w.migrated, result)
+		return 0
+	}
+	e := w.run(w.prepare(s, fromMail, sandbox.KindMigration, order.method, nil))
 	if e.Err != nil {
 		s.module, result.Failure = before, append([]byte{}, e.Err.Error()...)
 		w.env.Note("migration failed")
@@ -96,6 +99,9 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 		w.env.Note("migrated")
 	}
 	if !e.Verdict.Undone() {
+		if e.Err == nil && order.run != 0 {
+			s.recordMigration(order.run)
+		}
 		w.migrated = append(w.migrated, result)
 	}
 	return e.Fuel

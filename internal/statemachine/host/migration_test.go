@@ -7,6 +7,8 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
+	"meridian/internal/storage/store"
 )
 
 func TestOnlyTheRegistryOrdersAMigration(t *testing.T) {
@@ -56,4 +58,37 @@ func TestAnExportedServiceIsDeletedOnlyIfTheExportHasAllOfIt(t *testing.T) {
 	g.expect(deletes(&apiv1.Exported{Digest: digest()}), "false")
 	g.expect(deletes(&apiv1.Exported{Digest: digest(), DataOnly: true}), "true")
 	g.expect(g.client(4, g.now, "set"), "4 rejected the service has been deleted") // though its row has yet to say so
+}
+
+// L933.
+func TestARevivedServiceKnowsWhichMigrationsItsDataHasHad(t *testing.T) {
+	g, hash := newBench(t), sha256.Sum256([]byte("code"))
+	runs := 0
+	g.handler = func(sandbox.Host, *sandbox.Message) error { runs++; return nil }
+	migrates := func(id grid.ServiceID, run uint64) bool {
+		before, order := runs, &control.Migrate{Service: uint32(id), Module: hash[:], Method: "set", Run: run, UnlessRecorded: id == heir}
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Migrate{Migrate: order}}).Encode())
+		g.restart()
+		return runs > before
+	}
+	g.expect([]bool{migrates(a, 1), migrates(a, 2)}, "[true true]")
+	g.reviveHeir()
+	var estate Estate
+	var page []byte
+	g.store.Scan(g.host.rows[a].service.space, nil, nil, func(key, value []byte) bool {
+		if estate.Sort(key, value) == grid.MethodRevive {
+			page = store.AppendPair(page, key, value)
+		}
+		return true
+	})
+	g.expect(g.callHeir(grid.MethodRevive, append(page, estate.LastPage()...)), "1 replied waiting")
+	g.callHeir(grid.MethodResume, nil)
+	g.expect([]bool{migrates(heir, 1), migrates(heir, 3), migrates(heir, 2), migrates(heir, 3)}, "[false true false false]")
+}
+
+func TestAMigrationOfFormat25StillDecodes(t *testing.T) {
+	hash := moduleHash{0xff, 1}
+	if order := decodeMigration(append(hash[:], "to-cents"...)); order.module != hash || string(order.method) != "to-cents" || order.run != 0 || order.unlessRecorded {
+		t.Errorf("got %+v", order)
+	}
 }

@@ -151,6 +151,8 @@ func (s *service) inherit(key, value []byte, _ bool) error {
 		if id := tickets.ID(k.Uint()); s.tickets.Find(id) == nil {
 			s.addTicket(id, tickets.Asker{Number: uint64(id), Stamp: 1})
 		}
+	case record.TagMigrated:
+		s.writeMigrated(value)
 	case record.TagUsage:
 		s.usage.calls, s.usage.fuel = v.Uint(), int64(v.Uint())
 	case record.TagHead:
@@ -267,7 +269,7 @@ func (e *Estate) Sort(key, value []byte) (method string) {
 		e.Calls++
 	case record.TagTicket:
 		e.Replies++
-	case record.TagRetryBody, record.TagRetry, record.TagTimeout, record.TagUsage:
+	case record.TagRetryBody, record.TagRetry, record.TagTimeout, record.TagUsage, record.TagMigrated:
 	default:
 		return ""
 	}

@@ -102,6 +102,9 @@ func (r *Registry) beginMigration(p *record.Pending) {
 	r.records.Put(record.Key(record.PendingKeys, p.Number), p)
 	r.sendRows() // those name the old module
 	order := &control.Migrate{Service: s.Id, Number: p.Number, Module: p.Module, Method: u.GetMigration(), DeleteIf: exported}
+	if u != nil {
+		order.Run, order.UnlessRecorded = migrationRun(u), s.Revivals > 0 // which has emptied our list
+	}
 	r.tell(s.Owner, &control.Message{Kind: &control.Message_Migrate{Migrate: order}})
 }
 
@@ -124,7 +127,9 @@ func (r *Registry) onMigrated(from uint32, m *control.Migrated) {
 		r.decide(p, request.NewResponse(r.markDeleted(c, s), nil), []uint32{s.Owner})
 	default:
 		p, c := r.endMigration(s)
-		r.decide(p, request.NewResponse(r.switchModule(c, s), nil), []uint32{s.Owner})
+		upgraded := r.switchModule(c, s)
+		upgraded.MigratedBefore = m.RanBefore
+		r.decide(p, request.NewResponse(upgraded, nil), []uint32{s.Owner})
 	}
 }
 

@@ -19,6 +19,7 @@ const (
 	TagCallee         = 'f'
 	TagHead           = 'h'
 	TagUsage          = 'i'
+	TagMigrated       = 'j' // which alone of these is not in memory
 	TagCaller         = 'l'
 	TagPending        = 'p'
 	TagSession        = 's'

@@ -1,0 +1,17 @@
+# L933: a revived service migrates twice
+
+**Found by** a model that tested the fix of [L807](L807-an-upgrade-run-again-migrates-twice.md) and had written none of the code.
+
+**How it showed.** After `revive`, an upgrade of two services was repeated, as the manual says. One had been migrated before the backup, and was migrated again.
+
+**The cause.** A revival empties the registry's list of runs, since the data goes back to a moment that the registry doesn't know.
+
+**The fix.** The step that runs a migration also records it in the service's own space, and a revival loads that record. For a service that has been revived, the owner consults it.
+
+Taking the list from the backup's registry was rejected: in a cut, the owner may have migrated before the registry has heard of it.
+The registry keeps its list too. It sees upgrades that have no migration, and so knows when a service has been back to older code.
+
+**What it costs.** One small record for each service that has been migrated. A revived service that goes back to older code, and forward again with no migration, still counts its earlier runs.
+An export doesn't carry the record, so an imported service has run none.
+
+**The test.** `TestARevivedServiceKnowsWhichMigrationsItsDataHasHad` in `host`.
