@@ -146,7 +146,7 @@ A group that is down can't be drained. If it owns no service and won't come back
 retires it anyway. It may still have held calls between services that had moved off it.
 Each of those is then rejected if it has not run, and otherwise gets its outcome from the
 callee. It ends as "lost" only if the callee was destroyed too. None runs twice.
-The command returns after about 16 s, when no group or gateway would take the dead group's
+The command returns after about 20 s, when no group or gateway would take the dead group's
 answers. If the group can be brought back, do that instead.
 
 It is refused if too few groups are left to tell every gateway of the retirement. Then erase
@@ -165,7 +165,7 @@ If one of them does run again, calls can be answered from stale copies.`,
 			if err != nil {
 				return err
 			}
-			answer, err := ask(ctx, r, r.api.RetireGroup, q)
+			answer, err := r.retire(ctx, q)
 			if err != nil {
 				return err
 			}
@@ -181,6 +181,16 @@ If one of them does run again, calls can be answered from stale copies.`,
 	// journal/L31-a-retired-group-answers.md.
 	cmd.Flags().BoolVar(&erased, "erased", false, "with --dead: no machine that is gone will ever run again")
 	return cmd
+}
+
+// retire shows the grid a request's signature only once it would grant the request.
+func (r *remote) retire(ctx context.Context, q *apiv1.RetireGroupRequest) (*apiv1.RetireGroupResponse, error) {
+	unsigned := proto.CloneOf(q)
+	unsigned.Signature = nil
+	if answer, err := ask(ctx, r, r.api.RetireGroup, unsigned); !provision.OnlyLacksSignature(err) {
+		return answer, err
+	}
+	return ask(ctx, r, r.api.RetireGroup, q)
 }
 
 func signRetirement(cmd *cobra.Command, q *apiv1.RetireGroupRequest) (*apiv1.RetireGroupRequest, error) {

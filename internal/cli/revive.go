@@ -106,9 +106,9 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 		}
 		return adviseOnDamage(err)
 	}
-	v.note("Retiring group %d, which takes about 16 s.", v.group)
+	v.note("Retiring group %d, which takes about 20 s.", v.group)
 	retirement.Backup = m.ID
-	if _, err := ask(ctx, v.remote, v.api.RetireGroup, retirement); err != nil {
+	if _, err := v.retire(ctx, retirement); err != nil {
 		return err
 	}
 	services, err := v.list(ctx, &apiv1.ListServicesRequest{RevivedFrom: &v.group})

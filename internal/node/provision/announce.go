@@ -2,11 +2,13 @@ package provision
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -49,10 +51,27 @@ func (p *Plan) AnnounceGroup(ctx context.Context, api apiv1connect.GridClient, g
 // Unless its credentials have been issued, it is also refused if the gateway has met a machine of that generation.
 func (p *Plan) AnnounceReplacement(ctx context.Context, api apiv1connect.GridClient, m topology.Member, version uint64, issued bool) error {
 	replica, err := p.vouch(m)
-	if err == nil {
-		_, err = api.SetReplica(ctx, connect.NewRequest(&apiv1.SetReplicaRequest{Replica: replica, DirectoryVersion: version, Issued: issued}))
+	if err != nil {
+		return err
 	}
-	return err
+	signature := replica.Signature
+	send := func(signature []byte) error {
+		replica.Signature = signature
+		_, err := api.SetReplica(ctx, connect.NewRequest(&apiv1.SetReplicaRequest{Replica: replica, DirectoryVersion: version, Issued: issued}))
+		return err
+	}
+	if !issued {
+		if err := send(nil); !OnlyLacksSignature(err) {
+			return err
+		}
+	}
+	return send(signature)
+}
+
+// OnlyLacksSignature reports whether a request would have been granted with a signature: see grid.LacksSignature.
+func OnlyLacksSignature(err error) bool {
+	refusal, ok := errors.AsType[*connect.Error](err)
+	return ok && refusal.Code() == connect.CodeInvalidArgument && strings.HasPrefix(refusal.Message(), grid.LacksSignature)
 }
 
 func (p *Plan) vouch(m topology.Member) (*apiv1.Replica, error) {

@@ -5,6 +5,10 @@ import "fmt"
 // A replacement and a retirement end machines for good. So nodes believe them only if the grid's authority has signed a statement.
 // Those signatures are stored, so the statements' words never change.
 
+// LacksSignature begins the registry's refusal of a request that has passed all other checks. A signature never lapses, so a
+// command first asks without one, and signs only at this answer.
+const LacksSignature = "that needs the signature of this grid's authority"
+
 // A SignatureCheck fails unless the grid's authority has signed a statement.
 type SignatureCheck func(statement, signature []byte) error
 

@@ -196,9 +196,7 @@ func (r *Registry) setReplica(c *request.Command, set *apiv1.SetReplicaRequest) 
 		return err
 	}
 	statement := grid.ReplacementStatement(grid.NodeID{Group: group, Index: uint16(replica.Index)}, replica.Generation, replica.Address)
-	if err := r.checkSigned(statement, replica.Signature, "replace"); err != nil {
-		return err
-	}
+	unsigned := r.checkSigned(statement, replica.Signature, "replace")
 	replica.Group = group.String()
 	i := slices.IndexFunc(r.state.Replicas, func(old *apiv1.Replica) bool { return old.Group == replica.Group && old.Index == replica.Index })
 	generation := uint32(1) // which a founder has, whether it is listed or not
@@ -207,12 +205,16 @@ func (r *Registry) setReplica(c *request.Command, set *apiv1.SetReplicaRequest) 
 	}
 	switch {
 	case i >= 0 && replica.Generation == generation && replica.Address == r.state.Replicas[i].Address:
-		r.state.Replicas[i].Signature = replica.Signature
-		return nil
+		if unsigned == nil {
+			r.state.Replicas[i].Signature = replica.Signature
+		}
+		return unsigned
 	case replica.Generation <= generation: // two machines of one generation would both be counted
 		return conflict("replica %v/%d already has credentials of generation %d", group, replica.Index, generation)
 	case set.DirectoryVersion != 0 && set.DirectoryVersion != r.state.DirectoryVersion:
 		return conflict("the grid's groups or replicas have changed meanwhile: try again")
+	case unsigned != nil:
+		return unsigned
 	case i < 0:
 		r.state.Replicas = append(r.state.Replicas, replica)
 	default:

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"slices"
 
 	apiv1 "meridian/api/v1"
@@ -28,6 +29,9 @@ func (r *Registry) condemn(c *request.Command, id uint32) error {
 		return err
 	}
 	if _, err := r.planRevivals(c, g); err != nil {
+		return err
+	}
+	if err := r.checkRetirementSigned(id, c.RetirementSignature); err != nil {
 		return err
 	}
 	for _, m := range r.movesOfGroup(id) {
@@ -67,10 +71,10 @@ func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error
 		return err
 	}
 	notice := &control.Retire{Group: g.Id, Dead: q.Dead}
-	if q.Dead {
+	if err = r.checkRetirementSigned(g.Id, q.Signature); !q.Dead {
+		err = cmp.Or(r.checkDrained(c, g), err)
+	} else if err == nil {
 		notice.LostServices, err = r.abandon(c, g)
-	} else {
-		err = r.checkDrained(c, g)
 	}
 	if err != nil {
 		return err

@@ -10,19 +10,24 @@ func (r *Registry) RequireSignatures(check grid.SignatureCheck) { r.authority = 
 
 func (r *Registry) checkSigned(statement, signature []byte, command string) error {
 	if r.authority != nil && r.authority(statement, signature) != nil {
-		return invalid("that needs the signature of this grid's authority: run meridian %s, with the grid's folder as --dir", command)
+		return invalid(grid.LacksSignature+": run meridian %s, with the grid's folder as --dir", command)
 	}
 	return nil
 }
 
-// toRetire returns the group whose retirement a signature allows, or nil if it is retired already.
+// checkRetirementSigned comes after all other checks: see grid.LacksSignature.
+func (r *Registry) checkRetirementSigned(id uint32, signature []byte) error {
+	return r.checkSigned(grid.RetirementStatement(grid.GroupID(id)), signature, "retire")
+}
+
+// toRetire returns the group that is to be retired, or nil if it is retired already.
 func (r *Registry) toRetire(id uint32, signature []byte) (*record.Group, error) {
 	g, err := r.member(id)
 	if old := r.group(id); old.GetRetired() {
 		g, err = old, nil
 	}
-	if err == nil {
-		err = r.checkSigned(grid.RetirementStatement(grid.GroupID(id)), signature, "retire")
+	if err == nil && (g.Retired || g.Condemned) {
+		err = r.checkRetirementSigned(id, signature)
 	}
 	switch {
 	case err != nil:
