@@ -91,6 +91,9 @@ func (w *shard) run(t *handler) *executor.Effects {
 	}
 	if w.verdict = e.Verdict; e.Verdict.Undone() {
 		s.drawn[t.source] = m.Seed
+		if s.lookup.begun && s.tenant.name != "" { // its own doing, or a tenant could use twice its quota
+			s.share.used += e.Fuel
+		}
 		return e
 	}
 	if t.output != nil || e.Err != nil {

@@ -120,6 +120,8 @@ func (g *bench) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, e
 		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(make([]byte, grid.MaxBodyBytes))
 	case "endless":
 		return allowed, sandbox.ErrOutOfFuel
+	case "stray":
+		return 1000 * sandbox.FuelPerMicrosecond, h.Call([]byte("absent"), []byte("set"), nil, nil, nil, 0)
 	case "slow":
 		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(old)
 	}

@@ -203,6 +203,25 @@ func TestAQuotaOfCPURefusesClientsAndPacesTheRest(t *testing.T) {
 	g.expect(g.told(), "1 replied, 1 replied 200")
 }
 
+func TestAHandlerThatIsUndoneForALookupCountsAgainstTheQuotaOfCPU(t *testing.T) {
+	untilRefused := func(method string) uint64 {
+		g := newBench(t)
+		g.deployFor("acme", 10, 1)
+		g.setQuota(&control.Quota{Millicores: 10})
+		for range 100 {
+			g.callAs(ann, 10, method, "")
+			g.stream(grid.Registry, (&control.Message{Kind: &control.Message_LookUp{LookUp: g.host.lookups.asked}}).Encode())
+			if g.lastStatus() == grid.OverQuota {
+				break
+			}
+		}
+		return g.host.rows[10].service.usage.calls
+	}
+	if once, twice := untilRefused("slow"), untilRefused("stray"); twice != (once+1)/2 {
+		t.Errorf("the quota allows %d calls that run once, and %d that run twice", once, twice)
+	}
+}
+
 // H808.
 func TestAServicesLastWordsStayWithinItsTenant(t *testing.T) {
 	g := newBench(t)
