@@ -128,3 +128,26 @@ func TestOneSubjectLeavesRoomInAServiceForAnother(t *testing.T) {
 		g.expect(fmt.Sprint(g.host.rows[a].service.sessions.Holdings()), "map[] {0 0}")
 	}
 }
+
+// K55.
+func TestATenantsManySubjectsLeaveRoomInAServiceForAnotherTenant(t *testing.T) {
+	lower(t, &defaults.Host.RecordBytes, 1<<20)
+	lower(t, &defaults.Host.MaxSavedBytes, 4<<20)
+	for _, method := range []string{"set", "large"} {
+		g := newBench(t)
+		g.rows(&control.Row{Service: 10, Address: "shop", Epoch: 1, Module: g.host.rows[a].service.module[:], Access: &control.Access{OpenToAll: true}})
+		runs := func(tenant string, subject uint64) bool {
+			c := grid.ClientCall{To: 10, Epoch: 1, Caller: grid.NewCaller(tenant, "ann", false), Session: grid.SessionID{subject << 32}, Number: 1, FirstSent: g.now, Method: []byte(method)}
+			g.answers = nil
+			g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+			return g.answers[0].Status == grid.Replied
+		}
+		subject := uint64(1)
+		for runs("acme", subject) {
+			subject++
+		}
+		if g.restart(); runs("acme", subject) || !runs("zeta", 0) {
+			t.Errorf("%s: after calls of %d subjects, the wrong tenant is refused", method, subject)
+		}
+	}
+}

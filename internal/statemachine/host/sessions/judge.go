@@ -69,7 +69,7 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 		t.acknowledge(c)
 	}
 	switch {
-	case t.full() && !t.SavesLittle(id.Session) || !exists && !t.mayAddSession(id.Session):
+	case t.full() && !t.savesLittle(id.Session, tenantOf(c)) || !exists && !t.mayAddSession(id.Session, tenantOf(c)):
 		return refuse(grid.OverShare)
 	case !t.account.DiskAllows(diskspace.ClientCall):
 		return refuse(grid.Busy)

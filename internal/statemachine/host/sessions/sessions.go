@@ -72,12 +72,16 @@ type Session struct {
 	latest       grid.Time // when its last call ran, or had its deferred reply
 	newestStamp  grid.Time // of the calls that have run
 	saved        int64     // by its outcomes: see countSaved
+	tenant       uint32    // see tenantOf
 }
 
 // AppendValue implements record.Value.
 func (s Session) AppendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.Ran), s.Dropped), s.checkAt), s.latest), s.newestStamp)
-	return wire.Int(b, s.saved)
+	if b = wire.Int(b, s.saved); s.tenant == 0 { // as in every record before format 26
+		return b
+	}
+	return wire.Uint(b, s.tenant)
 }
 
 // A Head is the table's counters, which the service saves with its own.
@@ -140,7 +144,8 @@ func (t *Table) Begin(c *grid.ClientCall) (before Session) {
 		t.service.SweepBy(s.checkAt)
 	}
 	if s.Ran++; s.Ran == 1 {
-		t.subjects.add(ID(c.Session), +1, 0)
+		s.tenant = tenantOf(c)
+		t.subjects.add(ID(c.Session), s.tenant, +1, 0)
 		t.account.Reserve(budgets.Sessions, budgets.SessionBytes)
 		t.account.Charge(budgets.RecordWork, 0)
 	}
@@ -157,7 +162,8 @@ func (t *Table) UndoBegin(id ID, before Session) {
 }
 
 func (t *Table) remove(id ID, saved int64) {
-	t.subjects.add(id, -1, -saved)
+	s, _ := t.sessions.Get(id)
+	t.subjects.add(id, s.tenant, -1, -saved)
 	t.sessions.Remove(id)
 	t.account.Release(budgets.Sessions, budgets.SessionBytes)
 }
@@ -226,7 +232,11 @@ func (t *Table) Save() { t.sessions.Save() }
 // Restore takes a pair with record.TagSession. An empty sum means that the key is gone.
 func (t *Table) Restore(key, value []byte, sum store.Sum) {
 	k, v := wire.Read(key[1:]), wire.Read(value)
-	t.sessions.Restore(ReadID(&k), Session{v.Uint(), v.Uint(), grid.Time(v.Uint()), grid.Time(v.Uint()), grid.Time(v.Uint()), v.Int()}, sum)
+	s := Session{v.Uint(), v.Uint(), grid.Time(v.Uint()), grid.Time(v.Uint()), grid.Time(v.Uint()), v.Int(), 0}
+	if v.More() {
+		s.tenant = uint32(v.Uint())
+	}
+	t.sessions.Restore(ReadID(&k), s, sum)
 }
 
 // Adopt charges the sessions that were restored, once their service is to run here.
