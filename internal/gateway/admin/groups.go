@@ -520,6 +520,9 @@ func (s *Server) keepsGroup(ctx context.Context, survey *request.Survey, id uint
 	if reasons = registryNeeds(survey, group); len(reasons) > 0 {
 		return group.Services, reasons
 	}
+	if behind := awaitTable(ctx, survey, func() (*request.Survey, error) { return s.survey(ctx, false, queryTimeout) }); len(behind) > 0 {
+		return 0, []string{fmt.Sprintf("groups %v to hear of the latest table", behind)}
+	}
 	others := slices.Delete(slices.Clone(survey.Groups), i, i+1)
 	for _, other := range inParallel(others, func(g *apiv1.Group) *apiv1.GroupStatus { return s.groupStatus(ctx, g) }) {
 		if other.Condition == apiv1.Condition_CONDITION_DOWN || other.Leader == nil {
@@ -538,10 +541,22 @@ func registryNeeds(survey *request.Survey, group *apiv1.Group) (reasons []string
 	if slices.ContainsFunc(survey.Moving, func(m *request.Moving) bool { return m.Source == group.Group || m.Destination == group.Group }) {
 		reasons = append(reasons, "its moves to end")
 	}
-	if len(reasons) == 0 && len(survey.Behind) > 0 {
-		reasons = append(reasons, fmt.Sprintf("groups %v to hear of the latest table", survey.Behind))
-	}
 	return reasons
+}
+
+// tableTimeout is how long groups are given to acknowledge what the registry has told them.
+const tableTimeout = 3 * time.Second
+
+// awaitTable waits for the groups to have the table of a survey, and returns those that don't. While services move,
+// there may be no moment at which all have the latest.
+func awaitTable(ctx context.Context, survey *request.Survey, again func() (*request.Survey, error)) []uint32 {
+	behind := slices.Clone(survey.Behind)
+	for began := time.Now(); len(behind) > 0 && time.Since(began) < tableTimeout && process.Sleep(ctx, electionPoll); {
+		if now, err := again(); err == nil {
+			behind = slices.DeleteFunc(behind, func(g uint32) bool { return !slices.Contains(now.Behind, g) || now.Acked[g] >= max(1, survey.Owed[g]) })
+		}
+	}
+	return behind
 }
 
 func stillHolds(status *apiv1.GroupStatus) (reasons []string) {

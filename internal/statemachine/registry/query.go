@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -120,10 +121,15 @@ func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
 	s := &request.Survey{
 		Version: r.state.Version, Groups: r.directory().Groups, Backups: r.state.Backups,
 		Autopilot: r.describeAutopilot(now), AutopilotMayOrder: r.autopilotMayOrder(now) == nil,
+		Acked: map[uint32]uint64{}, Owed: map[uint32]uint64{},
 	}
 	for _, g := range r.state.Groups {
 		if !g.Retired && (g.MissedFrom != 0 || r.env.Streams.Backlog(grid.GroupID(g.Id)) > 0) {
 			s.Behind = append(s.Behind, g.Id)
+			s.Acked[g.Id], s.Owed[g.Id] = r.env.Streams.Acked(grid.GroupID(g.Id)), r.env.Streams.Mark(grid.GroupID(g.Id))
+			if g.MissedFrom != 0 { // those rows have yet to be sent
+				s.Owed[g.Id] = math.MaxUint64
+			}
 		}
 	}
 	r.moves.Survey(s, q.Services)

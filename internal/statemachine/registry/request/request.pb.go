@@ -1491,16 +1491,19 @@ type Survey struct {
 	Autopilot         *v1.Autopilot          `protobuf:"bytes,6,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
 	AutopilotMayOrder bool                   `protobuf:"varint,7,opt,name=autopilot_may_order,json=autopilotMayOrder,proto3" json:"autopilot_may_order,omitempty"` // it is on, and its cool-down has passed
 	Behind            []uint32               `protobuf:"varint,8,rep,packed,name=behind,proto3" json:"behind,omitempty"`                                           // groups that have not acknowledged all that the registry has told them
-	Pinned            []uint32               `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
-	Resting           []uint32               `protobuf:"varint,10,rep,packed,name=resting,proto3" json:"resting,omitempty"` // moved too lately for the autopilot
-	Moving            []*Moving              `protobuf:"bytes,11,rep,name=moving,proto3" json:"moving,omitempty"`
-	Drained           []uint32               `protobuf:"varint,12,rep,packed,name=drained,proto3" json:"drained,omitempty"` // groups that are closed, and own no service, not even a deleted one
-	Stuck             []*StuckMoves          `protobuf:"bytes,40,rep,name=stuck,proto3" json:"stuck,omitempty"`
-	MovesStaged       uint32                 `protobuf:"varint,320,opt,name=moves_staged,json=movesStaged,proto3" json:"moves_staged,omitempty"`
-	StagedBytes       int64                  `protobuf:"varint,321,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
-	Migrations        []*WaitingMigration    `protobuf:"bytes,520,rep,name=migrations,proto3" json:"migrations,omitempty"` // that have waited for some seconds
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For each of those, how far it has acknowledged, and how far it must to have this version.
+	Acked         map[uint32]uint64   `protobuf:"bytes,81,rep,name=acked,proto3" json:"acked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Owed          map[uint32]uint64   `protobuf:"bytes,82,rep,name=owed,proto3" json:"owed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Pinned        []uint32            `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
+	Resting       []uint32            `protobuf:"varint,10,rep,packed,name=resting,proto3" json:"resting,omitempty"` // moved too lately for the autopilot
+	Moving        []*Moving           `protobuf:"bytes,11,rep,name=moving,proto3" json:"moving,omitempty"`
+	Drained       []uint32            `protobuf:"varint,12,rep,packed,name=drained,proto3" json:"drained,omitempty"` // groups that are closed, and own no service, not even a deleted one
+	Stuck         []*StuckMoves       `protobuf:"bytes,40,rep,name=stuck,proto3" json:"stuck,omitempty"`
+	MovesStaged   uint32              `protobuf:"varint,320,opt,name=moves_staged,json=movesStaged,proto3" json:"moves_staged,omitempty"`
+	StagedBytes   int64               `protobuf:"varint,321,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	Migrations    []*WaitingMigration `protobuf:"bytes,520,rep,name=migrations,proto3" json:"migrations,omitempty"` // that have waited for some seconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
@@ -1585,6 +1588,20 @@ func (x *Survey) GetAutopilotMayOrder() bool {
 func (x *Survey) GetBehind() []uint32 {
 	if x != nil {
 		return x.Behind
+	}
+	return nil
+}
+
+func (x *Survey) GetAcked() map[uint32]uint64 {
+	if x != nil {
+		return x.Acked
+	}
+	return nil
+}
+
+func (x *Survey) GetOwed() map[uint32]uint64 {
+	if x != nil {
+		return x.Owed
 	}
 	return nil
 }
@@ -2247,7 +2264,7 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x0ftenants_version\x18\x02 \x01(\x04R\x0etenantsVersion\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\x8f\x05\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\xf5\x06\n" +
 	"\x06Survey\x124\n" +
 	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
@@ -2256,7 +2273,9 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\rmoves_running\x18\x04 \x01(\rR\fmovesRunning\x124\n" +
 	"\tautopilot\x18\x06 \x01(\v2\x16.meridian.v1.AutopilotR\tautopilot\x12.\n" +
 	"\x13autopilot_may_order\x18\a \x01(\bR\x11autopilotMayOrder\x12\x16\n" +
-	"\x06behind\x18\b \x03(\rR\x06behind\x12\x16\n" +
+	"\x06behind\x18\b \x03(\rR\x06behind\x129\n" +
+	"\x05acked\x18Q \x03(\v2#.meridian.request.Survey.AckedEntryR\x05acked\x126\n" +
+	"\x04owed\x18R \x03(\v2\".meridian.request.Survey.OwedEntryR\x04owed\x12\x16\n" +
 	"\x06pinned\x18\t \x03(\rR\x06pinned\x12\x18\n" +
 	"\aresting\x18\n" +
 	" \x03(\rR\aresting\x120\n" +
@@ -2267,7 +2286,14 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\fstaged_bytes\x18\xc1\x02 \x01(\x03R\vstagedBytes\x12C\n" +
 	"\n" +
 	"migrations\x18\x88\x04 \x03(\v2\".meridian.request.WaitingMigrationR\n" +
-	"migrationsJ\x04\b\x05\x10\x06\"X\n" +
+	"migrations\x1a8\n" +
+	"\n" +
+	"AckedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a7\n" +
+	"\tOwedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x05\x10\x06\"X\n" +
 	"\x10WaitingMigration\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -2332,7 +2358,7 @@ func file_internal_statemachine_registry_request_request_proto_rawDescGZIP() []b
 }
 
 var file_internal_statemachine_registry_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(Response_Code)(0),                // 0: meridian.request.Response.Code
 	(*Command)(nil),                   // 1: meridian.request.Command
@@ -2354,93 +2380,97 @@ var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(*Response)(nil),                  // 17: meridian.request.Response
 	(*OwnersQuery)(nil),               // 18: meridian.request.OwnersQuery
 	(*Owners)(nil),                    // 19: meridian.request.Owners
-	(*v1.BackupRequest)(nil),          // 20: meridian.v1.BackupRequest
-	(*v1.WhereRequest)(nil),           // 21: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),          // 22: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),         // 23: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),          // 24: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),          // 25: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),           // 26: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),             // 27: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil),    // 28: meridian.v1.SetAutopilotRequest
-	(*v1.SetModuleBudgetRequest)(nil), // 29: meridian.v1.SetModuleBudgetRequest
-	(*v1.AddGroupRequest)(nil),        // 30: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),           // 31: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),     // 32: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),      // 33: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),                  // 34: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),     // 35: meridian.v1.RevokeTokenRequest
-	(*v1.CreateTenantRequest)(nil),    // 36: meridian.v1.CreateTenantRequest
-	(*v1.SetTenantRequest)(nil),       // 37: meridian.v1.SetTenantRequest
-	(*v1.DeleteTenantRequest)(nil),    // 38: meridian.v1.DeleteTenantRequest
-	(*v1.SetAudienceRequest)(nil),     // 39: meridian.v1.SetAudienceRequest
-	(*v1.OrderRequest)(nil),           // 40: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),            // 41: meridian.v1.Explanation
-	(*upgrade.Order)(nil),             // 42: meridian.upgrade.Order
-	(*v1.ListServicesRequest)(nil),    // 43: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),       // 44: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),       // 45: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),      // 46: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),           // 47: meridian.v1.AuditRequest
-	(*v1.ListTenantsRequest)(nil),     // 48: meridian.v1.ListTenantsRequest
-	(*v1.BackupStatus)(nil),           // 49: meridian.v1.BackupStatus
-	(*v1.Group)(nil),                  // 50: meridian.v1.Group
-	(*v1.Autopilot)(nil),              // 51: meridian.v1.Autopilot
+	nil,                               // 20: meridian.request.Survey.AckedEntry
+	nil,                               // 21: meridian.request.Survey.OwedEntry
+	(*v1.BackupRequest)(nil),          // 22: meridian.v1.BackupRequest
+	(*v1.WhereRequest)(nil),           // 23: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),          // 24: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),         // 25: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),          // 26: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),          // 27: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),           // 28: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),             // 29: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil),    // 30: meridian.v1.SetAutopilotRequest
+	(*v1.SetModuleBudgetRequest)(nil), // 31: meridian.v1.SetModuleBudgetRequest
+	(*v1.AddGroupRequest)(nil),        // 32: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),           // 33: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),     // 34: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),      // 35: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),                  // 36: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),     // 37: meridian.v1.RevokeTokenRequest
+	(*v1.CreateTenantRequest)(nil),    // 38: meridian.v1.CreateTenantRequest
+	(*v1.SetTenantRequest)(nil),       // 39: meridian.v1.SetTenantRequest
+	(*v1.DeleteTenantRequest)(nil),    // 40: meridian.v1.DeleteTenantRequest
+	(*v1.SetAudienceRequest)(nil),     // 41: meridian.v1.SetAudienceRequest
+	(*v1.OrderRequest)(nil),           // 42: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),            // 43: meridian.v1.Explanation
+	(*upgrade.Order)(nil),             // 44: meridian.upgrade.Order
+	(*v1.ListServicesRequest)(nil),    // 45: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),       // 46: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),       // 47: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),      // 48: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),           // 49: meridian.v1.AuditRequest
+	(*v1.ListTenantsRequest)(nil),     // 50: meridian.v1.ListTenantsRequest
+	(*v1.BackupStatus)(nil),           // 51: meridian.v1.BackupStatus
+	(*v1.Group)(nil),                  // 52: meridian.v1.Group
+	(*v1.Autopilot)(nil),              // 53: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_request_request_proto_depIdxs = []int32{
 	6,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
-	20, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
-	21, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
-	22, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
-	23, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
-	24, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
+	22, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
+	23, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
+	24, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
+	25, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
+	26, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
 	2,  // 6: meridian.request.Command.order:type_name -> meridian.request.Order
-	25, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
-	26, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
-	27, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
-	28, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	29, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
-	30, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	31, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	32, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	33, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	34, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	35, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	27, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
+	28, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
+	29, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
+	30, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
+	31, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
+	32, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	33, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	34, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	35, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	36, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	37, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
 	8,  // 18: meridian.request.Command.note:type_name -> meridian.request.Note
 	4,  // 19: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
-	36, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
-	37, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
-	38, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
-	39, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
-	40, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	38, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
+	39, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
+	40, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
+	41, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
+	42, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
 	3,  // 25: meridian.request.Order.sizes:type_name -> meridian.request.Size
 	5,  // 26: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	41, // 27: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	42, // 28: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
-	42, // 29: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
-	42, // 30: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
-	43, // 31: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	44, // 32: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	43, // 27: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	44, // 28: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
+	44, // 29: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
+	44, // 30: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
+	45, // 31: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	46, // 32: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
 	2,  // 33: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	45, // 34: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	46, // 35: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	47, // 36: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	47, // 34: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	48, // 35: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	49, // 36: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
 	11, // 37: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	48, // 38: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
+	50, // 38: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
 	18, // 39: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
-	49, // 40: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
-	50, // 41: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	51, // 42: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	15, // 43: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	14, // 44: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	13, // 45: meridian.request.Survey.migrations:type_name -> meridian.request.WaitingMigration
-	16, // 46: meridian.request.Moving.staged:type_name -> meridian.request.Staged
-	0,  // 47: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	51, // 40: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
+	52, // 41: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	53, // 42: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	20, // 43: meridian.request.Survey.acked:type_name -> meridian.request.Survey.AckedEntry
+	21, // 44: meridian.request.Survey.owed:type_name -> meridian.request.Survey.OwedEntry
+	15, // 45: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	14, // 46: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	13, // 47: meridian.request.Survey.migrations:type_name -> meridian.request.WaitingMigration
+	16, // 48: meridian.request.Moving.staged:type_name -> meridian.request.Staged
+	0,  // 49: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_request_request_proto_init() }
@@ -2501,7 +2531,7 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_statemachine_registry_request_request_proto_rawDesc), len(file_internal_statemachine_registry_request_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
