@@ -184,6 +184,7 @@ func (r *Registry) switchModule(c *request.Command, s *record.Service) *apiv1.Up
 	r.audit(c, 0, "upgrade", "%s from module %.6x to %.6x", s.Address, s.Module, u.Module.Hash)
 	r.state.Version++
 	s.Upgraded, s.ModuleAsOf = r.state.Version, max(s.ModuleAsOf, c.AsOf)
+	noteOperator(c, s)
 	s.Module, r.untidied = u.Module.Hash, append(r.untidied, s.Owner)
 	r.publish(s, s.Owner)
 	return &apiv1.UpgradeResponse{Service: r.describe(s), Version: r.state.Version, PreviousModule: previous, MigratedBefore: repeated}
@@ -206,7 +207,7 @@ func (r *Registry) delete(c *request.Command, q *apiv1.DeleteRequest) (*apiv1.De
 		_, err = r.still(address)
 	}
 	if err == nil {
-		err = checkAsOf(c, max(s.PinnedAsOf, s.ModuleAsOf, s.OrderedAsOf), "%q", address)
+		err = checkAsOf(c, max(s.PinnedAsOf, yieldsTo(c, s, s.ModuleAsOf), s.OrderedAsOf), "%q", address)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -20,6 +20,22 @@ func checkAsOf(c *request.Command, set uint64, format string, args ...any) error
 	return nil
 }
 
+// yieldsTo returns the part of a service's index that stops a command which closes or deletes it. An operator's yields only to
+// operators, or an owner that kept changing its service could never be stopped.
+func yieldsTo(c *request.Command, s *record.Service, set uint64) uint64 {
+	if c.Operator {
+		return min(set, s.OperatorsAsOf)
+	}
+	return set
+}
+
+// noteOperator follows a change of a service's module or audience.
+func noteOperator(c *request.Command, s *record.Service) {
+	if c.Operator {
+		s.OperatorsAsOf = max(s.OperatorsAsOf, c.AsOf)
+	}
+}
+
 // placedAsOf is the latest index that has said where a service is to be. An order says that, and so do a cancel, a pin and the end of
 // its group's draining.
 func (r *Registry) placedAsOf(s *record.Service) uint64 {

@@ -153,3 +153,16 @@ func TestALateOrderDoesNotMoveAServiceThatWasToldToStay(t *testing.T) {
 		})
 	}
 }
+
+func TestATenantCannotKeepAnOperatorFromClosingOrDeletingItsService(t *testing.T) {
+	h := newTenancy(t)
+	h.want("acme", `deploy{module{code:"code"} services{address:"acme:a"}}`, "")
+	h.want("", `as_of:3 set_audience{address:"acme:a"}`, "")
+	h.want("acme", `as_of:99999 set_audience{address:"acme:a" audience{all:true}}`, "")
+	h.want("acme", `as_of:99999 upgrade{address:"acme:a" module{code:"code"}}`, "")
+	h.want("acme", `as_of:4 delete{address:"acme:a"}`, "overtaken")
+	h.want("", `as_of:4 set_audience{address:"acme:a" audience{tenants:"zeta"}}`, "overtaken")
+	h.want("", `as_of:2 set_audience{address:"acme:a"}`, "overtaken")
+	h.want("", `as_of:4 set_audience{address:"acme:a"}`, "")
+	h.want("", `as_of:4 delete{address:"acme:a"}`, "")
+}

@@ -99,7 +99,9 @@ func (r *Registry) setAudience(c *request.Command, q *apiv1.SetAudienceRequest) 
 		return nil, nil, err
 	}
 	audience, err := r.canonicalAudience(c, q.Audience)
-	if err == nil {
+	if err == nil && audience == nil {
+		err = checkAsOf(c, yieldsTo(c, s, s.AudienceAsOf), "%q", s.Address)
+	} else if err == nil {
 		err = checkAsOf(c, s.AudienceAsOf, "%q", s.Address)
 	}
 	if closes := audience == nil && s.Audience != nil; err == nil && !closes {
@@ -111,6 +113,7 @@ func (r *Registry) setAudience(c *request.Command, q *apiv1.SetAudienceRequest) 
 	r.audit(c, 0, "set-audience", "%s is %s", s.Address, audience.Words())
 	r.state.Version++
 	s.Audience, s.AudienceAsOf = audience, max(s.AudienceAsOf, c.AsOf)
+	noteOperator(c, s)
 	r.publish(s, s.Owner)
 	return &apiv1.SetAudienceResponse{Version: r.state.Version}, []uint32{s.Owner}, nil
 }
