@@ -10,7 +10,7 @@ Surcharges count in what a run has used, so shares and quotas are as fair as bef
 **Options.** With the earlier prices alone, a chain of `clz` would run for 15 cycles a unit, about half a second, and be charged for 20 ms. A larger limit would let every handler hold up its group for longer.
 The real instruction, on processors where it is compiled rightly, would give a module two rewritten forms.
 
-**What it costs.** A handler made only of such instructions can run four times as long as before. Each of them also takes a few instructions for its payment.
+**What it costs.** A handler made only of such instructions can run four times as long as before. In `BenchmarkDetours` on a busy machine that took up to 156 ms, where a chain of float additions took 59. Each of them also takes a few instructions for its payment.
 
 **What it doesn't cover.** A handler near its limit with over one `clz` for each five units of fuel. Printing, which the upgrade steps name, and [moving a stack pointer](cheaper-metering.md) also cost more than on d62a20c, while loads near that pointer cost less.
 
