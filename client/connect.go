@@ -174,7 +174,7 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 
 // turnsTokenAway reports whether a gateway has refused the token before it read the request. Another may accept it: see tokenVerdict.
 func turnsTokenAway(response *http.Response) bool {
-	return response.StatusCode == http.StatusUnauthorized && response.Header.Get("Meridian-Code") == outcome.Unauthenticated.String()
+	return response.Header.Get("Meridian-Code") == outcome.Unauthenticated.String()
 }
 
 // buffered frees the connection of a short response.

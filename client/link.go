@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -385,7 +386,8 @@ func (l *link) takeFrame(frame []byte) error {
 		if o.Code.Ran() {
 			l.fruitful = l.now
 		}
-		gaveUp = gaveUp || o.Code == outcome.Timeout || o.Code == outcome.Unavailable
+		// A timeout with a route is that of a call which its service has taken, such as one whose reply is deferred.
+		gaveUp = gaveUp || o.Code == outcome.Timeout && o.Route.Epoch == 0 || o.Code == outcome.Unavailable
 		if c := l.attempts[o.Tag]; c != nil {
 			l.settle(c, &o)
 		}
@@ -398,7 +400,17 @@ func (l *link) takeFrame(frame []byte) error {
 				l.forgetAttempt(l.attempts[lastTag])
 			}
 		}
+		// It may be a group that is down. At a token's rate, its flows' resends could take all the time until the next gateway is left too.
+		slices.SortStableFunc(l.busy, func(a, b *flow) int { return cmp.Compare(b.firstDeadline(), a.firstDeadline()) })
 		return errBarren
 	}
 	return nil
+}
+
+// firstDeadline is the earlier, the longer a flow has waited.
+func (f *flow) firstDeadline() time.Duration {
+	if f.first == nil {
+		return 0
+	}
+	return f.first.deadline
 }

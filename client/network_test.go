@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
 )
@@ -107,5 +108,27 @@ func TestAProxysMissingErrorPageDoesNotMeanThatNothingWasChanged(t *testing.T) {
 	}
 	if first, second := pin(), pin(); first != nil || connect.CodeOf(second) != connect.CodeUnavailable {
 		t.Error(first, second)
+	}
+}
+
+// S940.
+func TestADeferredReplyIsNoReasonToLeaveAGateway(t *testing.T) {
+	l, call := byHand(t)
+	c := call("a")
+	l.fruitful = -barrenLimit
+	if err := l.takeFrame((&pipeline.Outcome{Tag: c.tag, Code: outcome.Timeout, Route: grid.Route{Epoch: 1}}).Append(nil)); err != nil {
+		t.Error(err)
+	}
+}
+
+// S940.
+func TestTheFlowsThatStandStillGoLastToTheNextGateway(t *testing.T) {
+	l, call := byHand(t)
+	stuck := call("a")
+	stuck.deadline -= attemptTimeout
+	_, fresh := l.client.NewSession().start(time.Time{}, "other", "m", nil, func(Reply, error) {})
+	l.fruitful = -barrenLimit
+	if err := l.takeFrame((&pipeline.Outcome{Tag: stuck.tag, Code: outcome.Unavailable}).Append(nil)); err != errBarren || l.busy[0] != fresh.flow {
+		t.Errorf("%v, and the first flow is that to %q", err, l.busy[0].target)
 	}
 }

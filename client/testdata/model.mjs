@@ -159,4 +159,60 @@ await {
     setTimeout(() => want(service.ran, "1"), 200_000);
     want(await finish(connect(Infinity).text("s", "m", "1")), "1");
   },
+
+  // The token's rate is 1, and one call is lost. A call whose timeout is too short to end that doubt leaves less for the next.
+  async lowRate() {
+    for (const [timeoutMs, wanted] of [[10_000, "2,3,4"], [500, "refusal rate_limited,3,4"]]) {
+      const service = new Service(), client = connect(timeoutMs), told = [];
+      const admittedAt = {}; // withdrawals have a rate of their own
+      globalThis.fetch = async (_, request) => {
+        if (told.length === 1) throw new TypeError("no connection");
+        const kind = request.body ? "call" : "withdrawal";
+        return respond(now - admittedAt[kind] < 1000 ? refusal("rate_limited") : ((admittedAt[kind] = now), service.serve(request)));
+      };
+      for (; told.length < 5; now += 3000) told.push(await finish(client.text("s", "m", `${told.length}`)));
+      want(told, `0,outcome_unknown timeout,${wanted}`);
+    }
+  },
+
+  // The first gateway's clock is ahead, and the reply comes after 20 s. Then the token is refused while the second gateway is dead.
+  async clockAndWait() {
+    const service = new Service();
+    globalThis.fetch = async (url, request) => {
+      if (url.includes("//one")) return respond(refusal("unauthenticated"));
+      if (service.ran.length > 0) throw new TypeError("no connection");
+      await new Promise((wake) => setTimeout(wake, Math.min(+request.headers["Meridian-Timeout"], Math.max(0, 20_000 - now))));
+      return respond(now >= 20_000 ? service.serve(request) : { kind: "outcome_unknown", code: "outcome_unknown", reason: "timeout", retryable: true });
+    };
+    want([await finish(connect().text("s", "m", "1")), await finish(connect(Infinity).text("s", "m", "2"))], "1,outcome_unknown unauthenticated");
+  },
+
+  // A client makes one call, whose reply is of a middling size.
+  async shortLived() {
+    const service = Object.assign(new Service(), { padding: " ".repeat(1000) });
+    globalThis.fetch = async (_, request) => respond(service.serve(request));
+    await finish(connect().text("s", "m", "1"));
+    want(service.kept(), "0");
+  },
+
+  // The client's clock is slow, and it calls two services at once.
+  async sideBySide() {
+    const service = new Service(), client = connect(), both = () => finish(Promise.all(["1", "2"].map((name) => client.text(name, "m", name))));
+    globalThis.fetch = async (_, request) => respond(service.serve(request));
+    Date.now = () => trueTime() - 600_000;
+    want([await both(), await both()], "outcome_unknown expired,1,2");
+  },
+
+  // The client's clock is slow. No answer to a call or its withdrawals arrives, until the service has dropped their outcomes.
+  async oldDoubt() {
+    const service = new Service(), client = connect(), told = [];
+    globalThis.fetch = async (_, request) => {
+      const answer = service.serve(request);
+      return [2, 3].includes(told.length) ? Promise.reject(new TypeError("no connection")) : respond(answer);
+    };
+    Date.now = () => trueTime() - 600_000;
+    while (told.length < 4) told.push(await finish(client.text("s", "m", `${told.length}`)));
+    service.sessions.forEach((s) => (s.dropped = s.outcomes.length));
+    want(await finish(client.text("s", "m", "4")), "4");
+  },
 }[scenario]();

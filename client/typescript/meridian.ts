@@ -47,6 +47,7 @@ interface Attempt {
 interface Wait {
   end: number;
   answered: Set<number>; // the gateways that have
+  unwilling: Set<number>; // those that refuse the token, or have been silent since one did
 }
 
 /** A Flow is this client's calls to one service. */
@@ -54,6 +55,7 @@ class Flow {
   session = "";
   used = 0; // the session's last number that has an outcome
   inDoubt = false; // the number after that may yet run, though its caller has stopped waiting
+  withdrawsOwn = false; // how far endDoubt has come
   owed = false; // the service keeps a large outcome for that number
   usedAt = -Infinity;
   path = ""; // of the latest call
@@ -69,7 +71,7 @@ const firstAttemptMs = 2000; // each further attempt gets twice as long,
 const longestAttemptMs = 64_000; // up to this
 const answerMs = 1000; // for the gateway's own timeout to arrive
 const clockSlackMs = 30_000; // clocks that differ by less cause no refusal
-const owedBytes = 16 << 10; // a reply of this size is acknowledged even if no call follows,
+const owedBytes = 512; // a reply of this size is acknowledged even if no call follows,
 const ackDelayMs = 250; // after this long
 
 // If a connection that it has used before breaks, a browser sends the request again and shows only the second answer. Node's fetch doesn't.
@@ -130,7 +132,7 @@ export class Client {
     if (flow.inDoubt) await this.endDoubt(flow, wait);
     else if (Date.now() - flow.usedAt > idleMs) this.restart(flow);
     // Once an attempt is in doubt, the identity must not change, or the call could run twice.
-    let identity = "", inDoubt = false, unseen = false, turnedAway = 0;
+    let identity = "", inDoubt = false, unseen = false;
     let refusal: Problem | undefined; // that is reported if a withdrawal shows it to be true
     for (let attempt = 0; ; attempt++) {
       if (!inDoubt && !unseen) identity = this.identify(flow, flow.used + 1);
@@ -141,10 +143,10 @@ export class Client {
         throw failure(refusal && answer.problem.detail === deadlinePassed ? refusal : answer.problem);
       }
       const { problem } = answer as { problem: Problem };
-      this.mendClock(answer);
+      this.mendClock(identity, answer);
       inDoubt ||= problem.kind === "outcome_unknown";
       unseen ||= resendsUnseen && !lasting.includes(problem.code);
-      let again = problem.retryable || (problem.code === "unauthenticated" && ++turnedAway < this.gateways.length);
+      let again = problem.retryable;
       if (!inDoubt && shedding.includes(problem.code)) {
         if ((again = unseen)) refusal ??= problem;
       } else if (!inDoubt && !unseen && [...sessionLost, ...needsStamp].includes(problem.code)) {
@@ -169,18 +171,17 @@ export class Client {
    * its reply, which may be put off. So that takes turns with withdrawing the next number, which has its turn once the call has begun.
    */
   private async endDoubt(flow: Flow, wait: Wait): Promise<void> {
-    for (let attempt = 0, turnedAway = 0, own = false; ; attempt++) {
-      const number = flow.used + (own ? 1 : 2);
-      const answer = await this.post(flow, { path: flow.path, identity: this.identify(flow, number), received: number - 1, withdrawn: true }, attempt >> 1, wait);
+    for (let attempt = 0; ; attempt++) {
+      const own = flow.withdrawsOwn, number = flow.used + (own ? 1 : 2), identity = this.identify(flow, number);
+      const answer = await this.post(flow, { path: flow.path, identity, received: number - 1, withdrawn: true }, attempt >> 1, wait);
       const problem = "problem" in answer ? answer.problem : undefined, lost = sessionLost.includes(problem?.code ?? "");
-      const wrongTime = this.mendClock(answer); // then it is only this request that has expired
+      const wrongTime = this.mendClock(identity, answer); // then it is only this request that has expired
       if (!problem || hadTurn(answer) || (problem.reason === "expired" && !wrongTime) || (own && lost)) {
         Object.assign(flow, { used: number, owed: own && isLarge(answer) });
         return this.restart(flow);
       }
-      if (lost || problem.kind === "outcome_unknown") own = !own;
-      const again = lost || wrongTime || needsStamp.includes(problem.code) || (problem.retryable && !shedding.includes(problem.code)) ||
-        (problem.code === "unauthenticated" && ++turnedAway < this.gateways.length);
+      if (lost || problem.kind === "outcome_unknown") flow.withdrawsOwn = !own;
+      const again = lost || wrongTime || needsStamp.includes(problem.code) || problem.retryable;
       if (again && (await pause(attempt, wait))) continue;
       const code = lost || problem.kind === "outcome_unknown" ? "unavailable" : problem.code;
       throw new CallError("refusal", code, `The call was not sent, since the one before it may still run: ${failure(problem).message}`);
@@ -195,22 +196,27 @@ export class Client {
     return this.gridTimeAtZero === undefined ? Date.now() : Math.round(this.gridTimeAtZero + performance.now());
   }
 
-  /** Takes an answer that may blame the time. It reports whether later stamps will be very different. */
-  private mendClock(answer: Answer): boolean {
+  /**
+   * Takes an answer that may blame a request's stamp, and goes by the first clock that would have given a better one: the gateway's,
+   * or this machine's. It reports whether there is one.
+   */
+  private mendClock(identity: string, answer: Answer): boolean {
     if (!("problem" in answer) || !answer.gatewayTime || (answer.problem.code !== "bad_stamp" && answer.problem.reason !== "expired")) return false;
-    const before = this.gridTime();
-    if (Math.abs(answer.gatewayTime - before) > clockSlackMs) {
+    const stamp = +identity.split("/")[2], mayBeAhead = answer.problem.code === "bad_stamp";
+    const isBetter = (time: number) => time - stamp > clockSlackMs || (mayBeAhead && stamp - time > clockSlackMs);
+    if (isBetter(answer.gatewayTime)) {
       this.gridTimeAtZero = answer.gatewayTime - performance.now();
-    } else { // it may be this gateway's clock that is wrong
-      this.gridTimeAtZero = undefined;
-      this.gateway = (this.gateway + 1) % this.gateways.length;
+      return true;
     }
-    return Math.abs(this.gridTime() - before) > clockSlackMs;
+    this.gateway = (this.gateway + 1) % this.gateways.length; // it may be this one's clock that is wrong
+    if (!isBetter(Date.now())) return false;
+    this.gridTimeAtZero = undefined;
+    return true;
   }
 
   private restart(flow: Flow) {
     this.acknowledge(flow);
-    Object.assign(flow, { session: crypto.getRandomValues(new Uint32Array(4)).join("-"), used: 0, inDoubt: false });
+    Object.assign(flow, { session: crypto.getRandomValues(new Uint32Array(4)).join("-"), used: 0, inDoubt: false, withdrawsOwn: false });
   }
 
   /** Lets the service drop a large outcome that no later call will acknowledge. A service that keeps too many takes no more calls. */
@@ -224,7 +230,7 @@ export class Client {
     }
   }
 
-  private async post(flow: Flow, request: Attempt, attempt: number, { end, answered }: Wait): Promise<Answer> {
+  private async post(flow: Flow, request: Attempt, attempt: number, { end, answered, unwilling }: Wait): Promise<Answer> {
     // A gateway that may be silent must leave time to go back to one that is not.
     const gateway = this.gateway, left = (end - performance.now()) / (answered.size > 0 && !answered.has(gateway) ? 4 : 1);
     const timeout = Math.max(1, Math.ceil(Math.min(firstAttemptMs * 2 ** attempt, longestAttemptMs, left)));
@@ -248,7 +254,9 @@ export class Client {
       });
       answer = await Promise.race([read(response), late]); // Node's fetch can lose its signal once it has returned
       answered.add(gateway);
+      unwilling.delete(gateway);
     } catch (error) {
+      if (unwilling.size > 0) unwilling.add(gateway);
       answer = { problem: { kind: "outcome_unknown", code: "timeout", detail: `No answer from ${this.gateways[gateway]}: ${error}`, retryable: true } };
     } finally {
       clearTimeout(timer);
@@ -257,12 +265,13 @@ export class Client {
     if ("reply" in answer) return answer;
     const { kind, code, retryable } = answer.problem;
     // A gateway whose clock is ahead takes a good token for one that has expired.
+    if (code === "unauthenticated") answer.problem.retryable = unwilling.add(gateway).size < this.gateways.length;
     if ((kind === "outcome_unknown" && retryable) || code === "unavailable" || code === "unauthenticated") this.gateway = (gateway + 1) % this.gateways.length;
     return answer;
   }
 }
 
-const waitOf = (ms: number): Wait => ({ end: performance.now() + ms, answered: new Set() });
+const waitOf = (ms: number): Wait => ({ end: performance.now() + ms, answered: new Set(), unwilling: new Set() });
 const hadTurn = (answer: Answer) => "reply" in answer || answer.problem.kind === "reject" || answer.problem.reason === "no_reply";
 const isLarge = (answer: Answer) => ("reply" in answer ? answer.reply.length : answer.problem.detail?.length ?? 0) >= owedBytes;
 

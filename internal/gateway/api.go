@@ -49,6 +49,9 @@ func (g *Gateway) api() (string, http.Handler) {
 		}
 		b, d := g.enter(r, needed, apiWeight)
 		if d != nil {
+			if r.URL.Path == apiv1connect.GridExportProcedure { // a stream's error is in its body, and the client chooses a gateway by the headers
+				w.Header().Set("Meridian-Code", d.code.String())
+			}
 			g.strangers.serve(w, r, func() { errorWriter.Write(w, r, apiError(d.ending())) })
 			return
 		}

@@ -55,6 +55,7 @@ type bearer struct {
 	valid  context.Context // ends, with the reason as its cause, when the token expires or is revoked
 	end    context.CancelCauseFunc
 	rate   *rate.Limiter // nil if there is no limit
+	upkeep *rate.Limiter // likewise: see rateFor
 	caller grid.Caller
 	*account
 
@@ -145,7 +146,7 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 		b.tooManyCalls = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may have %d calls in flight", b.InFlight))}
 		b.tooManyBytes = &denial{outcome.RateLimited, b.limitReached("has its share of this gateway's memory in flight")}
 		if b.Rate > 0 {
-			b.rate = rate.NewLimiter(rate.Limit(b.Rate), b.Rate)
+			b.rate, b.upkeep = rate.NewLimiter(rate.Limit(b.Rate), b.Rate), rate.NewLimiter(rate.Limit(b.Rate), b.Rate)
 		}
 		bs.known[secret] = b
 	}
@@ -215,7 +216,7 @@ func (g *Gateway) enter(r *http.Request, rule token.Rule, w weight) (*bearer, *d
 		d = &denial{outcome.Malformed, fmt.Sprintf("a request has at most %d headers, of %d bytes", maxHeaders, maxHeaderBytes)}
 	case !paid:
 		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may keep %d connections of HTTP/2 busy", maxBusyConnections))}
-	case b.rate != nil && r.URL.Path != pipeline.Path && !b.rate.Allow(): // a pipeline that is slowed leaves none of the rate to open another
+	case b.rate != nil && r.URL.Path != pipeline.Path && !b.rateFor(r).Allow(): // a pipeline that is slowed leaves none of the rate to open another
 		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may make %d requests a second", b.Rate))}
 		if b.open.Add(int64(w)) <= maxOpen && r.ProtoMajor > 1 { // it is held meanwhile, so it counts as open
 			accountForBody(r)

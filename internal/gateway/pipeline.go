@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -45,6 +46,7 @@ type pipe struct {
 	cancel   context.CancelCauseFunc
 	sessions map[string]grid.SessionID // saves hashing a session's name for each call
 	refused  refusedRuns
+	resends  *freeResends
 	wake     chan struct{}
 
 	mu     sync.Mutex
@@ -103,7 +105,7 @@ func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *beare
 
 	ctx, unbind := b.bind(g.ctx)
 	defer unbind()
-	p := &pipe{gateway: g, bearer: b, sessions: map[string]grid.SessionID{}, wake: make(chan struct{}, 1)}
+	p := &pipe{gateway: g, bearer: b, sessions: map[string]grid.SessionID{}, resends: newFreeResends(b), wake: make(chan struct{}, 1)}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	var halves sync.WaitGroup
 	halves.Go(func() { p.cancel(p.writeOutcomes(conn)) })
@@ -135,7 +137,7 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 		for r := wire.Read(frame); r.More() && err == nil; {
 			if c.Read(&r); r.Err() != nil {
 				err = r.Err()
-			} else if p.mustWait() {
+			} else if p.mustWait(&c) {
 				p.dispatch(&scratch, done)
 				err = p.bearer.rate.Wait(p.ctx)
 			} else if len(scratch) == maxQueuedCalls/4 {
@@ -155,7 +157,9 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 
 // mustWait charges a call to the token's rate, if it can. A pipeline over its rate is slowed, not refused:
 // a refusal would open a gap before the calls that follow.
-func (p *pipe) mustWait() bool { return p.bearer.rate != nil && !p.bearer.rate.Allow() }
+func (p *pipe) mustWait(c *pipeline.Call) bool {
+	return p.bearer.rate != nil && !p.resends.take(c) && !p.bearer.rate.Allow()
+}
 
 // spareCalls holds empty slices of router.Call, with which the router has finished.
 var spareCalls = sync.Pool{New: func() any { return new([]router.Call) }}
@@ -196,6 +200,7 @@ func (p *pipe) admit(calls []router.Call, c *pipeline.Call) []router.Call {
 		p.answer(&pipeline.Outcome{Tag: c.Tag, Code: d.code, RetryAfter: d.retryAfter(), Body: []byte(d.detail)})
 		return calls
 	}
+	p.resends.begin(c)
 	call := p.bearer.routed(c, p.session(c.Session))
 	call.Tag = c.Tag | uint64(room)<<pipeline.TagBits | mark // so the pipe needs no record of its own for each call
 	return append(calls, call)
@@ -227,7 +232,9 @@ func (p *pipe) takeOutcome(o router.Outcome) {
 	if p.gateway.release(p.bearer, int64(o.Tag&^ackMark>>pipeline.TagBits)); o.Tag&ackMark == 0 {
 		p.gateway.metrics.count(o.Code)
 	}
-	p.answer(&pipeline.Outcome{Tag: o.Tag & (1<<pipeline.TagBits - 1), Code: o.Code, Route: o.Route, RetryAfter: o.RetryAfter, Era: o.Era, Body: o.Body})
+	tag := o.Tag & (1<<pipeline.TagBits - 1)
+	p.resends.end(tag, o.Code)
+	p.answer(&pipeline.Outcome{Tag: tag, Code: o.Code, Route: cmp.Or(o.Route, o.TakenBy), RetryAfter: o.RetryAfter, Era: o.Era, Body: o.Body})
 }
 
 func (p *pipe) answer(o *pipeline.Outcome) {

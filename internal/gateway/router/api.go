@@ -39,6 +39,8 @@ type Outcome struct {
 	Code  outcome.Code
 	Route grid.Route // where the call ran, if it did
 	Body  []byte     // the reply, or the reason for a reject or refusal; it may be kept, but not changed
+	// TakenBy is the service's route, after a timeout of a call that the service has taken.
+	TakenBy grid.Route
 	// Era is the service's, if it has given one and the call uses eras. With Returned it is the call's own.
 	Era grid.Era
 	// RetryAfter says when to try again, after a refusal for want of capacity.

@@ -286,11 +286,20 @@ func (c *call) closeAttempt(id grid.AttemptID) bool {
 
 func (c *call) mayRun() bool { return len(c.open) > 0 || c.doubted }
 
+// timeout is what a waiter is told of a call that may still run.
+func (c *call) timeout(tag uint64) Outcome {
+	o := Outcome{Tag: tag, Code: outcome.Timeout}
+	if c.takenAt != 0 && c.service.reachable() {
+		o.TakenBy = c.service.route
+	}
+	return o
+}
+
 // giveUp ends a call that has no outcome, with all that can be said of it.
 func (t *tracker) giveUp(c *call) {
 	switch s := c.service; {
 	case c.mayRun():
-		t.finish(c, Outcome{Code: outcome.Timeout})
+		t.finish(c, c.timeout(0))
 	case c.refusal == outcome.Overloaded:
 		t.finish(c, s.refusedByGroup)
 	case c.refusal == outcome.UnknownAddress:
@@ -339,7 +348,7 @@ func (t *tracker) review(c *call) {
 	}
 	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
 		if w.until <= t.now {
-			w.done(Outcome{Tag: w.tag, Code: outcome.Timeout}) // not a refusal: the others keep it going
+			w.done(c.timeout(w.tag)) // not a refusal: the others keep it going
 		}
 		return w.until <= t.now
 	})

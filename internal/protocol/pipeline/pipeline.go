@@ -163,7 +163,7 @@ func (c *Call) CheckIdentity() (code outcome.Code, detail string) {
 type Outcome struct {
 	Tag        uint64
 	Code       outcome.Code
-	Route      grid.Route    // where the call ran; the epoch is 0 if it didn't
+	Route      grid.Route    // where the call ran, or with a timeout where it was taken; otherwise the epoch is 0
 	RetryAfter time.Duration // after a refusal for want of capacity, when to try again; to the millisecond
 	Era        grid.Era      // for the next calls to the service; 0 if it gave none, or the call did not use eras
 	Body       []byte        // the reply, or else details for a person to read
