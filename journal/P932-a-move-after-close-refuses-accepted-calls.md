@@ -4,10 +4,10 @@
 
 **The cause.** The destination admitted their copies anew, by the new audience and the quota of CPU. Those beyond `HeldCopyBytes` were turned back, and their resends were strangers too.
 
-**The fix** ([`host/held.go`](../internal/statemachine/host/held.go)). A copy has been admitted. And the source copies all calls up to the last whose caller is now shut out.
+**The fix** ([`host/held.go`](../internal/statemachine/host/held.go)). A copy has been admitted. And a move waits for such calls if they might not be copied.
 
-**What it costs.** Such a freeze may send the service's whole queue of clients' calls.
+**What it costs.** That wait. Copying them all was tried first, and was far worse: [S1011](S1011-a-closed-services-move-cuts-a-stream.md).
 
-**The tests.** `TestADestinationRunsTheCopiesOfAClosedServicesCalls` and `TestASourceTurnsBackNoCallWhoseResendWouldBeShutOut`, in `host`.
+**The tests.** `TestADestinationRunsTheCopiesOfAClosedServicesCalls` and `TestAServiceIsNotFrozenWithCallsWhoseResendsWouldBeShutOut`, in `host`.
 
 **Found by** a model that tested the core and had written none of the code, on real processes.

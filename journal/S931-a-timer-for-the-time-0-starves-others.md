@@ -9,7 +9,7 @@ The exception is a timer's handler that sets only times after its own: that is a
 
 **Options.** Passing over a timer until its entry has come keeps more of the order. But a service that gets one step in each entry would still spend them all on `flush`.
 
-**What it costs.** D21 has that exception. Past timers that two handlers set may run in the order of the handlers, as they would if those were an entry apart.
+**What it costs.** D21 has that exception. Its first form had a bug of its own: [L1010](L1010-queued-timers-run-out-of-order.md).
 
 **The test.** `TestTimersThatCallsKeepSettingForTheTime0HoldUpNothing`, in `host`.
 

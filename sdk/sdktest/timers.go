@@ -17,11 +17,11 @@ type timer struct {
 
 	setBy, setIn uint64 // the handler's serial and its entry, if the time had come by then
 	turn         uint64 // that entry, if it counts as set for that very time
-	place        int    // then 0, or less if it goes before others of its handler
+	askedFor     int64  // its own time
 }
 
 func (t timer) compare(o timer) int {
-	return cmp.Or(cmp.Compare(t.at, o.at), cmp.Compare(t.turn, o.turn), cmp.Compare(t.place, o.place))
+	return cmp.Or(cmp.Compare(t.at, o.at), cmp.Compare(t.turn, o.turn), cmp.Compare(t.askedFor, o.askedFor))
 }
 
 func (h *handling) SetTimer(name string, at int64, method string, body []byte) {
@@ -41,7 +41,7 @@ func (h *handling) CancelTimer(name string) {
 
 func (h *handling) newTimer(at int64, method string, body []byte) timer {
 	h.countTimerChange()
-	g, t := h.grid, timer{at: at, method: method, body: clone(body), serves: h.serves}
+	g, t := h.grid, timer{at: at, askedFor: at, method: method, body: clone(body), serves: h.serves}
 	if at <= g.now {
 		t.setBy, t.setIn, h.pastTimes = g.serial, g.entry, append(h.pastTimes, at)
 	}
@@ -60,7 +60,7 @@ func (h *handling) queueTimers() {
 	}
 	queued := func(t timer) timer {
 		if t.setBy == g.serial {
-			t.at, t.turn, t.place = g.now, g.entry, slices.Index(h.pastTimes, t.at)+1-len(h.pastTimes)
+			t.at, t.turn = g.now, g.entry
 		}
 		return t
 	}
@@ -73,7 +73,7 @@ func (h *handling) queueTimers() {
 	}
 }
 
-// hasTimerDue reports whether a service's first timer or timeout could run in this entry.
+// hasTimerDue reports whether a service's first timer or timeout could run in this entry, or has been queued in it.
 func (g *Grid) hasTimerDue(s *service) bool {
 	all := slices.Collect(maps.Values(s.timers))
 	for _, call := range s.deferred {
@@ -85,5 +85,5 @@ func (g *Grid) hasTimerDue(s *service) bool {
 		return false
 	}
 	first := slices.MinFunc(all, func(a, b timer) int { return cmp.Or(a.compare(b), cmp.Compare(a.setIn, b.setIn)) })
-	return first.at <= g.now && first.setIn != g.entry
+	return first.at <= g.now && first.setIn != g.entry || first.turn == g.entry
 }

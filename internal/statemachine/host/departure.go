@@ -286,7 +286,7 @@ func (e *sourceEnd) advanceDepartures(observations *control.Observations) grid.T
 			d.unacked = 0
 		}
 		// Getting ready to freeze is itself a write, so it must not add to a backlog that can't be sent.
-		ready := d.mayFreeze(observations.GetReachable())
+		ready := d.mayFreeze(observations.GetReachable()) && !e.wouldStrandCalls(d.service)
 		mayFreeze := ready && d.mirror.storedBytes == 0 && e.hasRoomFor(d)
 		if mayFreeze {
 			d.service.updateTimes() // this entry may be its last here

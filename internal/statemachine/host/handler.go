@@ -194,16 +194,15 @@ func (w *shard) commitCalls(s *service, e *executor.Effects, serves tickets.ID) 
 }
 
 func (w *shard) commitTimers(by *handler, e *executor.Effects, serves tickets.ID) {
-	s, queueing := by.service, by.queueingTimes(e)
+	s, queues := by.service, by.queuesPastTimers(e)
 	for _, t := range e.Timers {
 		w.stateHash = machine.Mix(w.stateHash, xxh3.HashSeed(t.Body, xxh3.HashSeed(t.Method, xxh3.HashStringSeed(t.Name.Text, uint64(t.At)))))
 		if t.Cancel {
 			s.timers.Take(t.Name)
 			continue
 		}
-		if t.Serves = serves; t.NotBefore != 0 && queueing != nil {
-			place, _ := slices.BinarySearch(queueing, t.At)
-			t.At = t.NotBefore - grid.Time(len(queueing)-place)
+		if t.Serves = serves; t.NotBefore != 0 && queues {
+			t.Queue()
 		}
 		s.timers.Set(t.Name, t.Timer)
 		w.ledger.Written += int64(len(t.Body))

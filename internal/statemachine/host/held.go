@@ -35,24 +35,22 @@ func (e *sourceEnd) copyHeld(d *departure) {
 			d.copied.add(box.Borrow())
 		}
 	}
-	for range s.untilLastShutOut() {
-		d.copied.add(s.mail.Clients.Borrow())
-	}
 	if fresh := d.copied.messages[sent:]; len(fresh) > 0 {
 		e.env.Note("held messages copied")
 		e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: fresh}}})
 	}
 }
 
-// untilLastShutOut counts the waiting clients' calls up to the last whose caller the service has since been closed to. Those are
-// copied whatever their size, for the destination would refuse a resend.
-func (s *service) untilLastShutOut() (n int) {
-	for n = s.mail.Clients.Len(); n > 0; n-- {
-		if _, _, _, fields := grid.Header(s.mail.Clients.At(n - 1)); !s.shard.host.rows[s.id].access.admitsCaller(grid.CallerOf(fields)) {
-			break
+// wouldStrandCalls reports whether a freeze might turn back a client's call whose resend would be refused, because the service has
+// since been closed to its caller. No more of those can come, so the move waits until they have run.
+func (e *sourceEnd) wouldStrandCalls(s *service) bool {
+	for i := 0; i < s.mail.Clients.Len() && e.limits.HeldCopyBytes.Exceeded(s.mail.Bytes()); i++ {
+		call := s.mail.Clients.At(i)
+		if _, _, _, fields := grid.Header(call); !e.host.rows[s.id].access.admitsCaller(grid.CallerOf(fields)) && !s.hasRun(call) {
+			return true
 		}
 	}
-	return n
+	return false
 }
 
 // dropOriginals is the source's part after a commit.

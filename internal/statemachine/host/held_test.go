@@ -3,10 +3,12 @@ package host
 import (
 	"crypto/sha256"
 	"testing"
+	"time"
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/machine"
 )
@@ -80,15 +82,22 @@ func TestADestinationKeepsCopiesThroughARestartAndAnswersNoneAfterAnAbort(t *tes
 
 var closedToAll = &control.Access{Tenant: "acme"}
 
-// P932.
-func TestASourceTurnsBackNoCallWhoseResendWouldBeShutOut(t *testing.T) {
-	g := withFrozen(t)
+// P932, S1011.
+func TestAServiceIsNotFrozenWithCallsWhoseResendsWouldBeShutOut(t *testing.T) {
+	g := newBench(t)
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: uint32(a), Destination: 1}}}).Encode())
+	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}}
+	g.ready(a, control.Ready_NEAR)
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error { // which waits for a lookup
+		return h.Call([]byte("nowhere"), []byte("m"), nil, nil, nil, 0)
+	}
 	g.attempt(1, defaults.Move.HeldCopyBytes.Get())
-	g.attempt(2, 0)
 	g.host.tenants.setAccess(&g.host.rows[a], closedToAll)
-	g.wait(0)
-	g.rows(&control.Row{Service: uint32(a), Owner: 1, Epoch: 2, Move: 1})
-	g.expect(g.attemptsTold(grid.Moved), "[0]")
+	g.ready(a, control.Ready_VERIFIED)
+	g.expect(g.host.rows[a].service.frozen(), "false")
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_LookUp{LookUp: 1}}).Encode())
+	g.wait(time.Millisecond)
+	g.expect([]any{g.lastStatus() == grid.Rejected, g.host.rows[a].service.frozen()}, "[true true]")
 }
 
 // P932.

@@ -1,8 +1,6 @@
 package host
 
 import (
-	"slices"
-
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
@@ -54,16 +52,15 @@ func (w *shard) fireTimer(s *service) int64 {
 	return e.Fuel
 }
 
-// queueingTimes returns, in order, the times of a handler's timers that have passed, if those must go behind others that are due
-// already. Or timers for the time 0 could stay ahead for ever. A schedule that is catching up keeps its place, since that ends.
-func (t *handler) queueingTimes(e *executor.Effects) (times []grid.Time) {
+// queuesPastTimers reports whether a handler's timers for times that have passed go behind others that are due already, or have just
+// been queued so. Or timers for the time 0 could stay ahead for ever. A schedule that is catching up keeps its place, since that ends.
+func (t *handler) queuesPastTimers(e *executor.Effects) bool {
+	s := t.service
 	for _, timer := range e.Timers {
-		if !timer.Cancel && timer.NotBefore != 0 {
-			times = append(times, timer.At)
+		if !timer.Cancel && timer.NotBefore != 0 && (t.source != fromTimers || timer.At <= t.firedAt) {
+			_, first := s.timers.Next()
+			return s.nextTimer() <= s.calendar || first == s.calendar+1
 		}
 	}
-	if slices.Sort(times); times == nil || t.service.nextTimer() > t.service.calendar || t.source == fromTimers && times[0] > t.firedAt {
-		return nil
-	}
-	return times
+	return false
 }

@@ -103,6 +103,28 @@ func TestTimersThatCallsKeepSettingForTheTime0HoldUpNothing(t *testing.T) {
 	g.expect(g.ran, "[flush a]")
 }
 
+// L1010.
+func TestPastTimersOfOneEntrysHandlersRunInTheirOrder(t *testing.T) {
+	g := newBench(t)
+	g.withTimers(func(h sandbox.Host, m *sandbox.Message) error {
+		switch string(m.Method) {
+		case "begin":
+			return errors.Join(setTimer(h, "due1", m.Now+1), setTimer(h, "due2", m.Now+1), setTimer(h, "due3", m.Now+1))
+		case "one":
+			return setTimer(h, "z", m.Now-900)
+		case "two":
+			return errors.Join(setTimer(h, "y", m.Now-600), setTimer(h, "x", m.Now-300))
+		}
+		return setTimer(h, "w", m.Now-100)
+	}, nil)
+	g.client(1, g.now, "begin")
+	g.now = g.now.Add(time.Millisecond)
+	g.stream(2, call(a, 1, 0, "one"), call(a, 2, 1, "two"), call(a, 3, 2, "last"))
+	g.restart()
+	g.wait(time.Millisecond)
+	g.expect(slices.DeleteFunc(g.ran, func(name string) bool { return len(name) > 1 }), "[z y x w]")
+}
+
 // The time before a timer was set is no wait of the reply that it serves.
 func TestTimersForPastTimesKeepNoForgottenReplyOpen(t *testing.T) {
 	g, next := newBench(t), int64(1)

@@ -33,7 +33,7 @@ type Retry struct {
 	Failure   *Failure
 }
 
-func (r Retry) due() (grid.Time, *Failure) { return 1, r.Failure }
+func (r Retry) due() (at, askedFor grid.Time, _ *Failure) { return 1, 1, r.Failure }
 
 // Charge returns the memory that the outcome is charged.
 func (r Retry) Charge(RetryID) int { return budgets.CallBytes + len(r.Note) + r.Failure.charge() }

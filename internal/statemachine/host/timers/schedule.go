@@ -1,6 +1,8 @@
 package timers
 
 import (
+	"cmp"
+
 	"github.com/tidwall/btree"
 
 	"meridian/internal/protocol/grid"
@@ -18,13 +20,13 @@ type work[K any] interface {
 	record.Value
 	// Charge returns the memory that it is charged.
 	Charge(name K) int
-	// due returns when it is due unless it has failed, and its failure or nil.
-	due() (grid.Time, *Failure)
+	// due returns when it is due unless it has failed, the time that breaks a tie, and its failure or nil.
+	due() (at, askedFor grid.Time, _ *Failure)
 }
 
 type slot[K any] struct {
-	at   grid.Time
-	name K
+	at, askedFor grid.Time
+	name         K
 }
 
 // A schedule is a table of work in the order of its times, which are in the service's calendar.
@@ -111,16 +113,19 @@ func (s *schedule[K, V]) restore(name K, v V, sum store.Sum) {
 }
 
 func (s *schedule[K, V]) slotOf(name K, v V) slot[K] {
-	at, f := v.due()
+	at, askedFor, f := v.due()
 	if f != nil && f.chance == *s.chances {
 		at = f.retryAt
 	}
-	return slot[K]{at, name}
+	return slot[K]{at, askedFor, name}
 }
 
 func (s *schedule[K, V]) sorted() *btree.BTreeG[slot[K]] {
 	if s.order == nil {
-		before := func(a, b slot[K]) bool { return a.at < b.at || a.at == b.at && a.name.before(b.name) }
+		before := func(a, b slot[K]) bool {
+			order := cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.askedFor, b.askedFor))
+			return order < 0 || order == 0 && a.name.before(b.name)
+		}
 		s.order = btree.NewBTreeGOptions(before, btree.Options{NoLocks: true})
 		for name, v := range s.All {
 			s.order.Set(s.slotOf(name, *v))
@@ -138,7 +143,7 @@ func (s *schedule[K, V]) countAll(sign int) {
 func (s *schedule[K, V]) count(name K, v V, sign int) {
 	s.account.Reserve(s.kind, sign*v.Charge(name))
 	s.counted(name, v, sign)
-	if _, f := v.due(); f != nil {
+	if _, _, f := v.due(); f != nil {
 		if s.failed += sign; f.Reason == lackOfRoom {
 			s.account.CountLackOfRoom(sign)
 		}

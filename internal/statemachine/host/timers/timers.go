@@ -1,6 +1,7 @@
 package timers
 
 import (
+	"cmp"
 	"slices"
 
 	"meridian/internal/protocol/grid"
@@ -32,13 +33,18 @@ func (n Name) AppendKey(b []byte) []byte {
 // A Timer is a message that a service has left for itself.
 type Timer struct {
 	At           grid.Time // which gives it its place in the order
-	NotBefore    grid.Time // just after it was set, if At had come by then, or else 0
+	NotBefore    grid.Time // just after it was set, if At had come by then, or else 0. But see Queue
 	Method, Body []byte
 	Failure      *Failure   // or nil
 	Serves       tickets.ID // the deferred reply that waits for it, or 0
 }
 
-func (t Timer) due() (grid.Time, *Failure) { return t.At, t.Failure }
+func (t Timer) due() (at, askedFor grid.Time, _ *Failure) {
+	return t.At, min(t.At, cmp.Or(t.NotBefore, t.At)), t.Failure
+}
+
+// Queue gives a past timer the place of its earliest start. The two times change places, so that its own orders it among others there.
+func (t *Timer) Queue() { t.At, t.NotBefore = t.NotBefore, cmp.Or(t.At, 1) }
 
 // DueAt returns the earliest time at which it can run.
 func (t Timer) DueAt() grid.Time { return max(t.At, t.NotBefore) }
