@@ -1003,7 +1003,7 @@ type Refusals struct {
 	//	gateway   clients' calls that the gateway which was asked has refused; other gateways' are not counted
 	//	busy      attempts at clients' calls for which the group had no room; gateways try those again
 	//	backlog   calls that were refused in their callers' handlers, because the service has too many waiting
-	//	shed      calls and replies from other services that came when it was over its share of memory
+	//	shed      calls from other services that came when it was over its share of memory
 	//	deadline  calls whose deadline had passed when their turn came
 	//	no_room   its own calls, deferred replies and timers for which there was no room
 	ByCause       map[string]float64 `protobuf:"bytes,2,rep,name=by_cause,json=byCause,proto3" json:"by_cause,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
@@ -1849,7 +1849,7 @@ type RetireGroupRequest struct {
 	// were on their way through it are rejected or, if that can't be known to be true, end as lost.
 	Dead bool `protobuf:"varint,40,opt,name=dead,proto3" json:"dead,omitempty"`
 	// The caller's word that no machine of this group, of another that is gone, or of a replaced gateway will ever run again. Without it, dead
-	// is refused if too few groups are left to keep a gateway from believing those. If it is false, calls can be answered from stale copies.
+	// is refused if too few groups are left to keep a gateway from believing those. If it is given untruly, calls can be answered from stale copies.
 	Erased bool `protobuf:"varint,41,opt,name=erased,proto3" json:"erased,omitempty"`
 	// With dead: the group may own services, which are to be revived from this backup. Other groups get them, empty: see `meridian revive`.
 	Backup string `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"`

@@ -762,7 +762,7 @@ func (x *UsageResponse) GetUnreachable() []uint32 {
 	return nil
 }
 
-// Calls and CPU are totals since the tenant was created, those of deleted services included.
+// Calls and CPU are totals since the tenant was created, those of deleted services included, unless their group was lost.
 type TenantUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        *Tenant                `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`

@@ -129,7 +129,7 @@ type GridClient interface {
 	Call(context.Context, *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error)
 	// Where says which group owns a service. The answer is never stale. Role: any.
 	Where(context.Context, *connect.Request[v1.WhereRequest]) (*connect.Response[v1.WhereResponse], error)
-	// Deploy creates services, all or none, and returns when they can be called, from every group. Role: deploy.
+	// Deploy creates services, all or none, and returns when they can be called, from every group that is up. Role: deploy.
 	Deploy(context.Context, *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error)
 	// Upgrade gives a service new code, and keeps its state. Role: deploy.
 	Upgrade(context.Context, *connect.Request[v1.UpgradeRequest]) (*connect.Response[v1.UpgradeResponse], error)
@@ -771,7 +771,7 @@ type GridHandler interface {
 	Call(context.Context, *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error)
 	// Where says which group owns a service. The answer is never stale. Role: any.
 	Where(context.Context, *connect.Request[v1.WhereRequest]) (*connect.Response[v1.WhereResponse], error)
-	// Deploy creates services, all or none, and returns when they can be called, from every group. Role: deploy.
+	// Deploy creates services, all or none, and returns when they can be called, from every group that is up. Role: deploy.
 	Deploy(context.Context, *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error)
 	// Upgrade gives a service new code, and keeps its state. Role: deploy.
 	Upgrade(context.Context, *connect.Request[v1.UpgradeRequest]) (*connect.Response[v1.UpgradeResponse], error)

@@ -116,7 +116,7 @@ impl Context<'_> {
         })
     }
 
-    /// Leaves the present call unanswered, for about 2 minutes at most. The handler's own reply is ignored.
+    /// Leaves the present call unanswered, for 2 minutes, in which outages don't count. The handler's own reply is ignored.
     pub fn defer(&self) -> Ticket {
         Ticket(unsafe { abi::defer() })
     }

@@ -72,6 +72,9 @@ func (u *Universe) send(sender *Life, l link, frame []byte) {
 	if u.isCut(l.from, l.to) || u.Chance(u.Weather.Loss) {
 		return
 	}
+	if len(frame) > grid.MaxFrameBytes {
+		panic("a frame from " + l.from.String() + " is too large for a real network")
+	}
 	arrive := func() {
 		if xxh3.Hash(frame) != digest {
 			panic("a frame from " + l.from.String() + " was written to after it was sent")
