@@ -15,6 +15,9 @@ But since [L250](L250-calls-rejected-for-their-replies-room.md) an inquiry can w
 
 **What is left.** An inquiry that comes after the commit can still pass calls that the source has yet to send on. That is the runbook's case. So can the word that a lost caller's calls are given up, but that does nothing after a move.
 
+That case is open, and `TestACallThatNoDeadGroupHasTouchedIsNotRejected` (`sim`) shows it. A callee can't tell a call that a live group still holds from one that the dead group took.
+Only the flushes of `host/doubts.go` could, and they never end while any group is down. Every reject, and every call behind it, would then wait for groups that have nothing to do with it, to spare a reject that is true. That was weighed, and not built.
+
 **Attacked.** On real processes (groups of one replica), 18 callers had 258 calls of 900 KB waiting in lines, some on the disk, when another group was retired as dead; then the callee moved. Without the fix some were rejected as lost, in 2 runs of 2. With it every call ran once, in order, and got its reply, in 4 runs: a plain move, one with the source killed at the commit, one with the destination killed then, and a move there and back.
 
 **Found by** an independent tester, by reading.

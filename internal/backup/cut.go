@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -43,7 +44,8 @@ type cut struct {
 	paced    bool
 	holds    bool // the grid can hold answers
 	lessons  *lessons
-	groups   []*cutGroup // the registry last
+	groups   []*cutGroup   // the registry last
+	steps    atomic.Uint64 // pages and objects since the last renewal
 }
 
 // lessons are what a backup's failed cuts tell its next.
@@ -264,7 +266,12 @@ func (c *cut) hold(ctx context.Context) (release func()) {
 }
 
 func (c *cut) renew(ctx context.Context) {
-	for c.grid.Sleep(ctx, renewInterval) == nil {
+	for still := time.Duration(0); c.grid.Sleep(ctx, renewInterval) == nil; still += renewInterval {
+		if c.steps.Swap(0) > 0 {
+			still = 0
+		} else if still >= maxStandstill {
+			continue
+		}
 		_ = each(ctx, c.workers, len(c.groups), func(ctx context.Context, i int) error {
 			for _, replica := range c.groups[i].holding() {
 				_, _ = c.ask(ctx, c.groups[i], replica, apiv1.SnapshotRequest_STEP_PREPARE) // whoever reads it meets any error again

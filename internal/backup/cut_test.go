@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"testing"
+	"time"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/backup/place"
@@ -47,5 +48,38 @@ func TestAReplicaThatNeverReachesTheCutIsPassedOver(t *testing.T) {
 			t.Fatalf("%s: it was asked %d times, and the backup ended with %v", name, g.polls, err)
 		}
 		g.checkIn(t, p, m)
+	}
+}
+
+// A leasingGrid lets four standstills pass, and notes when a snapshot was last renewed.
+type leasingGrid struct {
+	fakeGrid
+	now, renewed time.Duration
+	onSleep      func()
+}
+
+func (g *leasingGrid) Sleep(_ context.Context, d time.Duration) error {
+	if g.now += d; g.now > 4*maxStandstill {
+		return context.Canceled
+	}
+	g.onSleep()
+	return nil
+}
+
+func (g *leasingGrid) Snapshot(context.Context, *apiv1.SnapshotRequest) (*apiv1.SnapshotResponse, error) {
+	g.renewed = g.now
+	return new(apiv1.SnapshotResponse), nil
+}
+
+func TestABackupThatStandsStillLetsItsSnapshotsGo(t *testing.T) {
+	g := new(leasingGrid)
+	c := &cut{grid: g, workers: 1, groups: []*cutGroup{{holders: []uint32{0}}}}
+	g.onSleep = func() {
+		if g.now <= 2*maxStandstill {
+			_, _ = watchedPlace{new(place.Memory), &c.steps}.Get(t.Context(), "any")
+		}
+	}
+	if c.renew(t.Context()); g.renewed != 3*maxStandstill-renewInterval {
+		t.Errorf("it stood still from %v on, and last renewed its snapshots at %v", 2*maxStandstill, g.renewed)
 	}
 }

@@ -123,7 +123,7 @@ func fill(ctx context.Context, c *cut, p place.Place, m, parent *Manifest, o Opt
 	}
 	m.Groups = make([]Group, len(c.groups))
 	if err := each(ctx, o.Workers, len(c.groups), func(ctx context.Context, i int) (err error) {
-		u := &upload{cut: c, group: c.groups[i], place: p, id: m.ID, options: o}
+		u := &upload{cut: c, group: c.groups[i], place: watchedPlace{p, &c.steps}, id: m.ID, options: o}
 		u.buildOn(ctx, parent, stored)
 		m.Groups[i], err = u.run(ctx)
 		return err

@@ -3,13 +3,19 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"connectrpc.com/connect"
+
+	"meridian/internal/backup"
+	places "meridian/internal/backup/place"
 	"meridian/internal/identity/topology"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
@@ -126,4 +132,59 @@ func TestAnImportThatIsNewerThanTheBackupIsRunAgainAfterARevival(t *testing.T) {
 	u.run("backup backups")
 	u.run("import visits.export --address copy --group 1")
 	u.prints("call copy get", "5")
+}
+
+// The backup's data is in pipes, so that the upgrade comes just as the command reads the service.
+func TestAnUpgradeDoesNotStopARevival(t *testing.T) {
+	t.Parallel()
+	u, folder := newUser(t), filepath.Join(t.TempDir(), "backups")
+	u.must(os.CopyFS(filepath.Join(u.home, "notebook"), os.DirFS("testdata/notebook")))
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("deploy hoard --address visits --group 1")
+	u.run("call visits add 5")
+	u.run("backup %s", folder)
+	from, err := places.Open(folder)
+	u.must(err)
+	m, err := backup.Find(t.Context(), from, "")
+	u.must(err)
+	u.fault("kill", "1")
+	retirement := u.deadRetirement(1)
+	retirement.Backup = m.ID
+	u.waitUntil("the group is retired", func() bool {
+		_, err := u.dialGrid().Grid().RetireGroup(t.Context(), connect.NewRequest(retirement))
+		return err == nil
+	})
+
+	files, _ := filepath.Glob(filepath.Join(folder, filepath.Dir(m.Groups[0].Index.Name), "*"))
+	pipes := map[string][]byte{}
+	for _, file := range files {
+		if !slices.ContainsFunc(m.Groups, func(g backup.Group) bool { return strings.HasSuffix(file, g.Index.Name) }) {
+			pipes[file], err = os.ReadFile(file)
+			u.must(errors.Join(err, os.Rename(file, file+".kept"), syscall.Mkfifo(file, 0o600)))
+		}
+	}
+	ended := make(chan error, 1)
+	go func() {
+		_, stderr, err := u.try(nil, "revive 1 "+folder+" --yes --resume")
+		if err != nil {
+			err = errors.New(stderr)
+		}
+		ended <- err
+	}()
+	var read *os.File
+	u.waitUntil("the command reads the service", func() bool {
+		return slices.ContainsFunc(files, func(file string) bool {
+			if pipes[file] != nil {
+				read, _ = os.OpenFile(file, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+			}
+			return read != nil
+		})
+	})
+	u.run("upgrade notebook --address visits")
+	for file := range pipes {
+		u.must(os.Rename(file+".kept", file))
+	}
+	_, err = read.Write(pipes[read.Name()])
+	u.must(errors.Join(err, read.Close(), <-ended))
+	u.prints("call visits get", "5")
 }

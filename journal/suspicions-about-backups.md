@@ -1,0 +1,31 @@
+# Suspicions about backups, restores and revivals
+
+Models that had written none of the code read it, and listed these without having shown them. This is what became of each.
+
+## Real, and fixed
+
+| suspicion | fix | test |
+|---|---|---|
+| Backups fail "in the middle of a revival" while a service that was once revived moves to a group that is cut off from the registry | The destination held the backup up for any such service. Now the source does, and only if the service left it unloaded | `sim`: `TestAMoveOfAServiceThatWasOnceRevivedHoldsUpNoBackup` |
+| An owner's `$import` pages spoil the digest of a service that is being revived | It takes only an operator's | `host`: `TestAnOwnersPagesDoNotSpoilARevival` |
+| Two backups that begin in one second are ordered by chance | An ID also has the milliseconds | `backup`: `TestBackupsThatBeginInOneSecondAreInOrder` |
+| A restored grid's `status` names the backup before its own | See [L824](L824-revive-took-a-backup-of-another-history.md) | `e2e`: `TestARevivalTakesNoBackupThatARestoreHasLeftBehind` |
+| A backup that hangs on its place keeps the replicas' snapshots for ever | It stops renewing them after half an hour without progress | `backup`: `TestABackupThatStandsStillLetsItsSnapshotsGo` |
+
+## Ruled out, by reading today's code
+
+| suspicion | why not |
+|---|---|
+| An S3 response that stalls or is cut short ends or holds the command | It is asked for again: `TestARequestWithoutAWholeAnswerOfTheServersIsMadeAgain` |
+| A prune deletes everything if the mount is away for a moment | An empty list of manifests stops it: `TestAPruneDeletesNothingBecauseThePlaceWasAway` |
+| One rotten part spoils all kept backups | See [L811](L811-one-flipped-bit-spoiled-every-later-backup.md) |
+| A schedule whose place is wrong from the start is never `OVERDUE` | `take` tells the grid the greatest age before it reads the place |
+| With a full standard output, a schedule backs up every minute and never prunes | `once` prunes and counts the backup as whole, whatever became of its report |
+| A revived service answers `bad_stamp` to an era from after the backup | Its clock begins 90 days ahead of the lost one's |
+
+## True, and left as they are
+
+- A revival takes some services back and not others, so money can be in two places, and timers fire again. The data that would prevent that was lost with the group.
+- Nothing checks that the old grid has stopped before a restore, nor for how long. A backup has neither its addresses nor its keys.
+- A place keeps deleted values until their part is stored whole again, or until `--full` and a prune. Backups are not encrypted.
+- `restore` and `prune` go by the order of a place's backups, whatever their histories. They have no grid to ask. So a restored copy that runs beside its original needs a place of its own.
