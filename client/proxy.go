@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
 )
 
 // A ProxyError is an answer that no gateway gave: it is from a proxy in front of one, or from some other server.
@@ -55,6 +58,7 @@ const maxErrorBytes = 64 << 10
 func (r *route) checkAuthor(response *http.Response) (*http.Response, error) {
 	if response.StatusCode == http.StatusOK {
 		r.reached.Store(true)
+		r.namesFormats.Store(response.Header.Get(apiv1.FormatsHeader) != "")
 		return response, nil
 	}
 	body := response.Body
@@ -62,7 +66,7 @@ func (r *route) checkAuthor(response *http.Response) (*http.Response, error) {
 	var own struct{ Code connect.Code }
 	_ = json.Unmarshal(start, &own) // anything else leaves no code
 	long := len(start) == maxErrorBytes && bytes.HasPrefix(start, []byte(`{"code":`))
-	if unknownProcedure := string(start) == "404 page not found\n"; err != nil || own.Code != 0 || long || unknownProcedure {
+	if unknownProcedure := string(start) == "404 page not found\n" && r.mayLack(response); err != nil || own.Code != 0 || long || unknownProcedure {
 		response.Body = struct {
 			io.Reader
 			io.Closer
@@ -82,12 +86,20 @@ func (r *route) checkAuthor(response *http.Response) (*http.Response, error) {
 	}
 }
 
+// mayLack reports whether a plain 404 can be a gateway's word that it lacks a procedure. Any proxy that is written in Go has the same words.
+func (r *route) mayLack(response *http.Response) bool {
+	path := response.Request.URL.Path
+	inEveryBuild := path == apiv1connect.GridDirectoryProcedure || path == apiv1connect.GridStatusProcedure
+	return response.Header.Get(apiv1.FormatsHeader) != "" || !r.namesFormats.Load() && !inEveryBuild
+}
+
 // A route carries the API's requests to one gateway. It prefers HTTP/2, whose pings fail the requests that a paused gateway
 // would hold, but many proxies speak only HTTP/1.1. TLS negotiates that. Without TLS, the answer to the first try tells.
 type route struct {
 	negotiating, plainHTTP2 *http.Transport
 	onlyHTTP1               atomic.Bool
 	reached                 atomic.Bool // some request has succeeded
+	namesFormats            atomic.Bool // the last such response did, as all of that gateway's do
 }
 
 func newRoute(c *Client) *route {

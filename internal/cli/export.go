@@ -177,6 +177,9 @@ Anyone else's import is their own.`,
 }
 
 func readArchive(path string, page func([]byte) error) (archive.Summary, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return archive.Summary{}, fmt.Errorf("%s is no plain file, and an export must be read twice", path)
+	}
 	f, err := os.Open(path)
 	if err != nil {
 		return archive.Summary{}, err

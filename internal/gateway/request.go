@@ -3,9 +3,11 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -15,6 +17,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
 	"meridian/internal/gateway/admin"
 )
 
@@ -42,6 +45,9 @@ type apiRequest struct {
 
 	limit   int64 // of the message, unpacked
 	ratio   int64 // of that to the bytes that are read
+	isCall  bool
+	framed  bool  // as in gRPC, by a byte of flags and four of the size
+	size    int64 // that the frame has announced
 	read    int64
 	room    int64
 	holders atomic.Int64
@@ -53,7 +59,8 @@ func apiRequestOf(ctx context.Context) *apiRequest { return ctx.Value(apiRequest
 
 // newAPIRequest takes over the request's weight. The caller must let go.
 func (g *Gateway) newAPIRequest(r *http.Request, out *response, limit int64) *apiRequest {
-	a := &apiRequest{ReadCloser: r.Body, gateway: g, bearer: out.bearer, response: out, limit: limit, ratio: 1}
+	a := &apiRequest{ReadCloser: r.Body, gateway: g, bearer: out.bearer, response: out, limit: limit, ratio: 1, isCall: r.URL.Path == apiv1connect.GridCallProcedure}
+	a.framed = strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
 	for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
 		if encoding := r.Header.Get(header); encoding != "" && encoding != "identity" {
 			a.ratio = gzipRatio
@@ -65,7 +72,14 @@ func (g *Gateway) newAPIRequest(r *http.Request, out *response, limit int64) *ap
 
 func (a *apiRequest) Read(p []byte) (int, error) {
 	n, err := a.ReadCloser.Read(p)
+	for at := max(a.read, 1); a.framed && at < min(a.read+int64(n), 5); at++ {
+		a.size = a.size<<8 | int64(p[at-a.read])
+	}
 	a.read += int64(n)
+	if a.isCall && max(a.read, a.size) > a.limit { // Connect's own error has no Meridian-Kind, and so would leave the call in doubt
+		io.Copy(io.Discard, a.ReadCloser) // as Connect would: unread bytes slow a connection that a proxy may share
+		return 0, apiError(tooLarge.ending())
+	}
 	if n > 0 && !a.charge(min(a.read*a.ratio, a.limit), 0) {
 		return 0, apiError(a.bearer.tooManyBytes.ending())
 	}
@@ -120,7 +134,8 @@ func (a *apiRequest) sending(message any) error {
 type accounting struct{}
 
 func (accounting) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, r connect.AnyRequest) (connect.AnyResponse, error) {
+	return func(ctx context.Context, r connect.AnyRequest) (_ connect.AnyResponse, err error) {
+		defer func() { err = interrupted(err) }()
 		a := apiRequestOf(ctx)
 		if err := a.received(r.Any()); err != nil {
 			return nil, err
@@ -142,7 +157,8 @@ func (accounting) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 }
 
 func (accounting) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) (err error) {
+		defer func() { err = interrupted(err) }()
 		a := apiRequestOf(ctx)
 		ctx, done, err := a.gateway.admin.Admit(ctx, conn.Spec().Procedure)
 		if err != nil {
@@ -151,6 +167,14 @@ func (accounting) WrapStreamingHandler(next connect.StreamingHandlerFunc) connec
 		defer done()
 		return next(ctx, accountedStream{conn, a})
 	}
+}
+
+// interrupted keeps CANCELED for clients. One that can still hear it has canceled nothing: this gateway has, as it hands over or stops.
+func interrupted(err error) error {
+	if code := connect.CodeOf(err); code == connect.CodeCanceled || code == connect.CodeUnknown && errors.Is(err, context.Canceled) {
+		return connect.NewError(connect.CodeUnavailable, errors.New("the gateway has stopped serving this request"))
+	}
+	return err
 }
 
 func (accounting) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {

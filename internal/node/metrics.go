@@ -8,6 +8,7 @@ import (
 
 	"meridian/internal/platform/transport"
 	"meridian/internal/protocol/control"
+	"meridian/internal/storage/disk"
 )
 
 const scrapeTimeout = 2 * time.Second
@@ -46,25 +47,32 @@ func (m replicaMetrics) Collect(out chan<- prometheus.Metric) {
 	s := sheet(out)
 	s.gauge("replica_group_size", "Replicas in this replica's group.", float64(m.config.Grid.Replicas))
 	s.counter("replica_reopens_total", "Times that the replica has stopped on an error and been opened again.", m.reopens.Load())
-	s.health(m.askHealth(false))
+	if h := m.askHealth(false); s.health(h) {
+		s.freeBytes(float64(h.FreeBytes))
+	} else if usage, err := disk.FS().GetDiskUsage(m.folder.Path(m.config.Data)); err == nil { // the disk may be too full for it to open
+		s.freeBytes(float64(max(int64(usage.AvailBytes), 0)))
+	}
 	if load := m.ask(&control.Question{Kind: &control.Question_Load{Load: &control.LoadQuestion{}}}, scrapeTimeout).Load; load != nil {
 		s.load(load)
 	}
 }
 
-func (s sheet) health(h *control.Health) {
+func (s sheet) freeBytes(bytes float64) {
+	s.gauge("replica_disk_free_bytes", "Free space on the replica's disk.", bytes)
+}
+
+func (s sheet) health(h *control.Health) (open bool) {
 	s.flag("replica_ready", "Whether the replica is caught up, votes, hears from a leader, and has disks that write.", h.Ready)
 	s.flag("replica_leader", "Whether the replica leads its group.", h.Role == "leader")
 	s.flag("replica_repaired", "Whether the replica's state has been rebuilt from its peers.", h.LastRepair != "")
 	if h.Term == 0 && h.Applied == 0 {
-		return // it isn't open
+		return false
 	}
 	s.gauge("replica_term", "The replica's term, which each election raises.", float64(h.Term))
 	s.gauge("replica_commit_index", "The last entry that the replica knows to be committed.", float64(h.Commit))
 	s.gauge("replica_applied_index", "The last entry that the replica has applied.", float64(h.Applied))
 	s.gauge("replica_checkpoint_index", "The entry of the replica's last checkpoint.", float64(h.Checkpoint))
 	s.gauge("replica_log_bytes", "Size of the replica's log.", float64(h.LogBytes))
-	s.gauge("replica_disk_free_bytes", "Free space on the replica's disk.", float64(h.FreeBytes))
 	s.counter("replica_catch_up_bytes_total", "Bytes of its peers' states that the replica has fetched to catch up.", uint64(h.CatchUpBytes))
 	var bytes, age int64
 	for _, b := range h.Streams {
@@ -72,6 +80,7 @@ func (s sheet) health(h *control.Health) {
 	}
 	s.gauge("replica_stream_backlog_bytes", "What other groups have not yet acknowledged.", float64(bytes))
 	s.gauge("replica_stream_backlog_age_seconds", "Age of the oldest slice that another group has not acknowledged.", time.Duration(age).Seconds())
+	return true
 }
 
 func (s sheet) load(l *control.Load) {

@@ -107,6 +107,9 @@ func Copy(source, path string) error {
 	return replace(path, func(temp string) error { return copyTo(source, temp) })
 }
 
+// flush works on a file as on a folder. Tests replace it.
+var flush = topology.SyncFolder
+
 // Link is Copy that shares the source's blocks if it can.
 func Link(source, path string) error {
 	source, err := filepath.EvalSymlinks(source)
@@ -115,7 +118,7 @@ func Link(source, path string) error {
 	}
 	return replace(path, func(temp string) error {
 		if os.Link(source, temp) == nil {
-			return nil
+			return flush(temp) // a compiler leaves what it has written in memory
 		}
 		return copyTo(source, temp)
 	})

@@ -1,0 +1,49 @@
+# Suspicions about clients, commands, disks and rollouts
+
+Models that tested the product, and had written none of it, left these with no script. Each was judged by reading today's code. Those about backups and about adding or replacing nodes are not here.
+
+## Mended
+
+| the suspicion | where |
+|---|---|
+| A linked program is not flushed | [S970](S970-a-linked-program-was-not-flushed.md) |
+| A closed replica reports no free space | [P971](P971-a-full-disk-ended-its-alert.md) |
+| `import` from a pipe | [P972](P972-an-import-from-a-pipe.md) |
+| A `Call` of over 2 MiB | [P973](P973-a-very-large-call-was-left-in-doubt.md) |
+| `canceled` at a handover | [P974](P974-canceled-at-a-handover.md) |
+| A proxy's 404 | [P975](P975-a-go-proxys-404-passed-for-a-gateways.md), [L891](L891-a-missing-error-page-is-taken-for-a-refusal.md) |
+| `timeoutMs: Infinity` never ends | [S816](S816-typescript-client-hangs-in-a-silent-reply.md) |
+| A session is forgotten soon after a deferred reply | [P890](P890-a-session-is-forgotten-soon-after-a-deferred-reply.md) |
+| Origins are not saved | [P814](P814-a-restarted-gateway-forgets-the-origins.md) |
+| The API's `Call` ignores `Meridian-Received`, and is told of gaps | [S805](S805-api-calls-are-never-acknowledged.md) |
+| A name's third address is never tried | [S810](S810-one-dead-name-server.md) |
+| Nothing names a lack of inodes | [S828](S828-no-free-inode.md) |
+| The install loop is run again, and undoes edits | [L803](L803-install-loop-run-again.md) |
+| A disk from before two rollouts, and a build that can't run | [their page](old-disks-across-rollouts.md) |
+| A gateway that is not fenced refuses `--withdraw` | `rolloutStep` lets that through |
+| A plan in JSON ignores a misspelt `source` | `TestAPlanInJSONRefusesAMisspeltSource` |
+
+## Ruled out
+
+| the suspicion | why |
+|---|---|
+| A reject outgrows nginx's 4 KiB of headers over gRPC | 1 KiB becomes at most 3 KiB. Connect sends no second copy for an error that has no details. |
+| Requests get only `rate_limited` beside a pipeline with the same token | A pipeline is slowed only while the token is at its rate, so the refusal is true. Resends after quick refusals do count toward that rate: only [those of held calls](P946-resends-used-up-a-rate.md) are free. |
+
+## Real by reading, and not mended
+
+None of these loses a call or gives a wrong reply.
+
+| the suspicion | what is known |
+|---|---|
+| A replica that can't open its store is `unreachable` in `status` | Its log and `/readyz` say why. If it answered, every check that counts answering replicas would need a review. |
+| A `state` or `log` that is mounted by itself fills with no warning | Space is measured and reserved only in the data folder. The manual offers no such layout. |
+| The TypeScript client is told `overloaded` for a wait of over 1 s | Its first attempt has 2 s, and HTTP has no header for a longer patience. The refusal is true, but a Go client would have waited. |
+
+## Neither shown nor ruled out
+
+- Over 2,048 refused uploads at once may cost a proxy its connection.
+- An abandoned call with no identity that runs after its acknowledgement may keep its reply for 5 minutes.
+- A hub that has not heard of a new group may call a rollout done. A gateway now learns the members before it stages one.
+- `busy` for a group that has lost its majority, and `bad_stamp` for a late era at a revived service.
+- Each seen once, and not traced: a rollout of over 100 s, a follower that caught up for 45 s, a bare majority that waited out a slow disk, and the lead offered to a follower that got no entries.
