@@ -8,9 +8,10 @@
 The same catch-up now takes 54 s and 19 MiB.
 
 Opening a window by an estimate of the link's rate was tried first. A small page's time is mostly jitter, and `TestCopiesFillALongLink` failed.
+And at first one slow page was believed. In wide seed 269 a replica then waited 40 s for each dead peer. So the wait is now 8 s at most after one such page, and doubles with each further one.
 
 **What it costs.** A few more round trips at the start of a catch-up. On a slow link, a sender that falls silent is given up later. A page must still arrive within 40 s, which takes about 0.25 Mbit/s.
 
-**The test.** `sim`: `TestACopyEndsOnASlowLink`.
+**The tests.** `sim`: `TestACopyEndsOnASlowLink`. `transfer`: `TestOnlyASeriesOfSlowPagesMakesTimeoutsLong`.
 
 **Found by** a model that tested replication and had written none of the code.

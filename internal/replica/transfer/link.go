@@ -38,6 +38,7 @@ func (p *Puller) noteArrival(from grid.NodeID, got page) {
 		return // its time says nothing of the link's speed
 	}
 	if took >= p.pageTime(k) || len(got.Pairs) >= k.bytes/2 {
+		took = min(took, max(p.longestUsualWait(), 2*p.pageTime(k))) // one late page may only have met a pause
 		k.took, k.bytes, k.measuredAt = took, len(got.Pairs), now
 	}
 	for _, l := range p.pulls {
