@@ -10,6 +10,9 @@ and calls then ended in every second, while 35 replicas kept the 9 cores about 9
 So to end them all in 10 s it could accept only as many as would fit if each took the longest that a handler may: some tens, where a group that is down is to be kept megabytes of calls.
 The misses above might be removed by making calls cheaper again. That was not tried.
 
+**With dear calls.** The drill `overload`, with 3 million steps a call, still had calls open 170 s after its last fault. That was one run, on 5 cores that other programs were using too, so each service ran only about 5 calls a second.
+Two thirds of the flood were refused. But while the group counted as overloaded, the accepted calls at one service in front of it still grew from 500 to 1,400. How they got in is not traced. One guess is that no resend is refused while an earlier attempt may run, as after each move or change of leader.
+
 **The test.** `TestABacklogOfSlowCallsEndsWithinTenSeconds`, in `internal/testing/sim`, is expected to fail. It shows the same cause on a simulated clock: 400 calls of 50 ms end 22 s after the outage. With 100 it passes.
 
 **Found by** whoever ran the check from outside, who had written none of the code.

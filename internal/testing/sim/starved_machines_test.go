@@ -50,7 +50,7 @@ func TestReturningFollowersDoNotStallALeaderWithLittleToSpare(t *testing.T) {
 		elections := s.reached["event: elected"]
 		s.restart(away)
 		after, changes := longestIn(20*time.Second), s.reached["event: elected"]-elections
-		s.expect(after < time.Second && changes == 0, "after their return a call waited %v, and the leader changed %d times", after, changes)
+		s.expect(after < 2*max(whole, without) && changes == 0, "after their return a call waited %v, and the leader changed %d times", after, changes)
 		going = false
 	})
 }
