@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"golang.org/x/sys/unix"
+
 	"meridian/internal/identity/topology"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/control"
@@ -19,6 +22,7 @@ import (
 	"meridian/internal/replica"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host"
+	"meridian/internal/storage/aside"
 	"meridian/internal/storage/disk"
 	"meridian/internal/storage/diskspace"
 )
@@ -41,6 +45,7 @@ type keeper struct {
 	memory  replica.Memory
 	marks   marks
 	data    *os.File          // the folder that it has locked and claimed
+	filled  bool              // that was empty when it was claimed
 	ballast diskspace.Ballast // nil on a disk that a whole grid shares
 }
 
@@ -85,6 +90,7 @@ func (k *keeper) claimData(ctx context.Context) (err error) {
 	if err := k.whenSpace(ctx, func() error { return finishFounding(k.folder, k.config, k.marks) }); err != nil {
 		return err
 	}
+	k.filled = isEmpty(k.data.Name())
 	return spendPermit(k.folder, k.data.Name())
 }
 
@@ -114,9 +120,26 @@ func (k *keeper) reclaim() error {
 		data.Close()
 		return err
 	}
+	if k.filled && !isEmpty(data.Name()) {
+		if err := giveUpLog(k.data); err != nil {
+			k.log.Error("the folder under the mount still holds a replica, which must never run: empty it", "error", err)
+		}
+	}
 	k.data.Close()
-	k.data = data
+	k.data, k.filled = data, isEmpty(data.Name())
 	return nil
+}
+
+// giveUpLog is for a mount point that was taken for an empty disk, and filled. If the next start came before the mount too, it
+// would otherwise find a whole replica there, and so might the rest of its group.
+func giveUpLog(folder *os.File) error {
+	fd := int(folder.Fd())
+	if err := unix.Renameat(fd, replica.LogFolder, fd, aside.LitterPrefix+rand.Text()); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return folder.Sync()
 }
 
 // awaitAdmission holds a replacement back until its predecessor can no longer be in any quorum.

@@ -36,6 +36,9 @@ const (
 // Folders are those in a replica's folder that hold its data.
 var Folders = []string{logDir, stateDir, damagedDir}
 
+// LogFolder is the one without which a disk counts as empty.
+const LogFolder = logDir
+
 // StateFolder is the one of those that holds the store.
 const StateFolder = stateDir
 

@@ -257,9 +257,13 @@ func TestAResetConnectionIsNotTakenToMeanThatNothingWasChanged(t *testing.T) {
 	c, err := client.New(client.Config{Gateways: []string{"http://" + listener.Addr().String()}, Token: g.Token()})
 	u.must(err)
 	defer c.Close()
+	listed, err := u.dialGrid().Grid().ListMoves(u.Context(), connect.NewRequest(new(apiv1.ListMovesRequest)))
+	u.must(err)
 	ordered := make(chan error, 1)
 	go func() {
-		_, err := c.Grid().Order(u.Context(), connect.NewRequest(&apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: "visits", Group: 1}}}))
+		order := connect.NewRequest(&apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: "visits", Group: 1}}})
+		order.Header().Set(apiv1.AsOfHeader, fmt.Sprint(listed.Msg.Sequence)) // or the client would first ask for that, and get no answer
+		_, err := c.Grid().Order(u.Context(), order)
 		ordered <- err
 	}()
 	near, err := listener.Accept()
