@@ -31,7 +31,7 @@ None of these was measured. The scripts of H800 and H801, and the test below, we
 | registry | pending commands | an `admission.Pool`, and a quarter is kept: `registry/shares.go` |
 | | answers for requests and for keys, and the audit trail | `record.Ring` |
 | | addresses, tokens, modules in use, a group's budget for modules | a part of what is left, as before |
-| | modules that no service uses | **1 GiB for all, oldest out first.** A tenant can push out the code that another would go back to by its hash |
+| | modules that no service uses | the sender that has most loses its oldest: `registry/spare_modules.go` |
 | | the history of the table | **no bound** but the disks' credit. Each `open` or `upgrade` adds a row |
 
 The rows in bold have no share by tenant yet.

@@ -27,7 +27,7 @@ const (
 	KindGiven             // callee to caller: I have sent the outcomes of your calls up to Number, but for those whose numbers are in Body
 	KindWhichLack         // callee to caller: I have many copies of outcomes for you, up to the place Number
 	KindLacks             // the answer, with that Number: Body is the number of my latest call to anyone, and those whose outcomes you still owe me. After is how far its receiver has come with it
-	KindMigrate           // a group to its own service: Body is a module's hash and a handler's name. It never travels
+	KindMigrate           // a group to its own service: Body is a host.migrationOrder. It never travels
 	KindTurnBack          // a gateway to a service's group: turn back the clients' calls that wait long for it. It is only a header
 )
 
