@@ -72,12 +72,13 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 			spec.Furnish = func(plan *provision.Plan) error {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restoring %s and %s from backup %s, which began at %s.\n",
 					counted(m.Total().Services, "service"), sizeText(m.Total().Bytes), m.ID, timeText(m.Began))
-				err := node.Restore(cmd.Context(), plan, from, m, lostUntil)
-				if release(); err != nil || time.Until(lostUntil) <= 0 {
-					return err
-				}
-				fmt.Fprintf(cmd.ErrOrStderr(), "Waiting %s, so that no call of the old grid can pass for a new one: its client's clock may be ahead.\n", durationText(time.Until(lostUntil)))
-				return pause(cmd.Context(), time.Until(lostUntil))
+				return node.Restore(cmd.Context(), plan, from, m, lostUntil, func() error {
+					if release(); time.Until(lostUntil) <= 0 {
+						return nil
+					}
+					fmt.Fprintf(cmd.ErrOrStderr(), "Waiting %s, so that no call of the old grid can pass for a new one: its client's clock may be ahead.\n", durationText(time.Until(lostUntil)))
+					return pause(cmd.Context(), time.Until(lostUntil))
+				})
 			}
 			if onHosts {
 				return adviseOnDamage(elsewhere.RunE(cmd, nil))

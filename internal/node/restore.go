@@ -26,8 +26,8 @@ import (
 // that state in its node's folder, so that it travels with the folder. The founder's permit then holds the state's log index.
 
 // Restore gives the folders of a new plan the states of a backup. It is a provision.Spec's Furnish.
-// The grid will run no call that was first sent up to lostUntil.
-func Restore(ctx context.Context, plan *provision.Plan, from place.Place, m *backup.Manifest, lostUntil time.Time) error {
+// The grid will run no call that was first sent up to lostUntil. It calls wait once the states are written, and removes them if that fails.
+func Restore(ctx context.Context, plan *provision.Plan, from place.Place, m *backup.Manifest, lostUntil time.Time, wait func() error) error {
 	r := machine.Restore{At: grid.Time(lostUntil.UnixNano()), Retirements: map[uint32][]byte{}}
 	for _, g := range m.Retired {
 		signature, err := plan.Sign(grid.RetirementStatement(grid.GroupID(g)))
@@ -42,6 +42,9 @@ func Restore(ctx context.Context, plan *provision.Plan, from place.Place, m *bac
 		all.Go(func() error { return restoreGroup(ctx, plan, from, m, g, r) })
 	}
 	err := all.Wait()
+	if err == nil {
+		err = wait()
+	}
 	for _, member := range plan.Grid.Members {
 		if folder := plan.Folder(member.ID()); err != nil {
 			_ = os.RemoveAll(folder.Path(topology.RestoredFolder)) // the rest is as any interrupted provisioning leaves it

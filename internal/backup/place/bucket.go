@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -64,6 +66,8 @@ func (b *bucket) explain(name string, err error) error {
 		err = fs.ErrNotExist
 	} else if minio.ToErrorResponse(err).Code == minio.AccessDenied {
 		err = fmt.Errorf("%w: %w", fs.ErrPermission, err)
+	} else if minio.ToErrorResponse(err).StatusCode == http.StatusInsufficientStorage {
+		err = fmt.Errorf("%w: %w", syscall.ENOSPC, err)
 	}
 	return fmt.Errorf("%v/%s: %w", b, name, err)
 }

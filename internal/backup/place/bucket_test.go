@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -78,6 +79,16 @@ func TestTheServersOwnWordShowsThatAnObjectIsMissing(t *testing.T) {
 		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 	})
 	if _, err := p.Get(t.Context(), "data/a"); !errors.Is(err, fs.ErrNotExist) {
+		t.Error(err)
+	}
+}
+
+// A revival goes on without its mark if the place is full.
+func TestAFullBucketIsLikeAFullDisk(t *testing.T) {
+	p := faultyBucket(t, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>StorageFull</Code></Error>", http.StatusInsufficientStorage)
+	})
+	if err := p.Put(t.Context(), "data/a", nil); !errors.Is(err, syscall.ENOSPC) {
 		t.Error(err)
 	}
 }

@@ -317,6 +317,10 @@ func (s *Server) unfitHeirs(ctx context.Context, dead uint32) (unfit []uint32) {
 	return unfit
 }
 
+// isAwaited reports whether another group's retirement must wait for this one if it is silent. One that is condemned, and so has
+// a signature, will never run its services again. Two lost groups would otherwise wait for each other.
+func isAwaited(g *apiv1.Group) bool { return g.Services > 0 && len(g.Signature) == 0 }
+
 var retiredQuestion = &control.Question{Kind: &control.Question_Retired{Retired: true}, Confirmed: true}
 
 // awaitHeard asks the other groups which are retired, until all have the news, and returns those. Like checkDead, it
@@ -335,7 +339,7 @@ func (s *Server) awaitHeard(ctx context.Context, id uint32, hasNews func(*contro
 				informed = append(informed, g.Group)
 				mu.Unlock()
 				break
-			} else if err != nil && g.Services == 0 {
+			} else if err != nil && !isAwaited(g) {
 				break
 			} else if !process.Sleep(ctx, electionPoll) {
 				return false
@@ -465,7 +469,7 @@ func (s *Server) checkDead(ctx context.Context, q *apiv1.RetireGroupRequest) err
 		}
 		load := s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout)
 		if load == nil {
-			return g.Services > 0
+			return isAwaited(g)
 		}
 		return load.Version < survey.Version
 	})
@@ -473,7 +477,7 @@ func (s *Server) checkDead(ctx context.Context, q *apiv1.RetireGroupRequest) err
 		return errorf(connect.CodeFailedPrecondition, "group %d has yet to hear of the latest table: try again, or see meridian status", survey.Groups[i].Group)
 	}
 	var live []uint32 // one that owns services is waited for, and so will know
-	for i, up := range inParallel(survey.Groups, func(g *apiv1.Group) bool { return g.Group != id && (g.Services > 0 || s.answers(ctx, g.Group)) }) {
+	for i, up := range inParallel(survey.Groups, func(g *apiv1.Group) bool { return g.Group != id && (isAwaited(g) || s.answers(ctx, g.Group)) }) {
 		if up {
 			live = append(live, survey.Groups[i].Group)
 		}

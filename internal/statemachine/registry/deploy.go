@@ -50,7 +50,7 @@ func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.De
 		s.Tenant = r.tenantAt(s.Address)
 		r.services = append(r.services, s)
 		if wanted.Importing {
-			s.Export = wanted.Export
+			s.Export, s.UnnamedImport = wanted.Export, wanted.Export == ""
 		}
 		r.addresses.Set(s.Address, s)
 		r.group(s.Owner).Services++

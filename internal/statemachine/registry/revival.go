@@ -32,7 +32,7 @@ func (r *Registry) unsettledMove(s *record.Service) *apiv1.Move {
 
 func (r *Registry) describeLoss(group uint32) (imported, withSource []uint32) {
 	for _, s := range r.services {
-		if s.Export != "" && (s.Owner == group || s.Revivals > 0 && s.RevivedFrom == group) {
+		if (s.Export != "" || s.UnnamedImport) && (s.Owner == group || s.Revivals > 0 && s.RevivedFrom == group) {
 			imported = append(imported, s.Id)
 		}
 		if s.Owner == group && r.unsettledMove(s) != nil {

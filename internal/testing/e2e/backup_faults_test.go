@@ -3,9 +3,11 @@
 package e2e
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,9 +16,11 @@ import (
 
 	"connectrpc.com/connect"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/backup"
 	places "meridian/internal/backup/place"
 	"meridian/internal/identity/topology"
+	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 )
@@ -126,6 +130,12 @@ func TestAnImportThatIsNewerThanTheBackupIsRunAgainAfterARevival(t *testing.T) {
 	u.run("export visits visits.export")
 	u.run("backup backups")
 	u.run("import visits.export --address copy --group 1")
+	api := u.dialGrid().Grid()
+	found, err := api.Where(t.Context(), connect.NewRequest(&apiv1.WhereRequest{Address: "visits"}))
+	u.must(err)
+	unnamed := []*apiv1.NewService{{Address: "unnamed", Group: new(uint32(1)), Importing: true}}
+	_, err = api.Deploy(t.Context(), connect.NewRequest(&apiv1.DeployRequest{Module: &apiv1.Module{Hash: found.Msg.Service.Module}, Services: unnamed}))
+	u.must(err)
 	u.fault("kill", "1")
 	u.mentions("revive 1 backups --yes --resume", "Resumed 0 services")
 	u.fails("call copy get", "still being imported")
@@ -187,4 +197,53 @@ func TestAnUpgradeDoesNotStopARevival(t *testing.T) {
 	_, err = read.Write(pipes[read.Name()])
 	u.must(errors.Join(err, read.Close(), <-ended))
 	u.prints("call visits get", "5")
+}
+
+func TestTwoLostGroupsAreRevived(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 3 --replicas 1 --port 0")
+	for group := 1; group <= 2; group++ {
+		u.run("deploy hoard --address visits%d --group %[1]d", group)
+		u.run("call visits%d add 5", group)
+	}
+	u.run("backup backups")
+	u.fault("kill", "1", "2")
+	ended := make(chan error, 2)
+	for group := 1; group <= 2; group++ {
+		go func() {
+			_, stderr, err := u.try(nil, fmt.Sprintf("revive %d backups --yes --resume", group))
+			if err != nil {
+				err = errors.New(stderr)
+			}
+			ended <- err
+		}()
+	}
+	u.must(errors.Join(<-ended, <-ended))
+	u.prints("call visits1 get", "5")
+	u.prints("call visits2 get", "5")
+}
+
+func TestARestoreThatIsInterruptedInItsWaitLeavesNoData(t *testing.T) {
+	t.Parallel()
+	u, dir := newUser(t), filepath.Join(t.TempDir(), "restored")
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	u.run("backup backups")
+	restore := exec.CommandContext(t.Context(), gridtest.Binary(t), "restore", filepath.Join(u.home, "backups"), "--port", "0", "--detach=false", "--dir", dir)
+	said, err := restore.StderrPipe()
+	u.must(errors.Join(err, restore.Start()))
+	states := func() int {
+		found, _ := filepath.Glob(filepath.Join(dir, "nodes", "*", topology.RestoredFolder))
+		return len(found)
+	}
+	written := 0
+	for lines := bufio.NewScanner(said); lines.Scan(); {
+		if strings.HasPrefix(lines.Text(), "Waiting") {
+			written = states()
+			u.must(restore.Process.Signal(os.Interrupt))
+		}
+	}
+	if err := restore.Wait(); err == nil || written == 0 || states() > 0 {
+		t.Errorf("it ended with %v, and left %d of %d states", err, states(), written)
+	}
 }

@@ -707,8 +707,9 @@ type Service struct {
 	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Module        []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"`
 	Deleted       bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"` // of the table, when any of the above last changed
-	Export        string                 `protobuf:"bytes,30,opt,name=export,proto3" json:"export,omitempty"`   // see v1.NewService
+	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`                                    // of the table, when any of the above last changed
+	Export        string                 `protobuf:"bytes,30,opt,name=export,proto3" json:"export,omitempty"`                                      // see v1.NewService
+	UnnamedImport bool                   `protobuf:"varint,811,opt,name=unnamed_import,json=unnamedImport,proto3" json:"unnamed_import,omitempty"` // it began as an import, though it has no export
 	Pinned        bool                   `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	MovedAt       int64                  `protobuf:"varint,9,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`             // a stamp
 	Creator       string                 `protobuf:"bytes,20,opt,name=creator,proto3" json:"creator,omitempty"`                            // the subject that deployed it
@@ -824,6 +825,13 @@ func (x *Service) GetExport() string {
 		return x.Export
 	}
 	return ""
+}
+
+func (x *Service) GetUnnamedImport() bool {
+	if x != nil {
+		return x.UnnamedImport
+	}
+	return false
 }
 
 func (x *Service) GetPinned() bool {
@@ -1971,7 +1979,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\xaa\x05\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\xd2\x05\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
 	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x0e\n" +
@@ -1982,7 +1990,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x06module\x18\x05 \x01(\fR\x06module\x12\x18\n" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x16\n" +
-	"\x06export\x18\x1e \x01(\tR\x06export\x12\x16\n" +
+	"\x06export\x18\x1e \x01(\tR\x06export\x12&\n" +
+	"\x0eunnamed_import\x18\xab\x06 \x01(\bR\runnamedImport\x12\x16\n" +
 	"\x06pinned\x18\b \x01(\bR\x06pinned\x12\x19\n" +
 	"\bmoved_at\x18\t \x01(\x03R\amovedAt\x12\x18\n" +
 	"\acreator\x18\x14 \x01(\tR\acreator\x12\x1a\n" +
