@@ -28,7 +28,6 @@ Models that tested the product, and had written none of it, left these with no s
 | the suspicion | why |
 |---|---|
 | A reject outgrows nginx's 4 KiB of headers over gRPC | 1 KiB becomes at most 3 KiB. Connect sends no second copy for an error that has no details. |
-| Requests get only `rate_limited` beside a pipeline with the same token | A pipeline is slowed only while the token is at its rate, so the refusal is true. Resends after quick refusals do count toward that rate: only [those of held calls](P946-resends-used-up-a-rate.md) are free. |
 
 ## Real by reading, and not mended
 
@@ -47,3 +46,4 @@ None of these loses a call or gives a wrong reply.
 - A hub that has not heard of a new group may call a rollout done. A gateway now learns the members before it stages one.
 - `busy` for a group that has lost its majority, and `bad_stamp` for a late era at a revived service.
 - Each seen once, and not traced: a rollout of over 100 s, a follower that caught up for 45 s, a bare majority that waited out a slow disk, and the lead offered to a follower that got no entries.
+- Pages that shared a token with Go pipelines got only `rate_limited`, 20 to 45 s after some faults. Two callers still did after the fix of [P946](P946-resends-used-up-a-rate.md). A pipeline that is slowed leaves none of the rate to others, and resends after quick refusals count toward it. That cause was not isolated.
