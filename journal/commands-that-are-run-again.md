@@ -15,3 +15,15 @@ Going by the grid's state alone was rejected. A group that has not joined may be
 copy of the plan or, for `swap` without `--key`, another machine. A local replacement that no longer runs is replaced again.
 
 **The test.** `TestASwapThatIsRunAgainAfterATimeoutIsTheSameOrder` in `cli`, and `run_again_test.go` in `e2e`.
+
+## What the fix broke
+
+A model that tested it, and had written none of the code, found three new bugs.
+
+| | how it showed, and why | the fix | test |
+|---|---|---|---|
+| S1001 | A local gateway's second `replace` gave it another port, since it prepared a node that was running | Running nodes are only waited for | `TestALocalGatewayKeepsItsPortWhenItsReplacementIsRunAgain` |
+| S1002 | `add-group` went on for a day with a group that had been retired since | The intent is dropped if its group has been drained | `TestAddGroupDoesNotGoOnWithAGroupThatHasBeenRetiredSince` |
+| P1012 | `swap` reported an old order as done, though its services had been moved back | The intent is dropped if one has left its destination | `TestASwapDoesNotGoOnWithAnOrderThatHasBeenOvertaken` |
+
+**What is left.** If a local replacement runs but never gets ready, `replace` only waits for it, until its process is ended.

@@ -52,3 +52,31 @@ func TestASwapThatIsRunAgainAfterATimeoutIsTheSameOrder(t *testing.T) {
 		t.Errorf("%v is left", left)
 	}
 }
+
+// A movedBack grid has carried out the order with the first key, and its service has been moved back since.
+type movedBack struct{ orderTaker }
+
+func (g *movedBack) Order(ctx context.Context, r *connect.Request[apiv1.OrderRequest]) (*connect.Response[apiv1.OrderResponse], error) {
+	if r.Msg.Key != g.key || g.code != 0 {
+		return g.orderTaker.Order(ctx, r)
+	}
+	return connect.NewResponse(&apiv1.OrderResponse{Repeated: true, Moves: []*apiv1.Move{{Address: "alice", Destination: 1, Phase: apiv1.Phase_PHASE_DONE}}}), nil
+}
+
+func (g *movedBack) Where(context.Context, *connect.Request[apiv1.WhereRequest]) (*connect.Response[apiv1.WhereResponse], error) {
+	return connect.NewResponse(new(apiv1.WhereResponse)), nil
+}
+
+// P1012.
+func TestASwapDoesNotGoOnWithAnOrderThatHasBeenOvertaken(t *testing.T) {
+	grid, dir := new(movedBack), t.TempDir()
+	for _, code := range []connect.Code{connect.CodeUnavailable, 0} {
+		before := grid.key
+		r := &remote{cmd: swapCommand(), api: grid, dir: dir, out: io.Discard, errOut: io.Discard, json: true}
+		r.config.Timeout, grid.code = time.Millisecond, code
+		(&ordering{noWait: true}).give(t.Context(), r, &apiv1.OrderRequest{Swaps: []*apiv1.Swap{{A: "alice", B: "bob"}}})
+		if grid.key == before {
+			t.Error("no new order was given")
+		}
+	}
+}

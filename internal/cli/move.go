@@ -183,14 +183,43 @@ func goalName(goal message) string {
 
 // give sends an order, or its dry run, and sees it through.
 func (o *ordering) give(ctx context.Context, r *remote, request *apiv1.OrderRequest) error {
+	asked := proto.CloneOf(request)
 	o.keepKey(r, request)
 	answer, err := o.send(ctx, r, request)
+	if err == nil && o.intent != "" && answer.Repeated {
+		if stale, err := overtaken(ctx, r, answer); err != nil {
+			return err
+		} else if stale {
+			r.note("Its services have moved since, so this is a new order after all.")
+			if err := o.intent.end(); err != nil {
+				return err
+			}
+			o.key = ""
+			return o.give(ctx, r, asked)
+		}
+	}
 	if code := connect.CodeOf(err); mayHaveHappened(err) || refusedByProxy(err) || code == connect.CodeUnauthenticated || code == connect.CodeInternal {
 		return err
 	} else if err != nil { // which would be the answer to its key from now on
 		return errors.Join(err, o.intent.end())
 	}
 	return o.conclude(ctx, r, answer)
+}
+
+// overtaken reports whether a service has left the group to which an order has moved it.
+func overtaken(ctx context.Context, r *remote, order *apiv1.OrderResponse) (bool, error) {
+	for _, m := range order.Moves {
+		if m.Phase != apiv1.Phase_PHASE_DONE {
+			continue
+		}
+		now, err := ask(ctx, r, r.api.Where, &apiv1.WhereRequest{Address: m.Address})
+		if connect.CodeOf(err) == connect.CodeNotFound || err == nil && now.Group != m.Destination {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return false, nil
 }
 
 // keepKey is for an order that doesn't name where its services end up, so that giving it again would swap them back, or move

@@ -21,6 +21,7 @@ import (
 	"meridian/client"
 	"meridian/internal/identity/topology"
 	"meridian/internal/node"
+	"meridian/internal/node/localgrid"
 	"meridian/internal/node/provision"
 	"meridian/internal/node/rollout"
 	"meridian/internal/protocol/grid"
@@ -298,9 +299,12 @@ func addLocalGroup(cmd *cobra.Command, plan *provision.Plan) error {
 	defer cancel()
 	begun := intentIn(gridDir(cmd), "add-group")
 	group, err := grid.ParseGroup(begun.recall())
-	if err == nil && len(plan.Grid.Group(group)) > 0 {
-		fmt.Fprintln(cmd.ErrOrStderr(), goingOn)
+	resumes := err == nil && len(plan.Grid.Group(group)) > 0
+	if resumes {
 		err = g.FinishGroup(ctx, group)
+	}
+	if resumes && !errors.Is(err, localgrid.ErrOvertaken) {
+		fmt.Fprintln(cmd.ErrOrStderr(), goingOn)
 	} else if err = begun.begin(fmt.Sprint(slices.Max(plan.Grid.Groups()) + 1)); err == nil {
 		group, err = g.AddGroup(ctx)
 	}

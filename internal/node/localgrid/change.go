@@ -94,6 +94,9 @@ func (g *Grid) AddGroup(ctx context.Context) (grid.GroupID, error) {
 	return group, g.startGroup(ctx, group)
 }
 
+// ErrOvertaken says that a group needs no finishing, since it has been drained meanwhile.
+var ErrOvertaken = errors.New("the group has joined, and has been drained since")
+
 // FinishGroup goes on with an AddGroup that was interrupted.
 func (g *Grid) FinishGroup(ctx context.Context, group grid.GroupID) error {
 	release, err := g.claim()
@@ -101,6 +104,16 @@ func (g *Grid) FinishGroup(ctx context.Context, group grid.GroupID) error {
 		return err
 	}
 	defer release()
+	var listed *connect.Response[apiv1.DirectoryResponse]
+	if err := g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) (err error) {
+		listed, err = api.Directory(ctx, connect.NewRequest(&apiv1.DirectoryRequest{}))
+		return err
+	}); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(listed.Msg.Groups, func(l *apiv1.Group) bool { return l.Group == uint32(group) && (l.Draining || l.Retired) }) {
+		return ErrOvertaken
+	}
 	return g.startGroup(ctx, group)
 }
 
@@ -226,7 +239,11 @@ func (g *Grid) join(ctx context.Context, members []topology.Member) error {
 	for _, m := range members {
 		nodes = append(nodes, g.Node(m.ID()))
 	}
-	return g.bringUp(ctx, nodes)
+	// An interrupted run may have started some. A gateway would find its own port taken.
+	if err := g.bringUp(ctx, slices.DeleteFunc(slices.Clone(nodes), (*Node).Running)); err != nil {
+		return err
+	}
+	return waitReady(ctx, nodes)
 }
 
 // announceGroups returns when the registry knows all groups. The gateways tell it of those that the grid

@@ -78,6 +78,40 @@ func TestReplaceAndAddGroupThatCouldNotReportDoNothingTwice(t *testing.T) {
 	for _, folder := range folders {
 		u.startNode(folder, "--admin", "127.0.0.1:0")
 	}
-	u.run("add-group --dir grid --join 1")
+	u.waitUntil("its nodes have started, and it has joined", func() bool {
+		_, stderr, err := u.try(nil, "add-group --dir grid --join 1")
+		if err != nil {
+			u.contains(stderr, "doesn't serve")
+		}
+		return err == nil
+	})
 	u.mentions(add, "--join 2")
+}
+
+// S1001.
+func TestALocalGatewayKeepsItsPortWhenItsReplacementIsRunAgain(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	u.onEachReplica(grid.Registry, (*localgrid.Node).Pause)
+	u.fails("replace gateway/0 --timeout 8s")
+	u.onEachReplica(grid.Registry, (*localgrid.Node).Resume)
+	before := u.manifest().Gateways[0]
+	if u.run("replace gateway/0"); u.manifest().Gateways[0] != before {
+		t.Errorf("the gateway has moved from %s to %s", before, u.manifest().Gateways[0])
+	}
+}
+
+// S1002.
+func TestAddGroupDoesNotGoOnWithAGroupThatHasBeenRetiredSince(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	u.onEachReplica(grid.Registry, (*localgrid.Node).Pause)
+	u.fails("add-group --timeout 8s")
+	u.onEachReplica(grid.Registry, (*localgrid.Node).Resume)
+	u.run("up --detach --port 0")
+	u.run("drain 1")
+	u.run("retire 1")
+	u.mentions("add-group --timeout 30s", "Group 2 ")
 }
