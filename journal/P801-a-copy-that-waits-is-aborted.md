@@ -11,6 +11,6 @@ The script of the second was lost. In the simulation it showed when one value to
 
 The old guess stays beside that: it covers copies that wait at their source, which no receiver can see.
 
-**What it costs.** A move whose source dies while it waits is aborted only 30 s after its turn has come.
+**What it costs.** At first, a move whose source died while it waited was aborted late: [P1013](P1013-a-paced-move-outlives-its-source.md).
 
 **The test.** `TestACopyThatWaitsBehindOneFromAnotherGroupIsNotAborted` and `TestAMoveIsNotAbortedWhileItsRatePaysForALargeValue` in `sim`.

@@ -352,7 +352,7 @@ func (f *observations) chased(has func(*control.ReplicaStatus) bool) bool {
 }
 
 // reportCopies tells the machine, and so the registry, how far a majority has got. While any copy gets
-// on, the others from its source are reported too, and so is one that the replicas hold back themselves: they aren't stuck.
+// on, the others from its source are reported too, and so is one that the replicas hold back themselves, while its source is up.
 func (f *observations) reportCopies() {
 	now, copies := f.r.world.Elapsed(), f.r.state.tasks.Copies
 	if len(copies)+len(f.reported)+len(f.r.state.tasks.Checks) == 0 || !f.r.limits.ProgressInterval.Reached(now-f.reportedAt) {
@@ -381,7 +381,7 @@ func (f *observations) reportCopies() {
 	stalled := task{}
 	for _, c := range copies {
 		next := task{move: c.Move, stage: nextStage(c)}
-		if movingFrom[c.Source] || f.heldBack(c.Move, next.stage) {
+		if movingFrom[c.Source] || f.heldBack(c.Move, next.stage) && f.r.leader.streamSender.heardSince(c.Source, now-f.r.cfg.Limits.Consensus.CommitTimeout.Get()) {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
 		} else if _, agreed := f.agreed[next]; !agreed && !c.Paused && stalled.move == 0 && f.liveReplicas(reached(c.Move, next.stage)) != 0 {
 			stalled = next

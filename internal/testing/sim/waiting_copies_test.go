@@ -87,3 +87,20 @@ func TestManyStagedCopiesAreRefreshedLessOften(t *testing.T) {
 		s.expect(each > rounds/2 && each < rounds+1, "a replica took %.1f rounds a second", each)
 	})
 }
+
+// P1013.
+func TestAPacedMoveIsAbortedWhenItsSourceIsDown(t *testing.T) {
+	scenario(t, calm(2, 3), func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		s.perform(s.newSession(mover), testservice.Task{Keys: 1000, Writes: 3, ValueBytes: 50 << 10})
+		s.awaitCalls()
+		id := s.give(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(mover, 1)}, BytesPerSecond: 1 << 10}).Moves[0].Id
+		s.pass(10 * time.Second)
+		s.killGroup(s.groups[0])
+		s.pass(40 * time.Second)
+		s.expect(s.stateOf(id).Phase == apiv1.Phase_PHASE_ABORTED, "the move is %v", s.stateOf(id).Phase)
+		for _, m := range s.groups[0].members {
+			m.start()
+		}
+	})
+}
