@@ -6,7 +6,7 @@
 
 **The fix** ([`host/held.go`](../internal/statemachine/host/held.go)). The bound holds again. A service with such calls is not frozen until they have run.
 
-**What it costs.** If they can't run for 30 s, the move is aborted. Calls beyond the bound are still refused if the `close` comes during the freeze. They don't run.
+**What it costs.** If they can't, the move is aborted: [P1014](P1014-a-closed-service-with-a-backlog.md). Calls beyond the bound are still refused if the `close` comes during the freeze. They don't run.
 
 **The test.** `TestAServiceIsNotFrozenWithCallsWhoseResendsWouldBeShutOut`, in `host`.
 

@@ -69,7 +69,8 @@ func (m clockMedians) middle(kept time.Duration) time.Duration {
 // correction returns the time to take when the two medians disagree, if one that is near the kept time has enough witnesses.
 func (m clockMedians) correction(kept time.Duration, l *limits.Clock) (time.Duration, bool) {
 	gateways := min(max(kept, m.early), m.late)
-	if l.MaxCorrection.Exceeded((gateways - kept).Abs()) { // the gateways are far off, and the replicas may not be
+	outage := gateways > kept && l.MaxCorrection.Exceeded(kept-m.replicas) // which explains the gateways' time, and nothing explains the replicas'
+	if l.MaxCorrection.Exceeded((gateways - kept).Abs()) && !outage {      // the gateways are far off, and the replicas may not be
 		return m.replicas, !l.MaxCorrection.Exceeded((m.replicas - kept).Abs())
 	}
 	// Several gateways outweigh most of the replicas, but not all.

@@ -452,6 +452,8 @@ func (e *sourceEnd) giveUpIfHopeless(d *departure) {
 	case d.state.IsFrozen():
 	case backlog > d.service.size() && e.limits.MirrorBytes.Exceeded(backlog):
 		e.abandon(d, fmt.Sprintf("%d MiB of the service's writes were waiting to be sent", backlog>>20))
+	case d.state == movestate.Verified && !d.paused && e.env.Limits.Registry.MaxIdle.Exceeded(e.env.Now.Sub(d.since)*6/5) && e.wouldStrandCalls(d.service):
+		e.abandon(d, "large calls from before the service was closed have yet to run") // before the registry finds no progress
 	case d.state == movestate.Following:
 		// Reading the copies back takes as long as they are large, and the registry sees to it that it gets on.
 	case d.state.IsSending() && !d.paused && e.limits.FollowTime.Exceeded(e.env.Now.Sub(d.since)):

@@ -30,7 +30,11 @@ import (
 // allows, and sends their copies. What is left in the mailboxes is forwarded after the commit.
 func (e *sourceEnd) copyHeld(d *departure) {
 	s, sent := d.service, len(d.copied.messages)
-	for _, box := range s.mail.Queues() {
+	queues := s.mail.Queues()
+	if s.shutOutBytes() > 0 {
+		slices.Reverse(queues[:]) // the clients' first
+	}
+	for _, box := range queues {
 		for box.Len() > 0 && !e.limits.HeldCopyBytes.Exceeded(d.copied.bytes+mailbox.Charge(box.At(0))) && !isEncodedStub(box.At(0)) {
 			d.copied.add(box.Borrow())
 		}
@@ -41,16 +45,22 @@ func (e *sourceEnd) copyHeld(d *departure) {
 	}
 }
 
-// wouldStrandCalls reports whether a freeze might turn back a client's call whose resend would be refused, because the service has
-// since been closed to its caller. No more of those can come, so the move waits until they have run.
-func (e *sourceEnd) wouldStrandCalls(s *service) bool {
-	for i := 0; i < s.mail.Clients.Len() && e.limits.HeldCopyBytes.Exceeded(s.mail.Bytes()); i++ {
+// shutOutBytes measures the waiting clients' calls up to the last whose resend would be refused, because the service has since been
+// closed to its caller. Those must not be turned back.
+func (s *service) shutOutBytes() (bytes int) {
+	for i, sum := 0, 0; i < s.mail.Clients.Len(); i++ {
 		call := s.mail.Clients.At(i)
-		if _, _, _, fields := grid.Header(call); !e.host.rows[s.id].access.admitsCaller(grid.CallerOf(fields)) && !s.hasRun(call) {
-			return true
+		sum += mailbox.Charge(call)
+		if _, _, _, fields := grid.Header(call); !s.shard.host.rows[s.id].access.admitsCaller(grid.CallerOf(fields)) && !s.hasRun(call) {
+			bytes = sum
 		}
 	}
-	return false
+	return bytes
+}
+
+// wouldStrandCalls reports whether those are too large to be copied. No more can come, so the move waits until they have run.
+func (e *sourceEnd) wouldStrandCalls(s *service) bool {
+	return e.limits.HeldCopyBytes.Exceeded(s.shutOutBytes())
 }
 
 // dropOriginals is the source's part after a commit.

@@ -114,3 +114,18 @@ func TestADestinationRunsTheCopiesOfAClosedServicesCalls(t *testing.T) {
 	g.rows(&control.Row{Service: 10, Module: module[:], Epoch: 2, Move: 1, Access: closedToAll})
 	g.expect(g.told(), "1 replied")
 }
+
+// P1014.
+func TestAClosedServicesCallsAreCopiedBeforeItsBacklog(t *testing.T) {
+	g := withFrozen(t)
+	s := g.host.rows[a].service
+	for number := uint64(1); !defaults.Move.HeldCopyBytes.Exceeded(s.mail.Bytes()); number++ {
+		g.host.Deliver(call(a, number, 0, "set"))
+	}
+	g.host.Deliver((&grid.ClientCall{To: a, Epoch: 1, Attempt: 1, Number: 1, FirstSent: g.now, Body: make([]byte, 1000)}).Append(nil))
+	g.host.tenants.setAccess(&g.host.rows[a], closedToAll)
+	g.expect(g.host.wouldStrandCalls(s), "false")
+	g.wait(0)
+	g.rows(&control.Row{Service: uint32(a), Owner: 1, Epoch: 2, Move: 1})
+	g.expect(g.attemptsTold(grid.Moved), "[0]")
+}

@@ -89,6 +89,11 @@ func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error
 			r.tell(other.Id, &control.Message{Kind: &control.Message_Retire{Retire: notice}})
 		}
 	}
+	for _, m := range r.movesOfGroup(g.Id) {
+		if m.View.Destination == g.Id {
+			r.moves.Release(m) // which follows the rows, for one of those may revive the service from that copy
+		}
+	}
 	r.state.DirectoryVersion++
 	if g.Backup != "" {
 		r.audit(c, 0, "revive-group", "%d from backup %s", g.Id, g.Backup)
@@ -153,8 +158,6 @@ func (r *Registry) abandon(c *request.Command, g *record.Group) (lost []uint32, 
 	for _, m := range r.movesOfGroup(g.Id) {
 		if moves.Undecided(m) {
 			r.moves.Abort(m, "group %d was retired", g.Id)
-		} else if m.View.Destination == g.Id {
-			r.moves.Release(m)
 		}
 	}
 	g.Backup = c.GetRetireGroup().GetBackup()

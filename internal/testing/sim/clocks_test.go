@@ -293,6 +293,19 @@ func TestOneSlowGatewayOfTwoDoesNotHoldAGroupBackAfterAnOutage(t *testing.T) {
 	})
 }
 
+// S1003.
+func TestSlowReplicasDoNotHoldAGroupBackAfterAnOutage(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		restart := s.cutPower(g.members)
+		s.setClocks(-twoDays, &g.members[0].hardware, &g.members[1].hardware)
+		s.Leap(time.Hour)
+		restart()
+		s.pass(believed)
+		s.expectOnTime(c, 0)
+	})
+}
+
 // If all clocks move, the group can't tell a correction from a mistake. It follows, and says what that has left.
 func TestAGroupFollowsAllClocksAndReportsACalendarThatIsAhead(t *testing.T) {
 	scenario(t, calm(2, 3), func(s *simulation) {

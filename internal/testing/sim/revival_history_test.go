@@ -5,14 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	code "meridian/internal/protocol/outcome"
 )
 
 // loseAfterCommit has a bank with 5 in a backup and 105 at its move, whose destination takes 1000 more and is then lost.
-func loseAfterCommit(t *testing.T, backUpAgain bool, want string) {
+func loseAfterCommit(t *testing.T, backUpAgain bool, want string, lower func(*limits.Set)) {
 	module, engine := bankCode(t)
-	scenario(t, calm(3, 3), func(s *simulation) {
+	shape := calm(3, 3)
+	shape.limits = lower
+	scenario(t, shape, func(s *simulation) {
 		s.load = engine.Load
 		bank, b := s.create(module, 1)[0], s.newBackups()
 		s.await(waitLimit, s.operator.pending)
@@ -48,11 +51,19 @@ func loseAfterCommit(t *testing.T, backUpAgain bool, want string) {
 }
 
 func TestAServiceIsRevivedFromTheCopyThatItsSourceStillHas(t *testing.T) {
-	loseAfterCommit(t, false, "105")
+	loseAfterCommit(t, false, "105", nil)
+}
+
+// L1020.
+func TestASourceKeepsItsCopyUntilTheRowThatRevivesFromIt(t *testing.T) {
+	loseAfterCommit(t, false, "105", func(l *limits.Set) { // each message has its own entry
+		l.Machine.SliceBytes.Set(1)
+		l.Replica.EntryBytes.Set(1)
+	})
 }
 
 func TestABackupThatIsNewerThanTheSourcesCopyIsPreferred(t *testing.T) {
-	loseAfterCommit(t, true, "1105")
+	loseAfterCommit(t, true, "1105", nil)
 }
 
 func TestAMoveOfAServiceThatWasOnceRevivedHoldsUpNoBackup(t *testing.T) {

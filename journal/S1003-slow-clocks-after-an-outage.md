@@ -1,0 +1,13 @@
+# S1003: slow clocks and an outage left a group refusing every call
+
+**How it showed.** A group was down for 65 s, and two of its three replicas came back an hour behind. It refused calls as `bad_stamp`, though all gateways were right.
+
+**The cause.** The time in the log loses each outage. It then lay between the slow clocks and the right ones, and was kept. [L826's fix](L826-replicas-wrong-clocks-fail-calls.md) let gateways and one replica correct only 10 s.
+
+**The fix** ([`replica/wall.go`](../internal/replica/wall.go)). They may take it forward by any amount if most replicas are far before the log's time, which no outage explains. **It costs** nothing while most replicas are right.
+
+**What is left.** Replicas that are behind by less than the outage look just like right ones beside gateways that are ahead. One slow gateway of two, with one slow replica, still keeps a group from making up its outages. `status` names the clocks.
+
+**The test.** `TestSlowReplicasDoNotHoldAGroupBackAfterAnOutage`, in `sim`.
+
+**Found by** a model that attacked that fix and had written none of the code, on real processes.
