@@ -321,6 +321,12 @@ func (s *Server) unfitHeirs(ctx context.Context, dead uint32) (unfit []uint32) {
 // a signature, will never run its services again. Two lost groups would otherwise wait for each other.
 func isAwaited(g *apiv1.Group) bool { return g.Services > 0 && len(g.Signature) == 0 }
 
+// isCondemned asks afresh, since the group's own retirement may have begun meanwhile.
+func (s *Server) isCondemned(ctx context.Context, id uint32) bool {
+	survey, err := s.survey(ctx, false, queryTimeout)
+	return err == nil && slices.ContainsFunc(survey.Groups, func(g *apiv1.Group) bool { return g.Group == id && len(g.Signature) > 0 })
+}
+
 var retiredQuestion = &control.Question{Kind: &control.Question_Retired{Retired: true}, Confirmed: true}
 
 // awaitHeard asks the other groups which are retired, until all have the news, and returns those. Like checkDead, it
@@ -339,7 +345,7 @@ func (s *Server) awaitHeard(ctx context.Context, id uint32, hasNews func(*contro
 				informed = append(informed, g.Group)
 				mu.Unlock()
 				break
-			} else if err != nil && !isAwaited(g) {
+			} else if err != nil && (!isAwaited(g) || s.isCondemned(ctx, g.Group)) {
 				break
 			} else if !process.Sleep(ctx, electionPoll) {
 				return false
