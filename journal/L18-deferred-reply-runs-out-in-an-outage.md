@@ -114,8 +114,12 @@ Once, outside the tests, `meridian call` and `curl` each waited 11 minutes for s
 `DeferUntil` left plain `Defer` as it was: 3,000 pauses of a second still ended a reply, since each counted for 62 ms. The argument under "The limit" was too quick. A group whose entries each take a second doesn't write the same log as one that is paused, for its leader logs that work (`ReplayMicros`).
 
 **The fix.** A late pulse counts only up to the entry before it, plus the work that its own entry reports. `TestThousandsOfHitchesDoNotUseUpTheTimeForAReply` has its first body again, and passes.
-`TestAForgottenReplyEndsThoughEveryPulseIsLate` now reports its entries' work, and has the same limit. **It costs** this: while every entry is late for another cause than work, such as a slow disk, a forgotten reply hardly ages.
+**It costs** a wait while a disk is slow: [S1033](S1033-a-forgotten-reply-on-a-slow-disk.md).
 
-**What is left can't be fixed.** A forgotten reply must end in a grid with no fault, after some finite log. Now pause the processes that are to bring a reply for 50 ms in every 51, or the client that is to call back. The service's group then writes that same log, and so must end the call.
-Whatever interval a group watches, shorter pauses pass for slow machines, on which a forgotten reply must end too. Today that interval is 62 ms for its own group, and 3 s for a group that it doesn't call. Each pause of a callee's group counts for 62 ms.
-`TestPausesTooShortToBeSeenDoNotUseUpTheTimeForAReply` shows it, and is expected to fail. Only `DeferUntil` is exact.
+**`Defer` can't be exact.** A forgotten reply must end in a grid with no fault. A client that is to call back, and is paused, looks to every node like one that never will.
+
+**It can be nearer to that.** A model that had not written this page checked the argument, and found that it doesn't cover pauses of the grid's own processes. These are left to try:
+
+- The leader could log for how long it was awake, by a fine ticker. Today its pauses of under 62 ms count in full. `TestPausesTooShortToBeSeenDoNotUseUpTheTimeForAReply` shows that, and is expected to fail. A fix would need it to pause a simulated process.
+- Each pause of a callee's group is seen, and still counts for 62 ms. A count of hops could end circles in place of that.
+- Groups that the service doesn't call could report their pauses of under 3 s.

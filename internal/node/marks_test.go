@@ -149,3 +149,16 @@ func TestAMountPointThatWasFilledKeepsNoLogOnceTheDiskIsThere(t *testing.T) {
 		}
 	}
 }
+
+// L1030.
+func TestAMountPointIsKnownAgainAtTheNextStart(t *testing.T) {
+	data, err := lockData(foundedMarks(t, grid.NodeID{})[0].data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer data.Close()
+	before := mayBeMountPoint(data.Name())
+	if err := giveUpLog(data); err != nil || before || !mayBeMountPoint(data.Name()) {
+		t.Errorf("it is taken for a disk, or was taken for a mount point before (%v): %v", before, err)
+	}
+}

@@ -45,7 +45,7 @@ type keeper struct {
 	memory  replica.Memory
 	marks   marks
 	data    *os.File          // the folder that it has locked and claimed
-	filled  bool              // that was empty when it was claimed
+	filled  bool              // that had no log when it was claimed
 	ballast diskspace.Ballast // nil on a disk that a whole grid shares
 }
 
@@ -90,7 +90,7 @@ func (k *keeper) claimData(ctx context.Context) (err error) {
 	if err := k.whenSpace(ctx, func() error { return finishFounding(k.folder, k.config, k.marks) }); err != nil {
 		return err
 	}
-	k.filled = isEmpty(k.data.Name())
+	k.filled = mayBeMountPoint(k.data.Name())
 	return spendPermit(k.folder, k.data.Name())
 }
 
@@ -120,14 +120,20 @@ func (k *keeper) reclaim() error {
 		data.Close()
 		return err
 	}
-	if k.filled && !isEmpty(data.Name()) {
+	if k.filled && !mayBeMountPoint(data.Name()) {
 		if err := giveUpLog(k.data); err != nil {
 			k.log.Error("the folder under the mount still holds a replica, which must never run: empty it", "error", err)
 		}
 	}
 	k.data.Close()
-	k.data, k.filled = data, isEmpty(data.Name())
+	k.data, k.filled = data, mayBeMountPoint(data.Name())
 	return nil
+}
+
+// mayBeMountPoint reports whether a folder has no log: it is empty, or has been through giveUpLog.
+func mayBeMountPoint(dir string) bool {
+	_, err := os.Lstat(filepath.Join(dir, replica.LogFolder))
+	return errors.Is(err, os.ErrNotExist)
 }
 
 // giveUpLog is for a mount point that was taken for an empty disk, and filled. If the next start came before the mount too, it

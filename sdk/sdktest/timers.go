@@ -18,6 +18,7 @@ type timer struct {
 	setBy, setIn uint64 // the handler's serial and its entry, if the time had come by then
 	turn         uint64 // that entry, if it counts as set for that very time
 	askedFor     int64  // its own time
+	queued       bool
 }
 
 func (t timer) compare(o timer) int {
@@ -60,7 +61,7 @@ func (h *handling) queueTimers() {
 	}
 	queued := func(t timer) timer {
 		if t.setBy == g.serial {
-			t.at, t.turn = g.now, g.entry
+			t.at, t.turn, t.queued = g.now, g.entry, true
 		}
 		return t
 	}
@@ -73,7 +74,7 @@ func (h *handling) queueTimers() {
 	}
 }
 
-// hasTimerDue reports whether a service's first timer or timeout could run in this entry, or has been queued in it.
+// hasTimerDue reports whether a service's first timer or timeout could run in this entry, or any has been queued.
 func (g *Grid) hasTimerDue(s *service) bool {
 	all := slices.Collect(maps.Values(s.timers))
 	for _, call := range s.deferred {
@@ -85,5 +86,5 @@ func (g *Grid) hasTimerDue(s *service) bool {
 		return false
 	}
 	first := slices.MinFunc(all, func(a, b timer) int { return cmp.Or(a.compare(b), cmp.Compare(a.setIn, b.setIn)) })
-	return first.at <= g.now && first.setIn != g.entry || first.turn == g.entry
+	return first.at <= g.now && first.setIn != g.entry || slices.ContainsFunc(all, func(t timer) bool { return t.queued })
 }

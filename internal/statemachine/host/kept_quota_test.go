@@ -83,3 +83,16 @@ func TestKeptOutcomesFarBeyondTheQuotaDoNotKeepEachOtherWaiting(t *testing.T) {
 	g.passSeconds(2 * time.Minute)
 	g.expect(g.host.rows[10].service.retries.Len(), "0")
 }
+
+// S1022.
+func TestAQuotaOfCPUDoesNotRefuseARevivalsSteps(t *testing.T) {
+	g := newBench(t)
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 10})
+	s := g.host.rows[10].service
+	s.importing, g.host.rows[10].Revivals, s.tenant.quota.paidAt = true, 1, g.now.Add(defaults.Host.CPUBurst.Get()*3/2)
+	for i, operator := range []bool{false, true} {
+		c := grid.ClientCall{To: 10, Epoch: 1, Caller: grid.NewCaller("acme", "ann", operator), Session: grid.SessionID{uint64(i)}, Number: 1, FirstSent: g.now, Method: []byte(grid.MethodRevive)}
+		g.expect(g.host.withinCPU(s, c.Append(nil)), fmt.Sprint(operator))
+	}
+}

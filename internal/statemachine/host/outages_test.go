@@ -255,9 +255,19 @@ func TestPausesTooShortToBeSeenDoNotUseUpTheTimeForAReply(t *testing.T) {
 }
 
 func TestAForgottenReplyEndsThoughEveryPulseIsLate(t *testing.T) {
+	if knownbug.Open(t, "S1033", `got , want 1 no reply`) {
+		return
+	}
+	expectNoReplyAmongLateEntries(t, nil)
+}
+
+func TestAForgottenReplyEndsThoughEveryEntryIsASecondsWork(t *testing.T) {
+	expectNoReplyAmongLateEntries(t, &control.Observations{ReplayMicros: 1e6})
+}
+
+func expectNoReplyAmongLateEntries(t *testing.T, observations *control.Observations) {
 	g := newBenchWithoutRoll(t)
-	g.farIsUp = true
-	g.observations = &control.Observations{ReplayMicros: 1e6} // as a leader logs when each entry takes a second
+	g.farIsUp, g.observations = true, observations
 	g.client(1, g.now, "defer")
 	for range grid.MaxReplyWait * 13 / 12 / (defaults.Host.ReplyGap.Get() / momentsPerGap) {
 		g.wait(time.Second)

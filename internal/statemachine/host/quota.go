@@ -175,6 +175,8 @@ func (h *Host) withinCPU(s *service, message []byte) bool {
 	}
 	if known, _ := s.sessions.Get(sessions.ID(c.Session)); c.Number <= known.Ran {
 		return true
+	} else if phase := s.phase(); c.Caller.Operator() && (phase == awaitingBackup || phase == awaitingResume) { // all backups wait for a revival
+		return true
 	}
 	h.env.Note("over the quota of CPU")
 	h.desk().tell(c.Gateway, &grid.Answer{

@@ -52,14 +52,13 @@ func (w *shard) fireTimer(s *service) int64 {
 	return e.Fuel
 }
 
-// queuesPastTimers reports whether a handler's timers for times that have passed go behind others that are due already, or have just
+// queuesPastTimers reports whether a handler's timers for times that have passed go behind others that are due already, or have
 // been queued so. Or timers for the time 0 could stay ahead for ever. A schedule that is catching up keeps its place, since that ends.
 func (t *handler) queuesPastTimers(e *executor.Effects) bool {
 	s := t.service
 	for _, timer := range e.Timers {
 		if !timer.Cancel && timer.NotBefore != 0 && (t.source != fromTimers || timer.At <= t.firedAt) {
-			_, first := s.timers.Next()
-			return s.nextTimer() <= s.calendar || first == s.calendar+1
+			return s.nextTimer() <= s.calendar || s.timers.HasQueued()
 		}
 	}
 	return false

@@ -125,6 +125,35 @@ func TestPastTimersOfOneEntrysHandlersRunInTheirOrder(t *testing.T) {
 	g.expect(slices.DeleteFunc(g.ran, func(name string) bool { return len(name) > 1 }), "[z y x w]")
 }
 
+// L1031.
+func TestAQueuedTimerIsNotPassedBesideAScheduleThatIsBehind(t *testing.T) {
+	for _, before := range []int{0, 1} { // calls and timers take turns
+		g := newBench(t)
+		g.withTimers(func(h sandbox.Host, m *sandbox.Message) error {
+			switch string(m.Method) {
+			case "begin":
+				return setTimer(h, "batch", m.Now)
+			case "one":
+				return setTimer(h, "z", m.Now-900)
+			}
+			return setTimer(h, "y", m.Now-600)
+		}, func(h sandbox.Host, m *sandbox.Message) error {
+			if string(m.Method) == "batch" {
+				return setTimer(h, "batch", m.Now)
+			}
+			return nil
+		})
+		for n := range before + 1 {
+			g.client(uint64(n+1), g.now, "begin")
+		}
+		g.now = g.now.Add(time.Millisecond)
+		g.stream(2, call(a, 1, 0, "one"), call(a, 2, 1, "two"))
+		g.restart()
+		g.wait(time.Millisecond)
+		g.expect(slices.DeleteFunc(g.ran, func(name string) bool { return len(name) > 1 }), "[z y]")
+	}
+}
+
 // The time before a timer was set is no wait of the reply that it serves.
 func TestTimersForPastTimesKeepNoForgottenReplyOpen(t *testing.T) {
 	g, next := newBench(t), int64(1)

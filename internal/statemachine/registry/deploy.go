@@ -22,6 +22,10 @@ func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.De
 		return nil, nil, err
 	}
 	if s := r.begunImport(d); s != nil && (c.Operator && s.Creator == ownerOf(c, d.Services[0]) || !c.Operator && owns(c, s)) { // another's could have any code, and is theirs to export
+		if s.Revivals > 0 && string(s.Module) != string(module) {
+			return nil, nil, conflict("%q has been upgraded since it was imported, so its code may not fit the export's data. If its revival has left it "+
+				"waiting for this import, first upgrade it to module %x. Afterwards repeat the later upgrades", s.Address, module)
+		}
 		return &apiv1.DeployResponse{Module: s.Module, Version: s.Version, Services: []*apiv1.Service{r.describeNew(s)}}, []uint32{s.Owner}, nil
 	}
 	if err := r.vetNewServices(c, d); err != nil {

@@ -163,3 +163,21 @@ func TestAnImportDoesNotGoOnInAnotherSubjectsService(t *testing.T) {
 	h.expectRefusal(begin("alice", "code", false), "exists")
 	h.expectRefusal(begin("olga", "code", true), "exists")
 }
+
+// L1021.
+func TestARevivedImportDoesNotGoOnUnderOtherCode(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(2, 0)
+	begin := func() error {
+		d := &apiv1.DeployRequest{Module: &apiv1.Module{Code: []byte("old")}, Services: []*apiv1.NewService{{Address: "copy", Group: new(uint32(0)), Importing: true, Export: "x"}}}
+		return h.do(&request.Command{Operator: true, Kind: &request.Command_Deploy{Deploy: d}}, nil)
+	}
+	upgrade := func(code string) error {
+		return h.do(&request.Command{Operator: true, Kind: &request.Command_Upgrade{Upgrade: &apiv1.UpgradeRequest{Address: "copy", Module: &apiv1.Module{Code: []byte(code)}}}}, nil)
+	}
+	condemn := &request.Command{Operator: true, RevivalBackup: "b", Kind: &request.Command_CondemnGroup{}}
+	retire := &request.Command{Operator: true, Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Dead: true, Backup: "b"}}}
+	must(0, errors.Join(begin(), upgrade("new"), h.do(condemn, nil), h.do(retire, nil)))(t)
+	h.expectRefusal(begin(), "has been upgraded since")
+	must(0, errors.Join(upgrade("old"), begin()))(t)
+}

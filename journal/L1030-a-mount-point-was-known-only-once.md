@@ -1,0 +1,11 @@
+# L1030: a mount point was known for one only once
+
+**How it showed.** [L1000](L1000-a-second-replica-under-the-mount.md) came back after a second round of reboots.
+
+**The cause.** Its fix went by whether the folder had been empty. Afterwards it held a state and the renamed log.
+
+**The fix** ([`node/replica.go`](../internal/node/replica.go)) goes by whether it has a log. **It costs** nothing.
+
+**The test.** `TestAMountPointIsKnownAgainAtTheNextStart`, in `node`.
+
+**Found by** a model that attacked that fix and had written none of the code, on real processes.
