@@ -9,9 +9,9 @@
 **The fix.** The step that runs a migration also records it in the service's own space, and a revival loads that record. For a service that has been revived, the owner consults it.
 
 Taking the list from the backup's registry was rejected: in a cut, the owner may have migrated before the registry has heard of it.
-The registry keeps its list too. It sees upgrades that have no migration, and so knows when a service has been back to older code.
+The registry keeps its list too.
 
-**What it costs.** One small record for each service that has been migrated. A revived service that goes back to older code, and forward again with no migration, still counts its earlier runs.
+**What it costs.** One small record for each service that has been migrated. At first it outlived a rollback: see [L1032](L1032-a-revived-service-skips-a-migration-after-a-rollback.md).
 An export doesn't carry the record, so an imported service has run none.
 
 **The test.** `TestARevivedServiceKnowsWhichMigrationsItsDataHasHad` in `host`.

@@ -50,6 +50,17 @@ func (s *service) migrationRuns() (runs []uint64) {
 	return runs
 }
 
+// setModule takes a row's module. Other code begins with no runs, as in the registry's list. But a revival loads the record
+// first, and only then brings back the code that it belongs to.
+func (s *service) setModule(module moduleHash) {
+	if module != s.module && s.phase() != awaitingBackup {
+		if old, ok := s.records.Get(migratedKey); ok {
+			s.records.Erase(migratedKey, store.SumOf(migratedKey, old))
+		}
+	}
+	s.module, s.unsaved = module, true
+}
+
 func (s *service) recordMigration(run uint64) {
 	runs, value := append(s.migrationRuns(), run), slices.Clone(s.module[:])
 	for _, run := range runs[len(runs)-s.shard.env.Limits.Registry.MaxMigrationRuns.Clamp(len(runs)):] {

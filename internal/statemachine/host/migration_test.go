@@ -66,24 +66,76 @@ func TestARevivedServiceKnowsWhichMigrationsItsDataHasHad(t *testing.T) {
 	runs := 0
 	g.handler = func(sandbox.Host, *sandbox.Message) error { runs++; return nil }
 	migrates := func(id grid.ServiceID, run uint64) bool {
-		before, order := runs, &control.Migrate{Service: uint32(id), Module: hash[:], Method: "set", Run: run, UnlessRecorded: id == heir}
-		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Migrate{Migrate: order}}).Encode())
-		g.restart()
+		before := runs
+		g.orderMigration(id, hash, run)
 		return runs > before
 	}
 	g.expect([]bool{migrates(a, 1), migrates(a, 2)}, "[true true]")
 	g.reviveHeir()
-	var estate Estate
-	var page []byte
-	g.store.Scan(g.host.rows[a].service.space, nil, nil, func(key, value []byte) bool {
+	estate, page := g.estateOf(a)
+	g.expect(g.callHeir(grid.MethodRevive, append(page, estate.LastPage()...)), "1 replied waiting")
+	g.callHeir(grid.MethodResume, nil)
+	g.expect([]bool{migrates(heir, 1), migrates(heir, 3), migrates(heir, 2), migrates(heir, 3)}, "[false true false false]")
+}
+
+// L1032.
+func TestAServiceForgetsItsMigrationsWhenItsModuleChanges(t *testing.T) {
+	v1, v2 := sha256.Sum256([]byte("older code")), sha256.Sum256([]byte("code"))
+	for name, c := range map[string]struct {
+		beforeBackup, whileLoading, afterResume []moduleHash
+		want                                    string
+	}{
+		"rolled back before the backup":        {beforeBackup: []moduleHash{v1}, want: "[true true false]"},
+		"back and forward before the backup":   {beforeBackup: []moduleHash{v1, v2}, want: "[true true false]"},
+		"rolled back after the revival":        {afterResume: []moduleHash{v1}, want: "[true true false]"},
+		"back and forward after the revival":   {afterResume: []moduleHash{v1, v2}, want: "[true true false]"},
+		"given its backup's code by a revival": {whileLoading: []moduleHash{v1, v2}, want: "[false false false]"},
+		"given rows with the same module":      {beforeBackup: []moduleHash{v2}, afterResume: []moduleHash{v2}, want: "[false false false]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, runs := newBench(t), 0
+			g.handler = func(sandbox.Host, *sandbox.Message) error { runs++; return nil }
+			migrates := func(id grid.ServiceID, run uint64) bool {
+				before := runs
+				g.orderMigration(id, v2, run)
+				return runs > before
+			}
+			upgrade := func(id grid.ServiceID, modules ...moduleHash) {
+				for _, module := range modules {
+					r := g.host.rows[id]
+					g.rows(&control.Row{Service: uint32(id), Address: r.Address, Epoch: uint32(r.Epoch), Revivals: r.Revivals, Module: module[:]})
+				}
+			}
+			g.expect([]bool{migrates(a, 1), migrates(a, 2)}, "[true true]")
+			upgrade(a, c.beforeBackup...)
+			g.reviveHeir()
+			estate, page := g.estateOf(a)
+			g.callHeir(grid.MethodRevive, page)
+			upgrade(heir, append(c.whileLoading, moduleHash(estate.Module()))...)
+			g.expect(g.callHeir(grid.MethodRevive, estate.LastPage()), "1 replied waiting")
+			g.callHeir(grid.MethodResume, nil)
+			upgrade(heir, c.afterResume...)
+			g.expect([]bool{migrates(heir, 1), migrates(heir, 2), migrates(heir, 1)}, c.want)
+		})
+	}
+}
+
+func (g *bench) orderMigration(id grid.ServiceID, module moduleHash, run uint64) {
+	order := &control.Migrate{Service: uint32(id), Module: module[:], Method: "set", Run: run, UnlessRecorded: id == heir}
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Migrate{Migrate: order}}).Encode())
+	g.restart()
+}
+
+// estateOf returns what a backup would have of a service, and the page with its records.
+func (g *bench) estateOf(id grid.ServiceID) (estate Estate, page []byte) {
+	g.restart()
+	g.store.Scan(g.host.rows[id].service.space, nil, nil, func(key, value []byte) bool {
 		if estate.Sort(key, value) == grid.MethodRevive {
 			page = store.AppendPair(page, key, value)
 		}
 		return true
 	})
-	g.expect(g.callHeir(grid.MethodRevive, append(page, estate.LastPage()...)), "1 replied waiting")
-	g.callHeir(grid.MethodResume, nil)
-	g.expect([]bool{migrates(heir, 1), migrates(heir, 3), migrates(heir, 2), migrates(heir, 3)}, "[false true false false]")
+	return estate, page
 }
 
 func TestAMigrationOfFormat25StillDecodes(t *testing.T) {

@@ -44,7 +44,7 @@ func (h *Host) onRow(change *control.Row) {
 	}
 	if s := r.service; s != nil {
 		if len(change.Module) == len(s.module) && !s.frozen() { // only its access can change during a move
-			s.module, s.unsaved = moduleHash(change.Module), true
+			s.setModule(moduleHash(change.Module))
 		}
 		if r.Deleted && !s.deleted {
 			h.bury(s)
