@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
 )
@@ -70,9 +71,12 @@ func TestAProxysAnswerIsNotTakenForTheGrids(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer c.Close()
-		_, err = c.Grid().Pin(t.Context(), placedPin())
-		if connect.CodeOf(err) != code || !strings.Contains(err.Error(), "doorman") {
-			t.Errorf("a request that met %d: %v", status, err)
+		// The first has no sequence, so it is the client's question for one that meets the proxy.
+		for i, pin := range []*connect.Request[apiv1.PinRequest]{connect.NewRequest(new(apiv1.PinRequest)), placedPin()} {
+			_, err = c.Grid().Pin(t.Context(), pin)
+			if connect.CodeOf(err) != code || !strings.Contains(err.Error(), "doorman") {
+				t.Errorf("request %d, which met %d: %v", i, status, err)
+			}
 		}
 		if code != connect.CodeFailedPrecondition {
 			continue

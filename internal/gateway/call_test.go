@@ -80,6 +80,17 @@ func TestLentSessionsAreReusedButNeverAfterAFailure(t *testing.T) {
 		want(t, gateway.post("s/add", ada, ""), fmt.Sprint(i))
 	}
 	eventually(t, "the service keeps only the outcome of the session that is still lent", func() bool { return g.kept("s") == 1 })
+	g.change(func() {
+		used := 0
+		for _, session := range g.byAddress["s"].sessions {
+			if session.ran > 0 {
+				used++
+			}
+		}
+		if used != 2 {
+			t.Errorf("calls ran in %d sessions, want one before the failure and one after it", used)
+		}
+	})
 }
 
 func TestBadCallsAreRefusedAndHoldNoRoom(t *testing.T) {
