@@ -202,6 +202,14 @@ func (s *service) quotaWaitEnds() grid.Time {
 	return s.tenant.quota.paidAt.Add(-2 * s.shard.limits.CPUBurst.Get())
 }
 
+// ByteQuota returns a tenant's quota of bytes as this group knows it, or 0. The simulation checks rejects against it.
+func (h *Host) ByteQuota(name string) int64 {
+	if i, found := slices.BinarySearchFunc(h.tenants.sorted, name, compareName); found {
+		return h.tenants.sorted[i].quota.told.GetBytes()
+	}
+	return 0
+}
+
 // ChargedBytes returns how many of a tenant's bytes are charged to this group. The simulation checks their sum.
 func (h *Host) ChargedBytes(name string) int64 {
 	if i, found := slices.BinarySearchFunc(h.tenants.sorted, name, compareName); found {

@@ -49,6 +49,7 @@ type outcome struct {
 	status grid.Status
 	body   []byte
 	route  grid.Route // only clients are told
+	line   uint64     // of the caller's diary that has the call, or 0 for a client's
 	// mayExpire says that a client's call was truly older than its outcome is kept.
 	mayExpire bool
 	// amidRevival says that a revival had been ordered, and the operator had yet to hear which services it covers.
@@ -67,7 +68,7 @@ func (o *outcome) String() string {
 type audit struct {
 	services map[string]*service
 	// excusable reports whether a reject has a cause that the run has brought about.
-	excusable func(reason string) bool
+	excusable func(*outcome) bool
 	// deadGroupRetired says that outcomes may have been lost with a group. Nothing else may lose one.
 	deadGroupRetired bool
 	// These, if set, narrow a lost outcome, and a reject for full disks, to the calls from or to some services.
@@ -166,7 +167,7 @@ func (a *audit) readCalls(s *service) {
 			delete(open, key)
 			if line.Deed == testservice.Heard {
 				a.outcomes = append(a.outcomes, &outcome{
-					callID: callID{s.address, line.Number}, callee: a.services[line.Peer],
+					callID: callID{s.address, line.Number}, callee: a.services[line.Peer], line: opened.Mark.Line,
 					ending: testservice.Ending(opened.Detail), status: grid.Status(line.Detail), body: line.Body,
 				})
 			}
@@ -202,7 +203,7 @@ func (a *audit) checkOutcome(o *outcome) {
 		asked := o.ending == testservice.Reject && string(o.body) == testservice.AsAsked
 		if ran || a.handled[o.callID] {
 			a.broken(1, "%v was rejected (%s), and had an effect", o, o.body)
-		} else if !asked && !o.callee.doomed && !a.excusable(string(o.body)) {
+		} else if !asked && !o.callee.doomed && !a.excusable(o) {
 			a.broken(5, "%v was rejected for no fault of its own: %s", o, o.body)
 		} else if !o.callee.doomed && strings.Contains(string(o.body), "disk") && !a.eitherEnd(o, a.metFullDisks) {
 			a.broken(5, "%v was rejected for other groups' disks: %s", o, o.body)

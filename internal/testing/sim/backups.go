@@ -177,7 +177,7 @@ func (s *simulation) format(m *member) error {
 func (s *simulation) inherit(old *simulation) {
 	s.steppedAt, s.mayLead, s.diskShort, s.clients.forgot = old.steppedAt, old.mayLead, old.diskShort, old.clients.forgot
 	s.operator.commands, s.operator.created, s.operator.prefixes = old.operator.commands, old.operator.created, old.operator.prefixes
-	s.deadlines = old.deadlines
+	s.deadlines, s.quotas = old.deadlines, old.quotas
 	for _, c := range old.services {
 		s.setbacks[c.address] = old.setbacks[c.address] + 1
 	}

@@ -108,6 +108,7 @@ func (s *simulation) call(from *session, method string, body []byte, done func(*
 	}
 	from.pending = append(from.pending, c)
 	s.clients.open++
+	s.quotas.sent[callID{from.name, c.number}] = s.quotas.now
 	s.attempt(c)
 	return c
 }

@@ -154,12 +154,13 @@ func (s *simulation) leapForWaitingCalls(putOff time.Duration) {
 	s.After(wait, func() { s.leapForWaitingCalls(putOff) })
 }
 
-// excusable reports whether the run has given the platform this reason to reject a call. A reject for a deadline
+// excusable reports whether the run has given the platform its reason to reject a call. A reject for a deadline
 // has been judged when it came, by checkMissed.
-func (s *simulation) excusable(reason string) bool {
+func (s *simulation) excusable(o *outcome) bool {
+	reason := string(o.body)
 	retired := s.deadGroupRetired() && strings.Contains(reason, "retired")
 	stumbled := s.setup.wide != nil && strings.Contains(reason, errStumble.Error())
-	return retired || stumbled || reason == grid.ReasonDeadline || s.diskFull(reason) || s.overQuota(reason) || s.overHostLimit(reason)
+	return retired || stumbled || reason == grid.ReasonDeadline || s.diskFull(reason) || s.quotas.excuses(o) || s.overHostLimit(reason)
 }
 
 func (s *simulation) deadGroupRetired() bool { return s.reached["event: dead group retired"] > 0 }

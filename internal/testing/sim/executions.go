@@ -15,6 +15,7 @@ type execution struct {
 	timings            []timing
 	attempts           []attemptRun
 	strayed            bool
+	byteQuota          int64 // of the metered tenant, after the entry
 	takenOver, offered []grid.MoveID
 }
 
@@ -31,7 +32,7 @@ func (m *member) Executed(index, trace uint64, wall grid.Time) {
 	}
 	if host := m.replica.Holdings().Host; host != nil && !e.strayed {
 		m.noteCopies()
-		e.takenOver, e.offered = host.TakenOver(), host.Offered()
+		e.takenOver, e.offered, e.byteQuota = host.TakenOver(), host.Offered(), host.ByteQuota(meteredTenant)
 	}
 	m.executed, m.tentative = index, append(m.tentative, e)
 }
@@ -66,6 +67,8 @@ func (m *member) checkTrace(e execution) {
 	if first, ok := m.group.traces[e.index]; !ok {
 		m.group.traces[e.index] = e.trace
 		m.noteMoves(e)
+		m.s.quotas.noteEntry(m.group.byteQuota, e.byteQuota)
+		m.group.byteQuota = e.byteQuota
 	} else if first != e.trace {
 		m.s.fail("promise 4 or 6: replica %v differs at index %d from what its group did there before", m.id, e.index)
 	}

@@ -26,6 +26,8 @@ type group struct {
 	squeezes      int           // of its budget for modules, that have not been undone
 	squeezedUntil time.Duration // when the last was
 
+	byteQuota int64 // of the metered tenant, after the last committed entry
+
 	stagesAgainAt time.Duration // when the last replica that gave up a staged copy tries it again
 
 	wrongState bool // a scenario has changed a replica's pairs behind its back

@@ -353,6 +353,7 @@ func (m *member) checkLines(drafts []draft) {
 		case !ok && d.call != callID{} && m.s.handled[d.call] && m.s.isRevived(d.service):
 			m.s.fail("promise 1: %s has run call %d from %s again after its revival", d.service, d.call.number, d.call.caller)
 		case !ok:
+			m.s.quotas.noteLinesUpTo(id)
 			if m.s.lines[id], m.s.handled[d.call] = here, true; m.group.retired {
 				m.s.stale[id] = true
 			}
@@ -378,7 +379,7 @@ func (m *member) Failed(address string, kind sandbox.Kind, err error) {
 		m.s.count("timer put off by a full disk")
 	} else if m.s.diskFull(err.Error()) {
 		m.s.count("outcome put off by a full disk")
-	} else if m.s.overQuota(err.Error()) {
+	} else if loweredQuotaIn(address, err.Error()) != 0 {
 		m.s.count("timer or outcome put off by a quota")
 	} else if m.running() && m.stop.Load() == nil {
 		m.s.fail("promise 1: %s lost an outcome or a timer, whose handler was stopped: %w", address, err)

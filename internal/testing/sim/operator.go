@@ -314,6 +314,7 @@ func (s *simulation) meddle() {
 		s.squeezeModules(pick(s.Rand, s.groups...))
 	case n < 29 && len(s.operator.prefixes) > 1:
 		s.squeezeQuota()
+		s.survey()
 	case n < 30:
 		s.survey()
 	case n < 40:

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -49,6 +50,8 @@ func (b *backups) loadServicesOf(g *group) []*apiv1.Service {
 	s.expect(err == nil, "%v", err)
 	for _, c := range list.Services {
 		if string(s.asOperator(c.Address, grid.MethodRevive, nil).Body) == grid.RevivalWaiting { // its source had its state
+			moved := slices.ContainsFunc(s.operator.accepted, func(m *apiv1.Move) bool { return m.Address == c.Address && m.Destination == uint32(g.id) })
+			s.expect(moved, "%s says that it is loaded, but it was never in a move to the lost group", c.Address)
 			continue
 		}
 		saved, found := catalog.Find(c)

@@ -151,6 +151,7 @@ type simulation struct {
 	restsUntil time.Duration   // see noteRest
 	handled    map[callID]bool // see audit
 	deadlines  deadlines
+	quotas     *quotaHistory
 	lines      map[lineID]authorship
 	undone     map[callID]bool   // the calls of which a run was undone, for an overload
 	lostLines  map[lostLine]bool // those that a service wrote before it was revived, which a replay writes again
@@ -166,6 +167,7 @@ func newSimulation(seed uint64, log io.Writer) *simulation {
 	s := &simulation{
 		Universe: simworld.New(seed), seed: seed, log: log, coverage: limits.NewCoverage(),
 		deadlines: deadlines{of: map[callID]grid.Time{}}, lines: map[lineID]authorship{}, reached: map[string]int{}, handled: map[callID]bool{},
+		quotas: newQuotaHistory(),
 		undone: map[callID]bool{}, lostLines: map[lostLine]bool{}, setbacks: map[string]uint64{}, callsFrom: map[handlerID]uint64{},
 		builds: map[string]build{}, stale: map[lineID]bool{}, watch: watch{moves: map[uint64]*sighting{}}, operator: operator{aborted: map[uint64]bool{}},
 	}

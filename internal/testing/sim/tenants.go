@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	ampleBytes    = 1 << 30
 	quotaLowered  = "quota of bytes lowered"
 )
+
+var loweredQuotas = []int64{1, 10 << 10, 100 << 10}
 
 // foundTenants has the services of a run dealt out to two tenants, and to none. Their quotas are such that the groups report
 // on them, and that a burst of calls may be refused for CPU.
@@ -35,7 +38,7 @@ func (s *simulation) createTenant(name string, quotas *apiv1.Quotas) {
 // squeezeQuota gives the metered tenant few bytes, for a while.
 func (s *simulation) squeezeQuota() {
 	s.count(quotaLowered)
-	s.setByteQuota(pick[int64](s.Rand, 1, 10<<10, 100<<10), func() {
+	s.setByteQuota(pick(s.Rand, loweredQuotas...), func() {
 		s.later(s.Between(time.Millisecond, 3*time.Second), func() { s.setByteQuota(ampleBytes, func() {}) })
 	})
 }
@@ -51,9 +54,57 @@ func (s *simulation) setByteQuota(bytes int64, done func()) {
 	})
 }
 
-// overQuota reports whether an error is that of a quota of bytes which the run has lowered.
-func (s *simulation) overQuota(reason string) bool {
-	return s.reached[quotaLowered] > 0 && strings.Contains(reason, grid.OverQuotaOf(meteredTenant, "bytes"))
+// A quotaHistory says which calls can have met a lowered quota of bytes. Its clock is the number of entries that groups have
+// committed under such a quota, and a restored grid continues it.
+type quotaHistory struct {
+	now       int
+	lastUnder map[int64]int  // for each lowered quota, when a group last had it
+	sent      map[callID]int // clients' calls
+	written   map[lineID]int // the lines of diaries, which include services' calls
+}
+
+func newQuotaHistory() *quotaHistory {
+	return &quotaHistory{lastUnder: map[int64]int{}, sent: map[callID]int{}, written: map[lineID]int{}}
+}
+
+// noteEntry takes the quotas that a group had before and after a committed entry.
+func (q *quotaHistory) noteEntry(before, after int64) {
+	next := q.now + 1
+	for _, bytes := range [...]int64{before, after} {
+		if slices.Contains(loweredQuotas, bytes) {
+			q.now, q.lastUnder[bytes] = next, next
+		}
+	}
+}
+
+// noteLinesUpTo takes the last line that a handler has written.
+func (q *quotaHistory) noteLinesUpTo(id lineID) {
+	for ; id.line > 0; id.line-- {
+		if _, known := q.written[id]; known {
+			return
+		}
+		q.written[id] = q.now
+	}
+}
+
+// loweredQuotaIn returns the lowered quota that a service's error names, or 0 if there is none or it isn't that service's tenant's.
+func loweredQuotaIn(address, reason string) int64 {
+	for _, bytes := range loweredQuotas {
+		words := fmt.Sprintf("%s: its services may store %d", grid.OverQuotaOf(meteredTenant, "bytes"), bytes)
+		if grid.Prefix(address) == meteredTenant && strings.HasSuffix(reason, words) {
+			return bytes
+		}
+	}
+	return 0
+}
+
+// excuses reports whether a call was rejected for a lowered quota that some group had after the call was sent.
+func (q *quotaHistory) excuses(o *outcome) bool {
+	sent := q.sent[o.callID]
+	if o.line != 0 {
+		sent = q.written[lineID{o.caller, o.line}]
+	}
+	return sent < q.lastUnder[loweredQuotaIn(o.callee.address, string(o.body))]
 }
 
 // newAddress returns that of the next service.
