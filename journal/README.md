@@ -92,6 +92,7 @@ Older pages use [older words](#older-words).
 - [charges](charges.md): charging each service for the time that it really takes, and a search for what escapes that.
 - [tenants](tenants.md): where a call is checked, sharing a group by tenant, and quotas that no move counts twice.
 - [hostile-services](hostile-services.md): attacks on real processes, what they led to mending, and what still breaks.
+- [sharing-among-tenants](sharing-among-tenants.md): charging each request of the API to an account, so that no tenant crowds out another.
 
 ### The sandbox
 
@@ -116,6 +117,7 @@ Older pages use [older words](#older-words).
 - [full-disks](full-disks.md): a real reserve, a rank for every writer, and how a full replica frees its own disk.
 - [other-file-systems](other-file-systems.md): flushes on XFS, the reserve on btrfs, and quotas.
 - [hung-disks](hung-disks.md): noticing a disk that gives no error and no answer, in an idle group too.
+- [files-in-place](files-in-place.md): knowing that the next start will find what is written.
 
 ### Leaders, recovery and clocks
 
@@ -152,6 +154,7 @@ Older pages use [older words](#older-words).
 - [explaining-stalls](explaining-stalls.md): saying where a slow call's time went, without tracing calls.
 - [command-line](command-line.md): what the commands print, and how they wait.
 - [console](console.md): a console with no build step.
+- [a-cut-for-clients](a-cut-for-clients.md): keeping a backup from having a client's call without the one before it.
 
 ### Checking
 
@@ -170,6 +173,8 @@ Older pages use [older words](#older-words).
 - [limits-of-the-guarantees](limits-of-the-guarantees.md): whether a failed minority can reach each limit, and why those that stay can't be avoided.
 - [the-demo-on-two-cores](the-demo-on-two-cores.md): why the moves brought no relief there, and what the demo counts as relief.
 - [faster-ci](faster-ci.md): where the tests' time went, and running them side by side without starving those that judge time.
+- [reloading-twins](reloading-twins.md): checking that a host which is loaded after every entry agrees with one that runs on.
+- [checking-what-cannot-be-fixed](checking-what-cannot-be-fixed.md): checking the arguments that no fix is possible.
 
 ### Measuring
 
@@ -180,7 +185,7 @@ Older pages use [older words](#older-words).
 
 ## Bugs
 
-One page for each, grouped by root cause. The letter says how it showed. L: data was lost, or an answer was wrong. S: something stopped. H: a hole in security. P: another broken promise.
+One page for each, grouped by root cause. The letter says how it showed. L: data was lost, or an answer was wrong. S: something stopped. H: a hole in security. P: another broken promise. K and U mark bugs that the documents or this journal had already described.
 Those that are still open are in [the known issues](../docs/known-issues.md). [bugs](bugs.md) lists further ones in brief, with what found each and its test.
 
 ### Results were believed before a majority had the same
@@ -192,6 +197,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L95](L95-a-waiting-call-was-not-in-the-trace.md): a call that waited, and a call's context, were not in the trace.
 - [L241](L241-a-wrong-state-spread-by-catch-up.md): a wrong state spread by catch-up.
 - [L282](L282-a-sound-peer-was-blamed.md): a sound peer could be named for another's wrong state.
+- [L981](L981-a-rollback-kept-a-lost-entrys-word.md): a rollback kept what a lost entry had called verified.
 - [P6](P6-diverged-follower-aborts-a-move.md): one diverged follower of a source aborted a move.
 
 ### A result depended on the machine, the build or a trial run
@@ -216,9 +222,18 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L280](L280-a-spare-of-another-branch.md): a segment of another branch, reused as a spare, cost a sound log.
 - [L281](L281-a-base-of-another-branch.md): the base of one branch was joined to the entries of another.
 - [L283](L283-a-chain-took-the-wrong-fork.md): a restart could follow the wrong fork of a log.
+- [L802](L802-disk-mounted-late.md): a replica whose disk was mounted after its start confirmed calls that the next start lost.
+- [L803](L803-install-loop-run-again.md): the install loop, run again, destroyed running replicas' logs.
+- [L804](L804-power-cut-after-install.md): a power cut soon after the nodes' folders were copied lost confirmed calls.
+- [L806](L806-a-lease-ended-with-its-thread.md): a damaged file of compiled code reached running services.
+- [L811](L811-one-flipped-bit-spoiled-every-later-backup.md): one flipped bit spoiled every later backup.
+- [L812](L812-backups-built-on-an-unreadable-file.md): backups built on a file that couldn't be read.
+- [L1000](L1000-a-second-replica-under-the-mount.md): late mounts left a second replica under the mount point.
+- [L1030](L1030-a-mount-point-was-known-only-once.md): a mount point was known for one only once.
 - [S210](S210-one-bit-in-a-list-of-peers.md): one flipped bit in a replica's list of peers ended another replica for good.
 - [S211](S211-a-damaged-configuration-spreads.md): a damaged configuration, plan or token key was believed.
 - [S212](S212-damaged-lists-were-believed.md): damaged lists of revoked tokens and retired groups, and damaged audit notes, were believed.
+- [S970](S970-a-linked-program-was-not-flushed.md): a local grid's program could be empty after a power cut.
 
 ### Damage or a hung disk was missed, or cost more than it had to
 
@@ -227,15 +242,21 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L600](L600-a-lost-call-ran-after-the-revived-ones.md): a lost service's late call ran after the revived one's.
 - [L271](L271-a-hung-disk-kept-a-token-alive.md): a gateway whose disk hung let revoked tokens go on.
 - [L650](L650-a-revocation-behind-a-slow-write.md): a revocation that came behind a slow write was lost when its gateway stopped.
+- [L813](L813-verify-stopped-at-a-damaged-index.md): verify stopped at a damaged index.
 - [S19](S19-unreadable-file-never-heals.md): a replica whose disk couldn't read a file never healed.
 - [S231](S231-a-folder-wiped-under-its-replica.md): a replica whose data was wiped while it ran didn't heal.
 - [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ended the process, in place of being reported as damage.
+- [S829](S829-file-that-cannot-be-opened.md): a replica never healed from a file with a damaged inode.
+- [S830](S830-mounted-state-never-heals.md): a replica whose state was a mount of its own never healed.
+- [S831](S831-frozen-file-system.md): a frozen file system silenced the whole replica.
+- [S980](S980-reopening-used-up-ten-seconds.md): waiting to reopen a disk used up all of the 10 s in which calls must end.
 - [P45](P45-a-node-that-ignored-sigterm.md): a node whose disk hung never ended on SIGTERM.
 
 ### A move's steps raced, or one of them waited without a bound
 
 - [L1](L1-late-copy-loses-records.md): a late copy that was opened as it landed loaded none of its records.
 - [L30](L30-a-divergence-with-a-sound-disk.md): a leader with a sound disk diverged once, under orders of 550 moves.
+- [L1020](L1020-revive-crashes-a-moves-source.md): `revive` crashed every replica of a move's healthy source.
 - [S8](S8-waiting-replicas-stop-their-group.md): replicas that waited for a copy stopped their group, though peers had the whole state.
 - [S9](S9-destination-destroyed-at-the-commit.md): a destination that was destroyed at the commit could never be retired.
 - [S20](S20-a-move-that-never-ends.md): a move never ended, behind a paused one or while its service appended.
@@ -244,6 +265,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S161](S161-a-dead-replica-counted-as-a-holder.md): a dead replica was taken for a holder, and a sound move was aborted.
 - [P1](P1-a-granted-pause-commits.md): a pause was granted, and the move was committed.
 - [P11](P11-a-frozen-service-and-a-silent-registry.md): a frozen service waited for a registry that was down.
+- [P1013](P1013-a-paced-move-outlives-its-source.md): a paced move outlived its dead source for minutes.
+- [U1](U1-a-state-given-up-before-asking-for-the-copy.md): a replica gave up its state before it had asked its peers for a copy.
 
 ### Two steps of recovery waited for each other
 
@@ -253,6 +276,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S95](S95-a-catch-up-left-the-peer-that-was-about-to-serve.md): a catch-up left the peer that was about to serve it.
 - [S100](S100-a-checkpoint-waits-for-a-takeover-that-waits-for-it.md): a checkpoint waited for a takeover that waited for it.
 - [S102](S102-no-room-for-a-copy-that-the-group-needs.md): a replica had no room for a copy that its group needed.
+- [S802](S802-trust-disks-across-formats.md): `trust-disks` could not reach a group that had yet to switch.
+- [S823](S823-empty-disk-in-a-newer-group.md): an empty disk never caught up in a group that was added after a rollout.
 
 ### Disk space was used without being counted, or could not be freed
 
@@ -276,6 +301,12 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S590](S590-a-full-btrfs-is-slow.md): a replica on a nearly full btrfs may not catch up under load.
 - [S281](S281-a-stripped-service-freed-nothing.md): deleting a service on full disks could free nothing.
 - [S460](S460-a-full-service-refuses-reads-on-full-disks.md): on full disks, a service that keeps all the outcomes that it may answers no read.
+- [S819](S819-a-failed-backup-filled-the-place.md): a failed backup filled the place for good.
+- [S828](S828-no-free-inode.md): a group went down when another program took every inode.
+- [H804](H804-kept-outcomes-escaped-the-quota.md): outcomes that awaited a retry escaped the quota of bytes.
+- [P804](P804-small-services-kept-their-disk.md): a quiet group kept the disk of small services that had left.
+- [P951](P951-a-second-restore-needs-twice-the-room.md): a restore that was run again needed twice the room.
+- [P951](P951-an-interrupted-restore-left-its-data.md): a restore that was interrupted in its wait left its data.
 
 ### The wrong replica led, or the lead would not settle
 
@@ -304,6 +335,9 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S681](S681-a-crowd-outlasted-its-groups-wariness.md): on a slow machine, a neighbour again waited for a long step of each of a crowd.
 - [S560](S560-a-held-copy-stayed-held.md): a copy that had been held stayed so while its source was cut from the registry.
 - [S561](S561-a-freeze-on-a-late-answer.md): a service was frozen for 6 s on the word of a registry that was far behind.
+- [S812](S812-a-leader-that-could-not-verify.md): a leader that could commit, and not get its entries verified, never gave way.
+- [S813](S813-a-leader-with-a-slow-store.md): a leader with a slow store held its services to that speed, and never gave way.
+- [S962](S962-the-lead-went-round-for-late-answers.md): the lead went round while another group's answers were only late.
 
 ### A node acted on an old view of the grid
 
@@ -315,7 +349,10 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L430](L430-a-late-unknown-address.md): the Go client said `unknown_address` of a call that was made after `deploy`.
 - [S420](S420-a-gateway-never-met-an-added-group.md): without the registry, a gateway never met a group that had been added.
 - [S430](S430-a-gateway-never-found-a-replaced-registry.md): a gateway that was down while the registry's machines were replaced never found it again.
+- [S807](S807-a-replaced-replica-was-counted.md): `can-stop` counted a replica that had just been replaced.
+- [S822](S822-unsigned-replacements.md): a group that was down never found the machines that d62a20c had replaced.
 - [H62](H62-a-gateway-knows-only-retired-groups.md): a gateway that restarted without the registry knew only retired groups.
+- [H811](H811-a-confirmed-revocation-is-ignored.md): a gateway confirmed a revocation, and went on accepting the token.
 - [P12](P12-healthy-before-its-groups.md): a new grid was called healthy before its groups were.
 - [P120](P120-an-export-failed-when-its-service-moved.md): an export failed when its service moved.
 - [P162](P162-status-listed-the-first-groups.md): without the registry, a restarted gateway's `status` listed the groups that the grid began with.
@@ -330,6 +367,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P86](P86-each-move-renews-an-early-calls-wait.md): each move of a service begins an early call's 5 s again.
 - [P164](P164-a-move-lifted-the-ceiling.md): each move of an overloaded service let in a second's calls more, which then timed out.
 - [lost calls on a new group](lost-calls-on-a-new-group.md): a call that a restore had lost ran again on a group that was added after it.
+- [P920](P920-a-restore-forgot-retired-groups.md): a restored grid forgot which groups had been retired.
 
 ### A timeout ran through a fault, or rested on a clock
 
@@ -338,6 +376,9 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L284](L284-a-group-that-no-gateway-had-met.md): a group that no gateway had met kept forgotten replies from ending.
 - [L290](L290-a-commit-that-the-destination-had-not-heard.md): a deferred reply ran out while its worker's destination had not heard of the commit.
 - [L301](L301-a-call-back-that-is-set-aside.md): the time for a reply ran while the call that leads to it was set aside elsewhere.
+- [L826](L826-replicas-wrong-clocks-fail-calls.md): replicas' wrong clocks failed calls, though every gateway's was right.
+- [L921](L921-a-slow-clock-at-a-restore.md): a restore on a machine with a slow clock let a lost call run again.
+- [L960](L960-old-calls-kept-fresh-ones-refused.md): one client's old calls kept others' fresh calls refused.
 - [S400](S400-a-long-line-keeps-forgotten-replies.md): a line that is kept long keeps forgotten replies from ending.
 - [S290](S290-a-paused-leader-blamed-its-gateways.md): a leader that had been paused said that its gateways were silent.
 - [S461](S461-silence-between-two-probes.md): a leader took the time between two probes for its gateways' silence.
@@ -348,15 +389,28 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S17](S17-session-blocked-after-a-long-outage.md): after an outage of over 5 minutes, a session was blocked for 5 more.
 - [S260](S260-sessions-shut-out-after-a-long-kill.md): after a group had been killed for over 5 minutes, sessions with a call in doubt stayed shut out.
 - [S432](S432-a-forgotten-flow-blocked-its-session.md): after ten minutes without a gateway, a Go client with a short timeout was shut out for five more.
+- [S915](S915-typescript-client-fails-after-its-clock-is-put-right.md): after its clock was put right, all of a TypeScript client's calls expired.
+- [S944](S944-a-slow-client-undid-its-correction.md): a TypeScript client with a slow clock undid its own correction.
+- [S1003](S1003-slow-clocks-after-an-outage.md): slow clocks and an outage left a group refusing every call.
+- [S1033](S1033-a-forgotten-reply-on-a-slow-disk.md): a forgotten reply hardly ages while every entry is late.
+- [P809](P809-long-calls-in-a-rollout.md): a rollout cut a long deferred call to 3 minutes.
+- [P813](P813-one-gateways-fast-clock-fails-calls.md): one gateway's fast clock failed calls that had a valid token.
+- [P890](P890-a-session-is-forgotten-soon-after-a-deferred-reply.md): a session was forgotten soon after a long deferred reply.
+- [P942](P942-one-fast-clock-was-counted-twice.md): one gateway's fast clock still failed a TypeScript client's calls that waited.
+- [P945](P945-one-fast-clock-failed-exports.md): one gateway's fast clock still failed every `export`.
 
 ### Accepted work was dropped when it failed or had no room
 
 - [L8](L8-failed-handlers-lose-timers-and-outcomes.md): a timer or an outcome was destroyed when its handler failed.
 - [L17](L17-replies-that-were-changed.md): a reply that had been given became "no reply" or `expired`.
 - [L250](L250-calls-rejected-for-their-replies-room.md): accepted calls were rejected for want of room for their replies.
+- [L817](L817-cpu-quota-loses-the-replies-of-accepted-calls.md): calls that waited for a quota of CPU ended as `outcome_unknown`, and then ran.
+- [L818](L818-close-loses-the-replies-of-accepted-calls.md): after `close`, calls that had begun never got their replies.
+- [L819](L819-a-resend-after-close-is-told-unknown-address.md): after `close`, the resend of a call that had run was told `unknown_address`.
 - [S16](S16-calls-shed-after-an-outage.md): accepted calls were shed after an outage.
 - [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
 - [P11](P11-where-the-documents-promised-less.md): where the documents promised less than the design asked.
+- [P932](P932-a-move-after-close-refuses-accepted-calls.md): after `close`, a move refused the calls that the service had accepted.
 
 ### The calls in a dead group were guessed at
 
@@ -366,6 +420,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L155](L155-a-lost-services-calls-are-dropped.md): calls of a lost service were dropped, though no call before them was lost.
 - [L270](L270-a-reject-without-a-copy.md): a call that never ran could end as `Lost`.
 - [L300](L300-an-inquiry-passed-stowed-calls.md): an inquiry passed stowed calls when their callee moved.
+- [L822](L822-lost-calls-ran-after-their-caller-was-told.md): calls ran after their revived caller had been told `Lost`.
+- [L825](L825-a-revival-put-later-calls-in-doubt.md): a call that never ran was `Lost`, because its callee had once been revived.
 - [S141](S141-a-lost-services-late-call-waits-for-ever.md): a late call of a service that was lost with its group waited for ever.
 
 ### An identity didn't tell a resend from a new request
@@ -377,11 +433,17 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L230](L230-a-key-is-forgotten-early.md): a command's key was forgotten far too early, and its resend ran again.
 - [L231](L231-a-header-that-a-call-ignored.md): a call ignored the header that its sender relied on, and a resend ran twice.
 - [L272](L272-a-resend-refused-for-its-module.md): the resend of a deploy that had succeeded could hear that nothing was changed.
+- [L807](L807-an-upgrade-run-again-migrates-twice.md): an upgrade that is run again migrates twice.
+- [L809](L809-one-fetch-from-a-page-runs-twice.md): one `fetch` from a page ran twice.
+- [L810](L810-a-browser-is-told-refusal-for-a-call-that-ran.md): in a browser, the TypeScript client reported a refusal for a call that had run.
+- [L933](L933-a-revived-service-migrates-twice.md): a revived service migrates twice.
+- [L1032](L1032-a-revived-service-skips-a-migration-after-a-rollback.md): a revived service skips a migration after a rollback.
 - [S11](S11-late-resend-to-a-busy-service.md): a resend after its deadline was never answered by a busy service.
 - [P2](P2-an-orders-key.md): an order's key didn't hold.
 - [P3](P3-deploy-on-a-group-that-is-down.md): `deploy` reported success on a group that is down, and `import` picked one.
 - [P4](P4-exports-in-a-row.md): the 17th export in a row failed, and a finished import couldn't be run again.
 - [P13](P13-an-import-that-denied-its-digest.md): an import that had succeeded said that its digest was wrong.
+- [P946](P946-resends-used-up-a-rate.md): resends to a group that was down used up a token's rate.
 
 ### Commands raced, or acted before they had checked
 
@@ -393,6 +455,10 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L232](L232-an-upgrade-undid-a-later-one.md): an interrupted upgrade undid a later one that had been confirmed.
 - [L233](L233-retire-overlaps-drain.md): a `retire` that overlapped a `drain` lost calls between services.
 - [L420](L420-a-late-command-undid-the-next.md): a command whose outcome was unknown undid the next, which had been confirmed.
+- [L815](L815-a-prune-removed-a-revivals-backup.md): a prune removed the backup that a revival was reading.
+- [L821](L821-the-example-of-delete-loses-calls.md): the example of `delete` loses confirmed calls.
+- [H809](H809-migrations-pass-the-budget-for-modules.md): upgrades with migrations go beyond the budget for modules.
+- [H810](H810-upgrade-reveals-a-private-service.md): `upgrade` reveals a private service.
 - [P5](P5-one-bad-node-or-program.md): a local grid was at the mercy of one bad program or replica.
 - [P8](P8-export-and-delete.md): `export` onto a link, resuming `import --group`, and an unconfirmed `delete`.
 - [P46](P46-a-group-joined-before-it-ran.md): a group that wasn't running was let in.
@@ -402,6 +468,12 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P160](P160-a-retired-replica-was-replaced.md): `replace` set a retired replica's disk aside, and then failed for ten minutes.
 - [a backup in a revival](a-backup-in-a-revival.md): a schedule pruned the backup from which services were being revived.
 - [reviving across a migration](reviving-across-a-migration.md): a revived service got its latest code with its old data.
+- [K6](K6-a-delayed-request-undoes-a-later-one.md): a program's delayed request can undo its later one.
+- [K7](K7-two-machines-of-one-generation.md): two machines could run as one replica.
+- [K52](K52-a-refused-command-leaves-its-signature.md): a refused command leaves its signature behind.
+- [K81](K81-retire-is-refused-after-drain.md): `retire` is refused after `drain` has called it safe.
+- [console-clicks-that-strayed](console-clicks-that-strayed.md): in the console, a click hit something else.
+- [console-ordered-more-than-it-showed](console-ordered-more-than-it-showed.md): the console ordered what its dialog didn't show.
 
 ### Work was not charged at its real cost
 
@@ -412,13 +484,22 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S690](S690-a-resting-service-kept-its-group-logging.md): a service that rested, or waited for its quota, kept its group logging empty entries.
 - [H6](H6-modules-that-are-dear-to-compile.md): a small module took gigabytes to check, or panicked the check.
 - [H7](H7-slow-initialisation.md): a module's initialisation froze a gateway, and delayed restarts.
+- [H800](H800-listing-tokens-takes-the-registry-down.md): one tenant that lists its tokens takes the registry down.
+- [H801](H801-a-view-token-stalls-calls.md): a `view` token stalls other tenants' calls.
 - [P145](P145-an-overrun-took-a-minute-to-repay.md): with a tiny budget, making up for one long handler took a minute.
+- [P805](P805-cancelled-timers-counted.md): a handler that cancelled timers was stopped for having too many.
+- [P806](P806-an-ordinary-expression-was-too-deep.md): an ordinary regular expression was "too deep".
+- [P807](P807-a-table-could-not-be-deployed.md): a Go table of 500 entries could not be deployed.
+- [P810](P810-a-rollout-raised-prices.md): a call that one release answered was out of fuel on the next.
+- [P822](P822-each-get-was-paid-twice.md): a handler could get only half of the promised keys.
+- [the-manuals-migration-ran-out-of-fuel](the-manuals-migration-ran-out-of-fuel.md): the manual's migration ran out of fuel.
 
 ### A queue or a table had no bound
 
 - [S10](S10-modules-were-never-freed.md): modules were never freed.
 - [S18](S18-memory-with-no-bound.md): a replica's memory had no bound.
 - [S56](S56-requests-for-a-checkpoint-crowd-out-entries.md): requests for a checkpoint crowded out the entries.
+- [S1011](S1011-a-closed-services-move-cuts-a-stream.md): moving a closed service cut the stream between two groups for good.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
@@ -433,6 +514,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 
 ### One limit was shared by things that should not compete
 
+- [L808](L808-another-tenant-pushes-out-a-key.md): another tenant's requests make a migration run twice.
 - [S12](S12-large-reads-close-a-service.md): one batch of large reads closed a service for 5 minutes.
 - [S13](S13-deferred-replies-keep-out-the-news.md): deferred replies kept out the call that would give them.
 - [S15](S15-calls-to-a-down-group-fill-the-records.md): a group that was down made its callers' other calls fail.
@@ -441,11 +523,25 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S57](S57-small-modules-push-compiled-code-out.md): small modules pushed a neighbour's compiled code out of the cache.
 - [S175](S175-refused-bodies-hold-up-a-connection.md): the bodies of refused calls held up their connections.
 - [S230](S230-long-polls-shut-a-session-out.md): 16 long polls shut a Go client's session out of a healthy service.
+- [S815](S815-sessions-starve-while-another-pipeline-uses-the-rate.md): when a gateway died, half of a Go client's sessions starved.
+- [S820](S820-a-quota-stopped-a-revival.md): a tenant's quota stopped a revival, and with it all backups.
+- [S900](S900-outcomes-with-two-calls-wait-for-each-other.md): outcomes whose handlers make two calls kept each other waiting.
+- [S930](S930-kept-outcomes-beyond-a-quota.md): outcomes that were kept beyond a quota kept each other waiting.
+- [S1022](S1022-a-quota-of-cpu-stops-a-revival.md): a tenant's quota of CPU stopped a revival, and with it all backups.
 - [H9](H9-one-subject-locks-a-service.md): one subject locked all others out of a service.
 - [H10](H10-one-token-uses-up-the-addresses.md): one deploy token used up the grid's addresses.
 - [H550](H550-every-call-claims-to-be-old.md): a client that marked every call as in doubt was never refused.
+- [H803](H803-a-tenant-erases-the-audit-trail.md): any tenant can erase the audit trail.
+- [H805](H805-one-tenants-commands-fill-the-wait.md): one tenant's waiting commands keep everyone from changing anything.
+- [H806](H806-one-tenants-exports-block-all.md): one tenant's exports make all others fail.
+- [H914](H914-refused-uploads-stall-others-behind-a-proxy.md): behind a proxy that speaks HTTP/2, uploads with an expired token held up other tenants' calls.
 - [P642](P642-sessions-crawl-after-an-outage.md): after an outage, sessions with many calls in flight were refused for minutes.
 - [H23](H23-a-large-pool-loses-calls.md): a large pool of honest connections lost calls.
+- [P802](P802-staged-copies-starve-ordered-ones.md): staged copies starve ordered ones.
+- [P803](P803-ordered-move-waits-for-staging.md): an ordered move waits behind a slow staging.
+- [P808](P808-uplinks-take-a-tenants-share.md): a rollout failed the calls of a tenant with over 255 tokens.
+- [P1014](P1014-a-closed-service-with-a-backlog.md): a closed service with a slow backlog couldn't be moved.
+- [K55](K55-a-tenants-subjects-fill-a-service.md): one tenant's subjects fill an open service.
 
 ### A token or a key was trusted with too much, or for too long
 
@@ -465,8 +561,10 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 
 - [L28](L28-reset-connection-reads-as-refusal.md): the Go client reported a change that was made as "nothing was changed".
 - [L432](L432-an-expired-call-was-said-to-have-run.md): an expired call was given a group and an epoch.
+- [L891](L891-a-missing-error-page-is-taken-for-a-refusal.md): a proxy's missing error page was taken to mean that nothing was changed.
 - [H5](H5-revoke-revokes-nothing.md): `token revoke` said "revoked" when it had revoked nothing.
 - [H40](H40-the-wrong-grids-tokens-ended.md): "All tokens have ended" was said of another grid.
+- [H808](H808-last-words-went-to-another-tenant.md): a line of a private log went to another tenant.
 - [P9](P9-the-demo-passed-without-relief.md): the demo said PASS though the waits had not fallen.
 - [P17](P17-a-check-cut-short-refuses.md): a check that was cut short said that a dead group was not down.
 - [P47](P47-retired-nodes-were-restarted.md): `restart` said that retired nodes were ready again.
@@ -475,20 +573,128 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P122](P122-clocks-that-did-not-disagree.md): a refusal blamed clocks that were right.
 - [P140](P140-degraded-for-a-roll-call.md): `status` called a sound group degraded for a roll call.
 - [P161](P161-pausing-an-order-that-had-ended.md): `pause --order` exited with 0 though nothing was paused.
+- [P973](P973-a-very-large-call-was-left-in-doubt.md): a call of the API with over 2 MiB was left in doubt.
+- [P974](P974-canceled-at-a-handover.md): a gateway that handed over answered `CANCELED`.
+- [P975](P975-a-go-proxys-404-passed-for-a-gateways.md): the 404 of a proxy that is written in Go passed for a gateway's.
+- [console-showed-the-unknown-as-nothing](console-showed-the-unknown-as-nothing.md): the console showed what it didn't know as nothing.
+
+### A session's gaps or last replies were left unsettled
+
+- [L890](L890-typescript-calls-run-out-of-order.md): a TypeScript client's call could run after a later one.
+- [S803](S803-go-session-stands-still-at-its-in-flight-limit.md): after a burst beyond its token's `--in-flight`, a Go session stood still.
+- [S804](S804-answered-calls-without-identity-leave-a-service-busy.md): plain HTTP calls that had all been answered left their service `busy`.
+- [S805](S805-api-calls-are-never-acknowledged.md): a session of the API's `Call` could not acknowledge, so its service turned `busy`.
+- [S806](S806-typescript-clients-refusals-leave-a-service-busy.md): each refusal made the TypeScript client abandon a reply at the service.
+- [S814](S814-an-outage-beside-a-long-poll-shuts-a-session-out.md): after an outage, a Go session with a long poll open couldn't call that service.
+- [S918](S918-short-go-sessions-are-never-acknowledged.md): short Go sessions with small replies left their service `busy`.
+- [S941](S941-a-doubt-never-ended-at-a-low-rate.md): after one outage, a TypeScript client with a low rate never called again.
+- [S943](S943-short-lived-typescript-clients.md): short-lived TypeScript clients left their service `busy`.
+- [S967](S967-a-forgotten-session-was-shut-out.md): a Go session was shut out for 5 minutes after its gateway had been cut off for 10.
+- [P812](P812-a-refusal-for-the-cpu-quota-stops-a-session.md): at a quota of CPU, a session's calls waited up to 9 s to be refused.
+
+### Timers or messages lost their order
+
+- [L820](L820-timers-for-past-times.md): a timer that was set for a past time ran after later ones.
+- [L1010](L1010-queued-timers-run-out-of-order.md): past timers that two handlers had queued ran in neither order.
+- [L1031](L1031-a-queued-timer-beside-batches.md): beside a timer that works in batches, a past timer was passed by later ones.
+- [S931](S931-a-timer-for-the-time-0-starves-others.md): a timer that calls kept setting for the time 0 starved all others.
+- [P811](P811-a-migration-overtook-clients.md): a migration overtook the clients' calls that were waiting.
+
+### What was needed after a restart was only in memory
+
+- [L800](L800-a-restart-ended-a-group.md): after `down` and `up`, a group with a tenant's quota never served again.
+- [S821](S821-interrupted-founding.md): a founding that was killed left a replica that couldn't start.
+- [P814](P814-a-restarted-gateway-forgets-the-origins.md): a gateway that restarted while the registry was down turned away all web pages.
+- [P815](P815-aborted-moves-forgotten.md): an interrupted rollout dropped the staged moves for good.
+- [P823](P823-a-rollback-lost-the-logs.md): services' logs were lost after a few elections.
+- [commands-that-are-run-again](commands-that-are-run-again.md): `swap`, `replace` and `add-group` did their work twice when they were run again.
+
+### A backup, a restore or a revival mistook where history broke
+
+- [L816](L816-a-backup-had-a-call-and-lacked-the-one-before.md): a backup had a client's call, and lacked the one before it.
+- [L823](L823-revive-opened-an-unfinished-import.md): `revive` opened an unfinished import as an empty service.
+- [L824](L824-revive-took-a-backup-of-another-history.md): `revive` took a backup that a restore had left behind.
+- [L827](L827-a-lost-call-was-told-bad-stamp.md): after a restore, a lost call's resend was told `bad_stamp`.
+- [L828](L828-revive-discarded-a-sources-final-copy.md): `revive` discarded the final copy that a move's source held.
+- [L829](L829-the-manuals-restore-did-not-wait.md): the manual's restore let a lost call run again.
+- [L1021](L1021-a-repeated-import-under-later-code.md): an import that was repeated after `revive` ran under later code.
+
+### An error was taken for proof of its cause
+
+- [L805](L805-read-error-taken-for-damage.md): a brief read error at a start cost a sound state.
+- [L814](L814-a-prune-believed-a-proxys-404.md): a prune believed a proxy's 404.
+- [S824](S824-new-nodes-after-an-interrupted-rollout.md): `replace` and `add-group` hung after an interrupted local rollout.
+- [H902](H902-a-panics-words-stop-others-deferred-replies.md): the words of a panic kept other tenants' forgotten replies open.
+- [P817](P817-one-full-disk-blocks-a-rollout.md): one full disk made `rollout --majority` fail.
+- [P820](P820-a-rust-outcome-was-delivered-for-ever.md): in Rust, an outcome was delivered for ever.
+
+### Health was guessed from the wrong signs
+
+- [S808](S808-a-follower-without-entries-was-ready.md): a follower that got heartbeats and no entries counted as ready.
+- [S811](S811-gateways-left-behind.md): `rollout --majority` left every gateway behind, and said that the grid was ready.
+- [S817](S817-a-cut-off-follower-failed-every-backup.md): one follower that was cut off made every backup fail.
+- [S825](S825-prepared-rollout-left-behind.md): `rollout` exited with 0, and left moves and backups held.
+- [S910](S910-go-client-stays-with-a-cut-off-gateway.md): behind a load balancer, the Go client stayed with a gateway that was cut off.
+- [S911](S911-go-client-stays-on-a-path-that-loses-large-packets.md): the Go client never left a connection that lost its large packets.
+- [S912](S912-go-client-drops-its-own-upload.md): on a slow uplink with a deep buffer, the Go client kept dropping its own upload.
+- [S940](S940-long-polls-starved-a-go-client.md): long polls and a token's rate starved all other calls of a Go client.
+- [P816](P816-a-reserved-group-blocks-a-rollout.md): a group that never joined made every plain `rollout` fail.
+- [P818](P818-a-stray-node-names-the-formats.md): one node on the new build made a rollout fail.
+- [P971](P971-a-full-disk-ended-its-alert.md): the alert for a full disk ended when the disk was too full to start on.
+
+### A timeout gave up on work that was only slow
+
+- [S809](S809-no-leader-while-a-needed-disk-was-slow.md): a majority elected no leader while one of its disks was slow.
+- [S810](S810-one-dead-name-server.md): one dead name server cut off clients and restarted replicas.
+- [S832](S832-catch-up-on-a-slow-link.md): a catch-up never ended on a slow link.
+- [S966](S966-a-catch-up-stands-on-very-slow-senders.md): a catch-up stands still while its senders are very slow.
+- [P800](P800-moves-aborted-while-modules-wait.md): moves are aborted while their modules wait to be compiled.
+- [P801 and P901](P801-a-copy-that-waits-is-aborted.md): a copy that is made to wait is aborted.
+
+### A wait had no end, or a retry chose the same target
+
+- [S816](S816-typescript-client-hangs-in-a-silent-reply.md): under Node 20, the TypeScript client hung if a gateway fell silent in a reply.
+- [S818](S818-a-stalled-s3-response-stopped-the-schedule.md): one stalled response of S3 stopped the schedule.
+- [S827](S827-drain-never-ends.md): `drain` never ends if the first group is full.
+- [S833](S833-export-hangs-when-its-proxy-falls-silent.md): `export` hung when a proxy that speaks HTTP/1.1 fell silent.
+- [S913](S913-typescript-client-spends-its-timeout-on-a-dead-gateway.md): the TypeScript client gave the last half of its timeout to a silent gateway.
+- [S922](S922-an-heir-without-room.md): `revive` never ended when an heir was low on disk.
+- [P952](P952-a-rollout-waits-for-compactions.md): a rollout stopped a group until its compactions had ended.
+
+### Load was misjudged, or outran a machine
+
+- [S960](S960-acknowledgements-made-an-idle-service-overloaded.md): a burst of acknowledgements made an idle service `overloaded`.
+- [S961](S961-a-backlog-crawled-to-a-slow-group.md): a backlog crawled to a group that was slow to answer.
+- [S963](S963-a-loaded-restart-outlasts-ten-seconds.md): after a loaded restart on starved machines, calls take over 10 s to end.
+- [S964](S964-returning-followers-stall-a-busy-leader.md): followers that come back stall a leader with little to spare.
+- [S965](S965-calls-wait-for-a-slow-checkpoint.md): all of a group's calls wait for a slow checkpoint.
+- [P819](P819-a-wait-for-a-module-was-a-backlog.md): an idle group refused calls when its budget for modules was lowered.
 
 ### Slips and omissions with no common cause
 
 - [L26](L26-cache-size-changes-answers.md): a small `cache_bytes` brought back an overwritten value, and a large one panicked.
 - [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
+- [L801](L801-rehearsal-cut-live-tables.md): a rollout cut the live tables of a state that was mounted by itself.
 - [S270](S270-a-panic-that-a-request-swallowed.md): a panic of a gateway's router could leave it running, deaf and silent.
 - [S431](S431-a-hanging-gateway-stopped-exports.md): while the first gateway hung, `export`, `replace` and `add-group` always failed.
 - [S730](S730-first-runtimes-raced.md): a replica that opened its first modules at once raced in the engine.
+- [S800](S800-a-call-in-a-line-asks-for-ever.md): a postponed call that named an unknown address hung its service.
+- [S801, P824](S801-long-keys-made-every-backup-fail.md): long keys made every backup fail.
+- [S826](S826-orphaned-stand-in.md): a gateway that was killed as it started its stand-in could not be restarted at once.
 - [H14](H14-no-flag-for-a-rate.md): `token create` could not give a rate.
 - [H41](H41-a-word-left-out-of-the-audit-trail.md): `trust-disks` was left out of the audit trail while the registry was down.
+- [H802](H802-crypto-rand-can-be-predicted.md): one value of crypto/rand gave away the others.
+- [H807](H807-options-dropped-by-an-older-grid.md): an older grid silently dropped the new program's options.
 - [P7](P7-service-in-its-own-module.md): a service in its author's own Go module couldn't be built.
 - [P8](P8-plan-and-token.md): a backup of `authority/` was not enough for `replace`, and `up` printed the operator's token into a pipe.
 - [P8](P8-readyz.md): `/readyz` never said that a gateway was stopping.
 - [P85](P85-json-of-a-refused-service.md): `--json` panicked while a service was being refused.
+- [P821](P821-sdktest-differed-from-a-grid.md): sdktest and a grid gave different outcomes.
+- [P917](P917-the-longest-timeout-ends-calls-at-once.md): with the largest `Timeout`, the Go client gave up every call within 250 ms.
+- [P950](P950-can-stop-needs-the-registry.md): `can-stop` gave no answer while the registry was down.
+- [P972](P972-an-import-from-a-pipe.md): `import` from a pipe created its service, and then called the export cut short.
+- [old-disks-across-rollouts](old-disks-across-rollouts.md): two ways in which a disk's mark kept a node down after a rollout.
+- [three-small-faults-of-building-modules](three-small-faults-of-building-modules.md): three small faults in building and keeping modules.
 
 ### A test or its tools rested on timing
 
@@ -502,6 +708,12 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P77](P77-two-tests-rested-on-speed.md): tests on real processes that rested on the machine's speed.
 - [P111](P111-a-test-that-heard-the-wrong-group.md): a test took the registry's frame for a group's answer.
 - [P114](P114-an-election-that-no-call-waited-for.md): a test planted an election that its call didn't wait for.
+
+### Suspicions, and what became of each
+
+- [suspicions-about-backups](suspicions-about-backups.md): backups, restores and revivals.
+- [suspicions-about-clients-and-commands](suspicions-about-clients-and-commands.md): clients, commands, disks and rollouts.
+- [suspicions-about-tenants-and-the-registry](suspicions-about-tenants-and-the-registry.md): tenants, moves and the registry.
 
 ## Records of runs
 
