@@ -43,6 +43,10 @@ type run struct {
 // spareSenders is how many more senders a round leaves room for than it has seen.
 const spareSenders = 4
 
+// leastRoundBytes is what a backlog may send in a round, however short a stream is kept. A round takes a round trip and
+// a commit at each end, and a turn may be one small message.
+const leastRoundBytes = 512
+
 // SendFor is Send for a message that may wait for other senders' messages, and be passed by them. It reports whether it waits.
 func (s *Set) SendFor(sender grid.ServiceID, to grid.GroupID, message []byte) (waits bool) {
 	e, long := s.touch(to), &s.limits.LongStreamBytes
@@ -96,12 +100,18 @@ func (s *Set) refill(e *ends) {
 	if begins {
 		w.passed, w.served = nil, 0
 	}
-	for w.bytes > 0 && (!long.Reached(e.bytes) || 2*w.served < long.Get()) {
+	for w.bytes > 0 && (!long.Reached(e.bytes) || 2*w.served < long.Get() || w.owesLeastRound()) {
 		s.serveNext(e)
 	}
 	if begins {
 		w.roundEnd = s.Mark(e.peer)
 	}
+}
+
+// owesLeastRound reports whether a backlog has yet to get leastRoundBytes in this round. A few messages are no backlog, and keep
+// their pace: while those wait, their senders put no further questions on a slow stream.
+func (w *senders) owesLeastRound() bool {
+	return w.served < leastRoundBytes && w.bytes > leastRoundBytes
 }
 
 func (s *Set) serveNext(e *ends) {

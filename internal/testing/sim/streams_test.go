@@ -119,3 +119,20 @@ func TestWhatManyGroupsHaveHeldForOneIsNotSentOverAndOver(t *testing.T) {
 		s.expect(needed > 4*64<<10 && sent < 2*needed, "%d bytes were sent, for %d", sent, needed)
 	})
 }
+
+// S1040. Each of these messages fills a turn, and a round had only one: they took a round trip each.
+func TestABacklogOfSmallCallsDrainsHoweverShortAStreamIsKept(t *testing.T) {
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Machine.LongStreamBytes.Set(1)
+		l.Machine.SliceBytes.Set(14)
+	}
+	scenario(t, shape, func(s *simulation) {
+		services := s.deployOn(0, 1)
+		s.Weather.Delay = 2 * time.Millisecond
+		for range 200 {
+			s.ask(services[0], testservice.Task{Ending: testservice.AfterCalls, Path: []string{services[1].address}, Fan: 12})
+		}
+		s.expectCallsWithin(10 * time.Second)
+	})
+}
