@@ -11,7 +11,7 @@ Models that had written none of the code read it, and listed these without havin
 | Two backups that begin in one second are ordered by chance | An ID also has the milliseconds | `backup`: `TestBackupsThatBeginInOneSecondAreInOrder` |
 | A restored grid's `status` names the backup before its own | See [L824](L824-revive-took-a-backup-of-another-history.md) | `e2e`: `TestARevivalTakesNoBackupThatARestoreHasLeftBehind` |
 | A backup that hangs on its place keeps the replicas' snapshots for ever | It stops renewing them after half an hour without progress | `backup`: `TestABackupThatStandsStillLetsItsSnapshotsGo` |
-| Two lost groups that both own services can't be revived, since each retirement waits for the other group | A silent group that has been condemned is passed over, and counts as one that doesn't know. Both runs are still refused if both groups lack the latest table | `e2e`: `TestTwoLostGroupsAreRevived` |
+| Two lost groups that both own services can't be revived, since each retirement waits for the other group | A silent group that has been condemned is passed over, and counts as one that doesn't know. The rest was [S1023](S1023-two-lost-groups-and-a-later-table.md) | `e2e`: `TestTwoLostGroupsAreRevived` |
 | A full bucket stops `revive`, which can't write its mark | Status 507 counts as a full disk, at which it warns and goes on. A server that answers 500 still stops it, since that may pass | `place`: `TestAFullBucketIsLikeAFullDisk` |
 
 ## Ruled out, by reading today's code

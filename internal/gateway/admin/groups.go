@@ -474,8 +474,8 @@ func (s *Server) checkDead(ctx context.Context, q *apiv1.RetireGroupRequest) err
 			return false
 		}
 		load := s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout)
-		if load == nil {
-			return isAwaited(g)
+		if load == nil { // a revival waits for it later, since it may be lost too, and then waits to be condemned itself
+			return isAwaited(g) && q.Backup == ""
 		}
 		return load.Version < survey.Version
 	})

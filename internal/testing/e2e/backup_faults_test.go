@@ -209,6 +209,7 @@ func TestTwoLostGroupsAreRevived(t *testing.T) {
 	}
 	u.run("backup backups")
 	u.fault("kill", "1", "2")
+	u.run("deploy hoard --address later --group 0") // S1023: neither has the latest table
 	ended := make(chan error, 2)
 	for group := 1; group <= 2; group++ {
 		go func() {
