@@ -528,6 +528,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S900](S900-outcomes-with-two-calls-wait-for-each-other.md): outcomes whose handlers make two calls kept each other waiting.
 - [S930](S930-kept-outcomes-beyond-a-quota.md): outcomes that were kept beyond a quota kept each other waiting.
 - [S1022](S1022-a-quota-of-cpu-stops-a-revival.md): a tenant's quota of CPU stopped a revival, and with it all backups.
+- [S1023](S1023-two-lost-groups-and-a-later-table.md): two lost groups that lacked the latest table could not be revived.
 - [H9](H9-one-subject-locks-a-service.md): one subject locked all others out of a service.
 - [H10](H10-one-token-uses-up-the-addresses.md): one deploy token used up the grid's addresses.
 - [H550](H550-every-call-claims-to-be-old.md): a client that marked every call as in doubt was never refused.
@@ -665,6 +666,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 
 - [S960](S960-acknowledgements-made-an-idle-service-overloaded.md): a burst of acknowledgements made an idle service `overloaded`.
 - [S961](S961-a-backlog-crawled-to-a-slow-group.md): a backlog crawled to a group that was slow to answer.
+- [S1040](S1040-a-backlog-went-one-message-a-round-trip.md): with a very short stream, a backlog went at one message a round trip.
 - [S963](S963-a-loaded-restart-outlasts-ten-seconds.md): after a loaded restart on starved machines, calls take over 10 s to end.
 - [S964](S964-returning-followers-stall-a-busy-leader.md): followers that come back stall a leader with little to spare.
 - [S965](S965-calls-wait-for-a-slow-checkpoint.md): all of a group's calls wait for a slow checkpoint.
@@ -713,6 +715,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 
 - [suspicions-about-backups](suspicions-about-backups.md): backups, restores and revivals.
 - [suspicions-about-clients-and-commands](suspicions-about-clients-and-commands.md): clients, commands, disks and rollouts.
+- [suspicions-about-services](suspicions-about-services.md): services and their modules.
 - [suspicions-about-tenants-and-the-registry](suspicions-about-tenants-and-the-registry.md): tenants, moves and the registry.
 
 ## Records of runs
@@ -720,6 +723,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [one-machine-after-the-redesign](one-machine-after-the-redesign.md): six workloads on 32 cores, two of them beside d62a20c.
 - [one-machine-after-the-profiles](one-machine-after-the-profiles.md): ten measurements on 32 cores, two of them beside 6f67fbe1, and two figures that got worse.
 - [the-last-comparison](the-last-comparison.md): the present build beside the released one and the first working one, and its other workloads on one machine.
+- [what the fixes of format 26 cost](what-the-fixes-of-format-26-cost.md): `throughput` beside a3ed2929.
 - [four-groups-after-the-redesign](four-groups-after-the-redesign.md): the main job on 31 machines, and what is still in its way.
 - [where the time goes on separate machines](where-time-goes-on-separate-machines.md): the questions that were put to a cluster, and its answers.
 - [the full grid](the-full-grid.md): 343 replicas on machines of two cores, and what filled their leaders.
