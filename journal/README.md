@@ -681,7 +681,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S431](S431-a-hanging-gateway-stopped-exports.md): while the first gateway hung, `export`, `replace` and `add-group` always failed.
 - [S730](S730-first-runtimes-raced.md): a replica that opened its first modules at once raced in the engine.
 - [S800](S800-a-call-in-a-line-asks-for-ever.md): a postponed call that named an unknown address hung its service.
-- [S801, P824](S801-long-keys-made-every-backup-fail.md): long keys made every backup fail.
+- [S801](S801-long-keys-made-every-backup-fail.md): long keys made every backup fail.
+- [P824](P824-inspect-could-not-page-through-long-keys.md): `inspect` could not page through long keys.
 - [S826](S826-orphaned-stand-in.md): a gateway that was killed as it started its stand-in could not be restarted at once.
 - [H14](H14-no-flag-for-a-rate.md): `token create` could not give a rate.
 - [H41](H41-a-word-left-out-of-the-audit-trail.md): `trust-disks` was left out of the audit trail while the registry was down.

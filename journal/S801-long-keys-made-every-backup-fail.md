@@ -1,10 +1,10 @@
-# S801, P824: long keys made every backup fail
+# S801: long keys made every backup fail
 
-**How it showed.** With one service whose keys had over 245 bytes, each backup ended with `from is too long`. With over 256, `inspect` refused its own arguments for the next page.
+**How it showed.** With one service whose keys had over 245 bytes, each backup ended with `from is too long`.
 
 **The cause.** The gateway held every field of bytes to the length of a name. `from`, `end` and `prefix` are keys, which replicas had handed out themselves.
 
-**The fix.** Those have a bound of their own, far above any key of a store. `inspect` still checks its own against a service's longest key. It costs nothing.
+**The fix.** Those have a bound of their own, far above any key of a store. It costs nothing.
 
 **The test.** `e2e`: `TestTheLongestKeysAreBackedUpAndListed`.
 

@@ -114,6 +114,7 @@ func TestNodesThatAreAddedAfterAnInterruptedRolloutRunTheNewProgram(t *testing.T
 	rollout.Wait()
 	l.allRun(l.next)
 	l.run("has caught up", l.next, "replace", "0/1")
+	defer l.run("", l.next, "down") // l.grid does not know the nodes that are added
 	l.run("", l.next, "add-group")
 	l.run("", l.next, "move", "latch", "--to", "1")
 }
