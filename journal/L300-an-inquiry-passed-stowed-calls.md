@@ -13,11 +13,17 @@ But since [L250](L250-calls-rejected-for-their-replies-room.md) an inquiry can w
 
 **What it costs.** That inquiry is written to the disk, and waits for the overflow. It changes what an entry does, under the `entryFormat` that was raised since the last release.
 
-**What is left.** An inquiry that comes after the commit can still pass calls that the source has yet to send on. That is the runbook's case. So can the word that a lost caller's calls are given up, but that does nothing after a move.
-
-That case is open, and `TestACallThatNoDeadGroupHasTouchedIsNotRejected` (`sim`) shows it. A callee can't tell a call that a live group still holds from one that the dead group took.
-Only the flushes of `host/doubts.go` could, and they never end while any group is down. Every reject, and every call behind it, would then wait for groups that have nothing to do with it, to spare a reject that is true. That was weighed, and not built.
-
 **Attacked.** On real processes (groups of one replica), 18 callers had 258 calls of 900 KB waiting in lines, some on the disk, when another group was retired as dead; then the callee moved. Without the fix some were rejected as lost, in 2 runs of 2. With it every call ran once, in order, and got its reply, in 4 runs: a plain move, one with the source killed at the commit, one with the destination killed then, and a move there and back.
 
 **Found by** an independent tester, by reading.
+
+## An inquiry that passes calls in another group
+
+**How it showed.** After a move, the former group had yet to pass a call on when a third group was retired as dead. The inquiry went straight to the new group, which rejected the call as lost. A callee can't tell a call that a live group still holds from one that the dead group took.
+
+**The fix** ([`host/doubts.go`](../internal/statemachine/host/doubts.go)). A callee that misses a call holds the inquiry until the grid has been flushed twice, as callers already did for outcomes. If it moves meanwhile, it begins again. Copies of outcomes are still sent at once.
+
+**What it costs.** The reject of a call that is truly lost now waits while any other group, or the registry, is down. So do that caller's later calls to the same callee. That is why it was first left alone, but a wait is better than a wrong answer. A saved doubt may now hold an inquiry, and those of earlier releases load as before.
+
+**The tests.** The model has the new rule, and fails without it. `TestACallThatAnInquiryHasPassedRuns` is in `host`, and `TestACallThatNoDeadGroupHasTouchedIsNotRejected` in `sim`. That one could never have passed, since its callee lacked the account. It now has it, and still fails without the fix.
+Six tests of `host` now play the flushes before they expect the same rejects. The check from outside no longer excuses a reject because one end was moving.

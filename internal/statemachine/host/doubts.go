@@ -20,13 +20,15 @@ import (
 //
 // While a live group is down, no flush ends: it may have the outcome.
 //
-// The same goes for a call that an early one waits for, if their caller was lost with the dead group, and so can't inquire.
+// The same goes for calls. A callee doubts those that an inquiry names and that have not come, before it rejects them. And it doubts
+// one that an early call waits for, if their caller was lost with the dead group, and so can't inquire.
 
 // An inDoubtCall is one whose outcome is said to be lost. One with no number is for the calls that the second service made to the first.
 type inDoubtCall struct {
 	caller, callee grid.ServiceID
 	number         uint64
 	epoch          grid.Epoch // of the caller
+	inquiry        string     // the Number and Body of the one that names those calls, if any does
 }
 
 type doubts struct {
@@ -48,13 +50,17 @@ type owedFlush struct {
 func (w *shard) onLost(s *service, m *grid.Message) int64 {
 	p := s.outgoing.Find(m.Number)
 	epoch := w.host.rows[s.id].Epoch
-	if m.Kind == grid.KindLost && m.Number == 0 && m.CallersEpoch == epoch { // after a move they have come again, and been doubted again
+	if m.Kind == grid.KindLost && len(m.Body) > 0 {
+		r := wire.Read(m.Body)
+		w.onInquiry(s, &grid.Message{From: m.From, Number: r.Uint(), Body: r.Rest()}, m.CallersEpoch == epoch)
+		return 0
+	} else if m.Kind == grid.KindLost && m.Number == 0 && m.CallersEpoch == epoch { // after a move they have come again, and been doubted again
 		w.env.Note("calls of a lost service dropped")
 		w.discard(s.mail.TakeEarly(m.From, w.host.rows[m.From].lostBelow())...)
 	}
 	if p != nil && p.Handler > 0 && !s.deleted && (m.Kind != grid.KindLost || m.CallersEpoch != epoch) {
 		w.env.Note("lost outcome doubted")
-		w.doubts = append(w.doubts, inDoubtCall{s.id, m.From, m.Number, epoch})
+		w.doubts = append(w.doubts, inDoubtCall{caller: s.id, callee: m.From, number: m.Number, epoch: epoch})
 		return 0
 	}
 	return w.onOutcome(s, &grid.Message{From: m.From, Number: m.Number, Status: grid.Lost, Body: []byte(reasonOutcomeLost)})
@@ -62,10 +68,17 @@ func (w *shard) onLost(s *service, m *grid.Message) int64 {
 
 // doubtCalls is for a caller with an early call.
 func (w *shard) doubtCalls(s *service, from grid.ServiceID) {
-	d := inDoubtCall{s.id, from, 0, w.host.rows[s.id].Epoch}
+	d := inDoubtCall{caller: s.id, callee: from, epoch: w.host.rows[s.id].Epoch}
 	if w.host.rows[from].lostBelow() > 0 && !slices.Contains(w.doubts, d) && !slices.Contains(w.host.doubts.all, d) {
 		w.doubts = append(w.doubts, d)
 	}
+}
+
+// doubtInquiry has an inquiry come again once no call that it names can be on its way.
+func (w *shard) doubtInquiry(s *service, m *grid.Message) {
+	w.env.Note("missing call doubted")
+	inquiry := append(wire.Uint(nil, m.Number), m.Body...)
+	w.doubts = append(w.doubts, inDoubtCall{caller: s.id, callee: m.From, epoch: w.host.rows[s.id].Epoch, inquiry: string(inquiry)})
 }
 
 func (h *Host) onFlush(m *control.Flush) {
@@ -104,7 +117,7 @@ func (h *Host) advanceDoubts() (wake grid.Time) {
 	}
 	if d.second {
 		for _, settled := range d.all[:d.flushing] {
-			h.desk().send(&grid.Message{Kind: grid.KindLost, To: settled.caller, From: settled.callee, Number: settled.number, CallersEpoch: settled.epoch})
+			h.desk().send(&grid.Message{Kind: grid.KindLost, To: settled.caller, From: settled.callee, Number: settled.number, CallersEpoch: settled.epoch, Body: []byte(settled.inquiry)})
 		}
 		h.merge(h.desk())
 		d.all, d.flushing, wake = slices.Clone(d.all[d.flushing:]), 0, h.env.Now
@@ -143,7 +156,7 @@ func (h *Host) flush(f *owedFlush) bool {
 // describeDoubts is for status.
 func (h *Host) describeDoubts() []string {
 	if groups := h.unflushed(); len(groups) > 0 {
-		return []string{fmt.Sprintf("%d outcomes may have been lost with a retired group: their callers wait until groups %v have passed on all that they hold", len(h.doubts.all), groups)}
+		return []string{fmt.Sprintf("%d calls or outcomes may have been lost with a retired group: their callers wait until groups %v have passed on all that they hold", len(h.doubts.all), groups)}
 	}
 	return nil
 }
@@ -151,7 +164,10 @@ func (h *Host) describeDoubts() []string {
 func (d *doubts) append(b []byte) []byte {
 	b = wire.Uint(wire.Bool(wire.Uint(b, d.flushing), d.second), len(d.all))
 	for _, one := range d.all {
-		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, one.caller), one.callee), one.number), one.epoch)
+		if b = wire.Uint(wire.Uint(wire.Uint(b, one.caller), one.callee), one.number); one.inquiry != "" {
+			b = wire.Bytes(append(b, 0), []byte(one.inquiry)) // no epoch is 0
+		}
+		b = wire.Uint(b, one.epoch)
 	}
 	for _, groups := range [...][]grid.GroupID{d.asked, d.answered} {
 		b = wire.Uint(b, len(groups))
@@ -172,7 +188,11 @@ func (d *doubts) append(b []byte) []byte {
 func readDoubts(r *wire.Reader) (d doubts) {
 	d.flushing, d.second = int(r.Uint()), r.Bool()
 	for range r.Count() {
-		d.all = append(d.all, inDoubtCall{grid.ServiceID(r.Uint()), grid.ServiceID(r.Uint()), r.Uint(), grid.Epoch(r.Uint())})
+		one := inDoubtCall{caller: grid.ServiceID(r.Uint()), callee: grid.ServiceID(r.Uint()), number: r.Uint(), epoch: grid.Epoch(r.Uint())}
+		if one.epoch == 0 {
+			one.inquiry, one.epoch = string(r.Bytes()), grid.Epoch(r.Uint())
+		}
+		d.all = append(d.all, one)
 	}
 	for _, groups := range [...]*[]grid.GroupID{&d.asked, &d.answered} {
 		for range r.Count() {

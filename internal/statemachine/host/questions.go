@@ -16,7 +16,7 @@ func (w *shard) onQuestion(s *service, m *grid.Message) {
 			w.inquire(s, true, func(callee grid.ServiceID) bool { return callee == m.From })
 		}
 	case grid.KindInquiry:
-		w.onInquiry(s, m)
+		w.onInquiry(s, m, false)
 	case grid.KindGiven: // outcomes that came straight were ahead of it, and so were the copies of the others
 		s.outgoing.NoteSent(m.From, m.Number, calls.ReadNumbers(m.Body))
 	case grid.KindWhichLack:

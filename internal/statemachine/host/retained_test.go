@@ -347,6 +347,7 @@ func TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed(t *testing.T) {
 		}
 	}
 	g.stream(1, callHaving(1, 0), inquiry(1, 2))
+	g.flushTwice()
 	g.expectRetained(2)
 	consent()
 	g.expectRetained(0)

@@ -28,8 +28,8 @@ import (
 // The callee's record proves that a call has not run only if neither end has been revived since the call was made: a lost callee
 // may have run it, and a lost caller may have let the record be forgotten. Any other call is Lost instead, and dropped likewise.
 //
-// An inquiry follows the calls that it names, as a message of the same sender on the same stream. So a call that the dead
-// group never touched is not rejected, unless one of its ends is moving just then.
+// After a move of either end, an inquiry can pass the calls that it names. So a callee rejects one only once the grid has been
+// flushed (doubts.go), and a call that the dead group never touched is not rejected.
 //
 // The dead group may come back, and acknowledge what a group sends it that has yet to hear of the retirement. So an inquiry
 // waits until the callee's group knows the caller's route. And when a group does hear, its services ask their callers to inquire
@@ -118,8 +118,8 @@ func (h *Host) knowsInquirer(from grid.ServiceID, message []byte) bool {
 	return known
 }
 
-// onInquiry settles the calls that an inquiry names, and lets the caller's later calls run.
-func (w *shard) onInquiry(s *service, m *grid.Message) {
+// onInquiry settles the calls that an inquiry names, and lets the caller's later calls run. If some are missing, it comes a second time, when the grid has been flushed.
+func (w *shard) onInquiry(s *service, m *grid.Message, flushed bool) {
 	deferred := calls.Numbers{}
 	for _, t := range s.tickets.All {
 		if t.Service == m.From {
@@ -132,24 +132,33 @@ func (w *shard) onInquiry(s *service, m *grid.Message) {
 		unsettled[number] = true
 	}
 	s.incoming.EachRetained(m.From, func(number uint64, status grid.Status, body []byte) {
-		if unsettled[number] {
+		if unsettled[number] && !flushed {
 			w.env.Note("outcome sent again from its copy")
 			w.sendOutcome(s, m.From, number, status, body)
-			delete(unsettled, number)
 		}
+		delete(unsettled, number)
 	})
 	if m.Number == 0 {
 		w.send(&grid.Message{Kind: grid.KindGiven, To: m.From, From: s.id, Number: lastRun, Body: deferred.Append(nil)})
 		return
+	}
+	neverRan := func(number uint64, revivals uint32) bool {
+		return number > lastRun && number >= w.host.rows[m.From].firstNumber() && revivals == w.host.rows[s.id].Revivals && !s.standIn
+	}
+	for number, revivals := range calls.ReadInquiry(m.Body) {
+		if !flushed && neverRan(number, revivals) {
+			w.doubtInquiry(s, m)
+			return
+		}
 	}
 	if m.Number > lastRun { // first, since the copies of the rejects belong to this record
 		s.incoming.Skip(m.From, m.Number, s.askCallerAt())
 	}
 	for number, revivals := range calls.ReadInquiry(m.Body) {
 		w.ledger.Charge(budgets.OutcomeWork, 0)
-		switch unbroken := number >= w.host.rows[m.From].firstNumber() && revivals == w.host.rows[s.id].Revivals && !s.standIn; {
+		switch {
 		case deferred[number] || !unsettled[number]:
-		case number > lastRun && unbroken:
+		case neverRan(number, revivals):
 			w.conclude(s, &tickets.Asker{Service: m.From, Number: number}, grid.Rejected, []byte(reasonNeverRan))
 		default:
 			w.sendOutcome(s, m.From, number, grid.Lost, []byte(reasonOutcomeLost))

@@ -36,6 +36,7 @@ func TestACallThatAnInquiryHasRejectedNeverRuns(t *testing.T) {
 	g.stream(1, call(a, 1, 0, "set"), call(a, 2, 1, "defer"), call(a, 4, 3, "set"), call(a, 5, 4, "set"))
 	g.expect(g.outcomes(), "[1:replied]")
 	g.stream(1, inquiry(1, 2, 3, 4))
+	g.flushTwice()
 	g.expect(g.outcomes(), "[1:replied 3:rejected 4:rejected 5:replied]")
 
 	// Call 3 was only held up in another group. It comes long after an ordinary record would have been forgotten.
@@ -145,7 +146,7 @@ func TestLostIsBelievedOnlyAfterTwoFlushesInWhichTheRealOutcomeHasNotCome(t *tes
 	g.stream(1, outcomeFromFar(1, grid.Lost, nil), outcomeFromFar(2, grid.Lost, nil))
 	tell(1, flushed)
 	tell(grid.Registry, flush)
-	g.expect(g.stuck(), "2 outcomes may have been lost with a retired group: their callers wait until groups [2] have passed on all that they hold")
+	g.expect(g.stuck(), "2 calls or outcomes may have been lost with a retired group: their callers wait until groups [2] have passed on all that they hold")
 	tell(2, flushed)
 	tell(grid.Registry, flush)
 	g.stream(1, outcomeFromFar(2, grid.Replied, nil))
@@ -171,6 +172,7 @@ func TestADeletedServiceThatHasItsRecordsRejectsACallThatItHasNotRun(t *testing.
 	g.rows(&control.Row{Service: uint32(a), Address: "a", Epoch: 1, Deleted: true})
 	g.restart()
 	g.stream(1, inquiry(1, 2))
+	g.flushTwice()
 	g.expect(g.outcomes(), "[1:replied 1:replied 2:rejected]")
 }
 
@@ -187,13 +189,29 @@ func TestACondemnedGroupIsRememberedAndStillHeard(t *testing.T) {
 func TestARejectThatAnInquiryGaveIsGivenAgain(t *testing.T) {
 	g := newBench(t)
 	g.stream(1, inquiry(1, 2)) // the callee has never heard of its caller
+	g.flushTwice()
 	g.expect(g.outcomes(), "[1:rejected 2:rejected]")
 	g.restart()
 	g.stream(1, call(a, 3, 2, "set"), inquiry(2, 3, 4))
+	g.flushTwice()
 	g.expect(g.outcomes(), "[3:replied 2:rejected 3:replied 4:rejected]")
 	g.restart()
 	g.stream(1, inquiry(2, 4))
 	g.expect(g.outcomes(), "[2:rejected 4:rejected]")
 	g.stream(1, callHaving(5, 4), callHaving(6, 5), callHaving(7, 6))
 	g.expectRetained(1)
+}
+
+// L300: call 1 comes by a group that its callee has left, and the inquiry comes straight. Only call 3 was lost.
+func TestACallThatAnInquiryHasPassedRuns(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, call(a, 2, 1, "set"), inquiry(1, 2, 3))
+	before := grid.Message{Kind: grid.KindLost, To: a, Epoch: 1, From: far, CallersEpoch: 0, Body: []byte{3, 1, 2, 3}}
+	g.stream(1, before.Append(nil)) // of flushes before its move
+	g.wait(time.Hour)
+	g.expect(g.outcomes(), "[]")
+	g.stream(2, call(a, 1, 0, "defer"))
+	g.flushTwice()
+	g.expect(g.ran, "[a:1 a:2]")
+	g.expect(g.outcomes(), "[2:replied 3:rejected]")
 }

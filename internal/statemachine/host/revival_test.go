@@ -114,6 +114,7 @@ func TestOnlyCallsFromBeforeTheirCalleesRevivalAreInDoubt(t *testing.T) {
 	callee.reviveHeir()
 	asked.From, asked.To = far, heir
 	callee.stream(1, asked.Append(nil))
+	callee.flushTwice()
 	callee.expect(callee.outcomes(), "[1:lost 2:rejected]")
 }
 

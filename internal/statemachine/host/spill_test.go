@@ -116,6 +116,7 @@ func TestCallsThatHaveNoRoomWaitOnTheDisk(t *testing.T) {
 		g := newBench(t)
 		deliver(g, a, 1, 2, calls)
 		g.stream(1, inquiry(1, calls))
+		g.flushTwice()
 		expectWhole(g, 0)
 	})
 	t.Run("for a row", func(t *testing.T) {

@@ -135,12 +135,11 @@ func reviveGroup(t *target) {
 	t.fails("it lacks --yes", "revive", spare.id, place)
 	maps.DeleteFunc(v.Former, func(address string, _ *Service) bool { return t.owners(address)[address] != spare.id })
 	t.holds(len(v.Former) >= len(doomed)-1, Commands, "without --yes, revive has left %v", t.owners(doomed...))
-	asked := t.now()
 	t.interrupt(func() bool { return t.owners(doomed[0])[doomed[0]] != spare.id }, "revive", spare.id, place, "--yes")
 	t.insistOn("revive", spare.id, place, "--yes")
 	v.Revived = t.now()
 	t.write(func(rec *Record) {
-		rec.Retirements = append(rec.Retirements, Retirement{uint32(spare.id), Period{t.struck, t.now() + t.limit(outcomeLimit)}, Period{asked, t.now() + t.limit(failoverLimit)}})
+		rec.Retirements = append(rec.Retirements, Retirement{uint32(spare.id), Period{t.struck, t.now() + t.limit(outcomeLimit)}})
 	})
 	t.hold(spell)
 	for _, address := range s.addresses {

@@ -258,9 +258,7 @@ func retireDead(t *target) {
 	spare.kill(spare.nodes()...)
 	t.orders.Unlock()
 	retirement, err := provision.SignRetirement(t.grid.Dir(), &apiv1.RetireGroupRequest{Group: uint32(id), Dead: true})
-	var asked time.Duration
 	for retirement.Signature != nil {
-		asked = t.now()
 		// It watches the group for longer than invoke would wait.
 		_, err = t.api[0].RetireGroup(ctx, connect.NewRequest(retirement))
 		if connect.CodeOf(err) != connect.CodeFailedPrecondition || !sleep(ctx, 200*time.Millisecond) {
@@ -272,7 +270,7 @@ func retireDead(t *target) {
 		t.broken(Recovery, "the dead group %v can't be retired: %v", id, err)
 	}
 	t.write(func(rec *Record) {
-		rec.Retirements = append(rec.Retirements, Retirement{uint32(id), Period{t.struck, t.now() + t.limit(outcomeLimit)}, Period{asked, t.now() + t.limit(failoverLimit)}})
+		rec.Retirements = append(rec.Retirements, Retirement{uint32(id), Period{t.struck, t.now() + t.limit(outcomeLimit)}})
 	})
 	// It comes back, and must swallow nothing. Its replicas stay held, as they are right to end.
 	spare.heal(spare.nodes()...)

@@ -22,7 +22,6 @@ type judge struct {
 	counts     map[Promise]int
 	calls      map[string][]*Call // by service
 	ledgers    map[string]*ledger
-	moving     map[uint64]Period
 }
 
 // newJudge indexes a record's calls and ledgers.
@@ -139,11 +138,11 @@ func (j *judge) floodExcuses(o *Attempt, call Period, callee string) bool {
 }
 
 // retirementExcuses reports whether a call between two services ended because a dead group was retired, and could. It must have
-// been under way then, and one of its ends must have been on that group, or have been moving just then, as the runbook says.
+// been under way then, and one of its ends must have been on that group.
 func (j *judge) retirementExcuses(reason string, call Period, caller, callee string) bool {
 	return caller != "" && strings.Contains(reason, "retired") && slices.ContainsFunc(j.Retirements, func(r Retirement) bool {
 		return call.overlapsAny([]Period{r.Doubt}) && slices.ContainsFunc(j.Moves, func(m *apiv1.Move) bool {
-			return (m.Address == caller || m.Address == callee) && (m.Destination == r.Group || j.seenMoving(m).overlapsAny([]Period{r.Word}))
+			return (m.Address == caller || m.Address == callee) && m.Destination == r.Group
 		})
 	})
 }
@@ -153,24 +152,6 @@ func (j *judge) visitedRetired(address string) bool {
 	return slices.ContainsFunc(j.Moves, func(m *apiv1.Move) bool {
 		return m.Address == address && slices.ContainsFunc(j.Retirements, func(r Retirement) bool { return r.Group == m.Destination })
 	})
-}
-
-// seenMoving returns the time from the first glimpse of a move to the first that showed its end.
-func (j *judge) seenMoving(m *apiv1.Move) Period {
-	if j.moving == nil {
-		j.moving = map[uint64]Period{}
-		for _, g := range j.Glimpses {
-			p, ok := j.moving[g.Move]
-			if !ok {
-				p = Period{g.At, never}
-			}
-			if g.Phase == apiv1.Phase_PHASE_DONE || aborted(g.Phase) {
-				p.To = min(p.To, g.At)
-			}
-			j.moving[g.Move] = p
-		}
-	}
-	return j.moving[m.Id]
 }
 
 // outcomeTTL is how long the documents say that an outcome is kept.

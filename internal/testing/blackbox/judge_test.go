@@ -112,7 +112,7 @@ func (s *scenario) append(address string, e testservice.Entry) {
 // rejectForRetirement has a call from a to b rejected for the retirement of a group, long after a's move has ended.
 func (s *scenario) rejectForRetirement(group uint32) {
 	s.Glimpses = append(s.Glimpses, Glimpse{1, apiv1.Phase_PHASE_DONE, s.clock})
-	s.Retirements = []Retirement{{group, Period{0, time.Hour}, Period{time.Second, time.Hour}}}
+	s.Retirements = []Retirement{{group, Period{0, time.Hour}}}
 	s.append("a", testservice.Entry{Kind: testservice.Sent, ID: "a#99", Peer: "b", Detail: "note"})
 	s.append("a", testservice.Entry{Kind: testservice.Rejected, ID: "a#99", Peer: "b", Detail: "its group was retired"})
 }

@@ -201,7 +201,6 @@ type Fault struct {
 type Retirement struct {
 	Group uint32
 	Doubt Period // from when the group was first cut off until the calls that it held must have ended
-	Word  Period // from the request until all groups must have heard of it
 }
 
 // A Flood is a time in which a group was dead, and another was made to hold all that it may for it.

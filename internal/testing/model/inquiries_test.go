@@ -10,7 +10,7 @@ import (
 
 // This is a model of the inquiries that follow the retirement of a dead group (host/retire.go), with one caller and
 // one callee. It has no groups: messages arrive in any order, which covers every route that moves could give them.
-// A retirement loses any of the messages that are on their way. It may also be a revival of the callee, which loses its
+// A retirement loses any of the messages that are on their way, or its group comes back with them at any time. It may also be a revival of the callee, which loses its
 // records, or of the caller, which waits again for all of its calls.
 
 func TestInquiriesKeepEveryPromise(t *testing.T) {
@@ -21,7 +21,7 @@ func TestInquiriesKeepEveryPromise(t *testing.T) {
 }
 
 func TestEachRuleOfInquiriesIsNeeded(t *testing.T) {
-	for _, without := range []rule{inquiring, dropping, keeping, doubting} {
+	for _, without := range []rule{inquiring, dropping, keeping, doubting, flushing} {
 		r := model.Search(inquiries{without}, exchange{})
 		if t.Logf("without the rule that %s: %v", without, r); r.Finding == "" {
 			t.Fail()
@@ -34,6 +34,7 @@ const (
 	dropping  rule = "a callee drops a call that it has skipped"
 	keeping   rule = "a callee that has skipped a call never forgets its caller"
 	doubting  rule = "a call from before a revival is never taken to have not run"
+	flushing  rule = "a callee rejects a call only once no live group has it"
 )
 
 const (
@@ -70,6 +71,7 @@ type exchange struct {
 
 	// What really happened, and the calls that the caller has been told will not run from now on.
 	ran, ended callSet
+	touched    callSet // by a dead group
 	broken     string
 }
 
@@ -102,6 +104,8 @@ func (m inquiries) Next(x *exchange, yield func(action, *exchange)) {
 		step(x.rejects.has(n), "reject %d arrives", n, func(x *exchange) {
 			if x.rejects &^= bit; x.unanswered.has(n) && x.ran.has(n) {
 				x.broken = "a call that ran was rejected"
+			} else if x.unanswered.has(n) && (x.touched|x.beforeRevival)&(2*bit-1) == 0 {
+				x.broken = "a call was rejected though no dead group had it, or one before it"
 			}
 			x.onOutcome(n)
 		})
@@ -111,6 +115,10 @@ func (m inquiries) Next(x *exchange, yield func(action, *exchange)) {
 	}
 	for lost := callSet(0); lost < 2<<x.sent; lost += 2 {
 		step(x.retired < retirements, "a group is retired with the messages of calls %04b", uint8(lost), func(x *exchange) { m.retire(x, lost) })
+		step(x.retired < retirements && lost&^x.calls == 0, "a group is retired that will come back with calls %04b", uint8(lost), func(x *exchange) {
+			x.touched |= lost
+			m.retire(x, 0)
+		})
 	}
 	step(x.early&x.inherited != 0, "the lost caller's early calls %04b are given up", uint8(x.early), func(x *exchange) { x.early &^= x.inherited })
 	all := callSet(2)<<x.sent - 2
@@ -138,6 +146,7 @@ func (x *exchange) onOutcome(n uint8) {
 }
 
 func (m inquiries) retire(x *exchange, lost callSet) {
+	x.touched |= x.calls & lost
 	x.calls, x.replies, x.rejects, x.losts = x.calls&^lost, x.replies&^lost, x.rejects&^lost, x.losts&^lost
 	if x.unanswered != 0 && m.without != inquiring {
 		x.inquiry[x.retired].about, x.inquiry[x.retired].last = x.unanswered, x.sent
@@ -168,12 +177,15 @@ func (m inquiries) releaseEarly(x *exchange) {
 
 func (m inquiries) onInquiry(x *exchange, i uint8) {
 	q := x.inquiry[i]
-	x.inquiry[i].about, x.inquiry[i].last = 0, 0
 	upTo := func(n uint8) callSet { return 2<<n - 1 }
 	mayHaveRun := upTo(x.lastRun)
 	if m.without != doubting {
 		mayHaveRun |= x.beforeRevival
 	}
+	if q.about&^mayHaveRun != 0 && x.calls&upTo(q.last)&^x.touched != 0 && m.without != flushing {
+		return // it comes again
+	}
+	x.inquiry[i].about, x.inquiry[i].last = 0, 0
 	x.rejects |= q.about &^ x.deferred &^ mayHaveRun
 	x.losts |= q.about &^ x.deferred & mayHaveRun
 	if q.last > x.lastRun {

@@ -71,7 +71,7 @@ type audit struct {
 	excusable func(*outcome) bool
 	// deadGroupRetired says that outcomes may have been lost with a group. Nothing else may lose one.
 	deadGroupRetired bool
-	// These, if set, narrow a lost outcome, and a reject for full disks, to the calls from or to some services.
+	// These, if set, narrow a lost outcome, and a reject for a dead group or for full disks, to the calls from or to some services.
 	metDeadGroup, metFullDisks func(*service) bool
 	// handled holds the calls whose handlers were seen to succeed, also in services that have since been deleted.
 	handled map[callID]bool
@@ -207,6 +207,8 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(5, "%v was rejected for no fault of its own: %s", o, o.body)
 		} else if !o.callee.doomed && strings.Contains(string(o.body), "disk") && !a.eitherEnd(o, a.metFullDisks) {
 			a.broken(5, "%v was rejected for other groups' disks: %s", o, o.body)
+		} else if !o.callee.doomed && strings.Contains(string(o.body), "retired") && !a.eitherEnd(o, a.metDeadGroup) {
+			a.broken(5, "%v was rejected for a dead group that never had it: %s", o, o.body)
 		}
 	case grid.NoReply:
 		excused := o.ending == testservice.Never || o.ending == testservice.AfterTimer && o.longTimer || o.ending >= testservice.AfterCalls && o.callee.doomed

@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"meridian/internal/protocol/grid"
-	"meridian/internal/testing/knownbug"
 )
 
 // Group 1 has yet to pass the call on to its callee's new group when group 3, which has never seen it, is retired.
 func TestACallThatNoDeadGroupHasTouchedIsNotRejected(t *testing.T) {
-	if knownbug.Open(t, "L300", `the transfer ended with "refunded`) {
-		return
-	}
 	module, engine := bankCode(t)
 	scenario(t, calm(4, 3), func(s *simulation) {
 		s.load = engine.Load
@@ -20,6 +16,7 @@ func TestACallThatNoDeadGroupHasTouchedIsNotRejected(t *testing.T) {
 		s.await(waitLimit, s.operator.pending)
 		s.services = nil // they keep no diaries
 		s.atBank(banks[0], "deposit", "ann 100")
+		s.atBank(banks[1], "deposit", "ann 100")
 		inform := s.cutLinks(grid.Registry, 0)
 		s.move(banks[1], 2)
 		passOn := s.cutLinks(1, 2)
