@@ -126,15 +126,15 @@ func (s *simulation) awaitOutcomes(pending func() string) {
 
 // expireRecords helps a service that is at its limit of sessions or saved outcomes, which refuses calls until its
 // records expire. In a run that has come to that, their lifetime passes whenever a call has waited for seconds.
-// That ends all leases too, so it waits for the catch-ups. It doesn't for ever: the refused calls' resends may be what keeps a follower behind.
+// That ends all leases too, so it waits for the catch-ups.
 func (s *simulation) expireRecords() {
 	if !s.operator.expiring {
 		s.operator.expiring = true
-		s.leapForWaitingCalls(0)
+		s.leapForWaitingCalls()
 	}
 }
 
-func (s *simulation) leapForWaitingCalls(putOff time.Duration) {
+func (s *simulation) leapForWaitingCalls() {
 	wait := min(3*time.Second, s.shared.Client.OutcomeTTL.Get()/2) // or the call would expire first
 	// No leap helps a call whose reply will never be given. Each is an outage, which doesn't count toward the time for that reply.
 	waiting := func(c *session) bool {
@@ -142,16 +142,10 @@ func (s *simulation) leapForWaitingCalls(putOff time.Duration) {
 			return s.Now()-p.sentAt >= wait && !(p.forgotten && s.handled[callID{c.name, p.number}])
 		})
 	}
-	switch {
-	case !s.ranInto("Host.RecordBytes", "Host.MaxSavedBytes") || !slices.ContainsFunc(s.clients.sessions, waiting):
-		putOff = 0
-	case s.operator.impaired || s.unreadyReplicas() == "" || putOff >= waitLimit/3:
+	if s.ranInto("Host.RecordBytes", "Host.MaxSavedBytes") && (s.operator.impaired || s.unreadyReplicas() == "") && slices.ContainsFunc(s.clients.sessions, waiting) {
 		s.Leap(s.shared.Client.OutcomeTTL.Get() + s.shared.Client.SessionTTL.Get())
-		putOff = 0
-	case s.operator.attending:
-		putOff += wait
 	}
-	s.After(wait, func() { s.leapForWaitingCalls(putOff) })
+	s.After(wait, s.leapForWaitingCalls)
 }
 
 // excusable reports whether the run has given the platform its reason to reject a call. A reject for a deadline
@@ -243,10 +237,8 @@ func (s *simulation) resumeMoves() {
 	}
 }
 
-// awaitMoves finishes each staged move, once that has become ready by itself. But if a lowered limit makes sources forget their changes,
-// a slow replica may give its copy up for a minute. Such a move is finished as it is, and must still end in time.
+// awaitMoves finishes each staged move, once that has become ready by itself.
 func (s *simulation) awaitMoves(limit time.Duration) {
-	began := s.Now()
 	s.await(limit, func() string {
 		if pending := s.operator.pending(); pending != "" {
 			return pending
@@ -255,9 +247,8 @@ func (s *simulation) awaitMoves(limit time.Duration) {
 		if len(active) == 0 {
 			return ""
 		}
-		overdue := s.Now()-began > limit/2 && s.ranInto("Move.KeptChangesBytes")
 		for _, m := range active {
-			if m.Ready || m.Staged && overdue && s.Now() < s.group(grid.GroupID(m.Destination)).stagesAgainAt {
+			if m.Ready {
 				s.finishStaged(m)
 			}
 		}

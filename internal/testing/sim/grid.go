@@ -28,8 +28,6 @@ type group struct {
 
 	byteQuota int64 // of the metered tenant, after the last committed entry
 
-	stagesAgainAt time.Duration // when the last replica that gave up a staged copy tries it again
-
 	wrongState bool // a scenario has changed a replica's pairs behind its back
 
 	// For one that is retired as dead:

@@ -52,9 +52,6 @@ type member struct {
 	attempts  []attemptRun
 	held      held
 
-	lateCopies int    // the takeovers at which it has waited: see outpaced
-	lateAt     uint64 // the index before the last of those
-
 	regain func() // undoes its loss; nil unless it is lost for good
 
 	wasReady bool // in this life
@@ -288,12 +285,6 @@ func (m *member) event(name string) {
 		m.s.count("event: " + name)
 		m.admitted = m.admitted || name == "admitted"
 		m.steady = m.steady || name == "log caught up" || name == "log remembered"
-		if name == "waited for a copy" && m.executed != m.lateAt {
-			m.lateCopies, m.lateAt = m.lateCopies+1, m.executed
-		}
-		if name == "replica gave up a staged copy" {
-			m.group.stagesAgainAt = m.s.Now() + time.Minute
-		}
 		if name == "wrong digest" && !m.s.hasDivergedSource(m.group) {
 			m.s.fail("a copy on replica %v did not match its digest, though nothing from its sources was forged", m.id)
 		}

@@ -31,7 +31,6 @@ type operator struct {
 	reviving  bool                     // see outcome.amidRevival
 	loadedAt  map[string]time.Duration // when each revived service was resumed, or else never
 	impaired  bool                     // some replicas will not be ready for long, so that doesn't wait for them
-	resting   bool                     // see simulation.awaitReadyAmidMoves
 	// amend, if set, changes each order that bustle has drawn.
 	amend func(*apiv1.OrderRequest)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/platform/limits"
 	"meridian/internal/sandbox"
 	"meridian/internal/testing/sim/testservice"
 )
@@ -44,6 +45,33 @@ func TestAGroupDoesNotKeepLoggingWhileAServiceRests(t *testing.T) {
 		s.expect(next.outcome == nil, "the service has not rested")
 		waited := s.outcomeOf(next).waited
 		s.expect(waited < rest+2*took, "a call waited %v for a rest of %v", waited, rest) // it also owes its overtime
+	})
+}
+
+// Seeds have no rest as long as this: see usualRest.
+func TestALongRestHoldsUpOnlyItsService(t *testing.T) {
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) { l.Host.HoldUp.Set(20 * time.Millisecond) }
+	scenario(t, shape, func(s *simulation) {
+		const took, rest = 900 * time.Millisecond, 40500 * time.Millisecond
+		each := time.Duration(0)
+		s.wrap = func(p sandbox.Program) sandbox.Program { return dawdler{p, s, &each} }
+		services := s.deployOn(0, 0)
+		resting, neighbour := services[0], services[1]
+		each = took
+		s.outcomeOf(s.ask(resting, testservice.Task{}))
+		each = 0
+		next, calls := s.ask(resting, testservice.Task{}), len(s.clients.outcomes)
+		stop := s.keepCalling(neighbour, 500*time.Millisecond, testservice.Task{})
+		s.pass(rest / 2)
+		s.move(neighbour, 1)
+		s.move(neighbour, 0)
+		s.expect(next.outcome == nil, "the service has not rested")
+		waited := s.outcomeOf(next).waited
+		stop()
+		s.awaitCalls()
+		s.expect(waited < rest+2*took, "a call waited %v for a rest of %v", waited, rest)
+		s.expect(s.longestWait(neighbour, calls) < took, "the neighbour waited %v", s.longestWait(neighbour, calls))
 	})
 }
 

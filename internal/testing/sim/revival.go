@@ -13,14 +13,13 @@ import (
 	"meridian/internal/protocol/grid"
 	code "meridian/internal/protocol/outcome"
 	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/storage/store"
 	"meridian/internal/testing/sim/testservice"
 )
 
 func (s *simulation) prepareForRevival() {
 	s.keepRoomForRecords()
 	s.addGroup()
-	delete(s.setup.drawn.values, "Host.MaxEffectBytes") // the command's pages are made for the defaults
-	delete(s.setup.drawn.values, "Host.MaxEffects")
 	s.setup.services = max(s.setup.services, s.setup.groups)
 }
 
@@ -199,11 +198,31 @@ func (b *backups) load(c *apiv1.Service) error {
 		return err
 	}
 	saved, _ := catalog.Find(c)
-	_, err = saved.Send(ctx, c.Module, func(method string, page []byte) error { return s.sendPage(c.Address, method, page) }, func(old *apiv1.Module) error {
+	_, err = saved.Send(ctx, c.Module, func(method string, page []byte) error { return s.sendFitted(c.Address, method, page) }, func(old *apiv1.Module) error {
 		s.count("revived service given its old code")
 		return s.obey(&request.Command{Kind: &request.Command_Upgrade{Upgrade: &apiv1.UpgradeRequest{Address: c.Address, Module: old}}})
 	})
 	return err
+}
+
+// sendFitted divides a page of pairs, which the command has made for the default limit on a handler's writes, to suit the seed's.
+func (s *simulation) sendFitted(address, method string, page []byte) error {
+	most := s.shared.Host.MaxEffectBytes.Get() / 2 // a page that is sent again also pays for what it overwrites
+	if method != grid.MethodImport || len(page) <= most {
+		return s.sendPage(address, method, page)
+	}
+	var part []byte
+	err := store.EachPair(page, func(key, value []byte) (err error) {
+		if len(part) > 0 && len(part)+len(key)+len(value) > most {
+			part, err = nil, s.sendPage(address, method, part)
+		}
+		part = store.AppendPair(part, key, value)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.sendPage(address, method, part)
 }
 
 func (s *simulation) sendPage(address, method string, page []byte) error {

@@ -147,20 +147,19 @@ type simulation struct {
 	diskShort      bool          // a disk has been nearly full
 	readyAt        time.Duration // when settle last found the replicas ready, or 0
 
-	unclocked  time.Duration   // that handlers have lasted since a stopwatch was last read
-	restsUntil time.Duration   // see noteRest
-	handled    map[callID]bool // see audit
-	deadlines  deadlines
-	quotas     *quotaHistory
-	lines      map[lineID]authorship
-	undone     map[callID]bool   // the calls of which a run was undone, for an overload
-	lostLines  map[lostLine]bool // those that a service wrote before it was revived, which a replay writes again
-	setbacks   map[string]uint64 // how often each service has gone back to a backup
-	callsFrom  map[handlerID]uint64
-	stale      map[lineID]bool // those that a retired group wrote
-	stopped    atomic.Bool     // some replica has asked to be stopped
-	reached    map[string]int
-	err        error
+	unclocked time.Duration   // that handlers have lasted since a stopwatch was last read
+	handled   map[callID]bool // see audit
+	deadlines deadlines
+	quotas    *quotaHistory
+	lines     map[lineID]authorship
+	undone    map[callID]bool   // the calls of which a run was undone, for an overload
+	lostLines map[lostLine]bool // those that a service wrote before it was revived, which a replay writes again
+	setbacks  map[string]uint64 // how often each service has gone back to a backup
+	callsFrom map[handlerID]uint64
+	stale     map[lineID]bool // those that a retired group wrote
+	stopped   atomic.Bool     // some replica has asked to be stopped
+	reached   map[string]int
+	err       error
 }
 
 func newSimulation(seed uint64, log io.Writer) *simulation {
@@ -234,7 +233,7 @@ func (s *simulation) await(limit time.Duration, pending func() string) {
 		if what == "" {
 			return
 		}
-		if s.Now()-max(began, min(s.restsUntil, began+restsInAWait)) > limit {
+		if s.Now()-began > limit {
 			s.fail("no progress: after %v, %s\n%s", limit, what, s.describe())
 		}
 		s.pass(min(time.Millisecond+(s.Now()-began)/16, 250*time.Millisecond))

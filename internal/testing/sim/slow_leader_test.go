@@ -125,21 +125,38 @@ func TestALeaderThatIsDeniedCPUTimeDoesNotHandOverToOneThatLacksACopy(t *testing
 	shape := calm(2, 5)
 	shape.limits = func(l *limits.Set) { l.Replica.ShortGrace = l.Replica.CopyGrace } // so the move outlasts the cut below
 	scenario(t, shape, func(s *simulation) {
-		mover, g := s.deployOn(0)[0], s.groups[1]
-		s.fill(mover, 200<<10)
-		s.awaitCalls()
-		spared := except(g.members, g.leader())[0]
-		defer s.sever(func(from, to grid.NodeID) bool { return from.Group == 0 && to == spared.id })()
-		var mend func()
-		s.when(phaseCopying, func(*sighting) { s.After(time.Second, func() { mend = s.cutLinks(grid.Registry, 0) }) })
-		s.awaitPhase(s.startMove(mover, 1), phaseChecked)
-		for _, m := range except(g.members, spared) {
-			m.hardware = throttled
-		}
+		defer s.throttleAllWhoHaveACopy()()
 		s.pass(15 * time.Second)
-		s.expect(s.reached["event: leadership handed over"] == 0, "the lead was handed over %d times", s.reached["event: leadership handed over"])
-		mend()
+		s.expect(s.handOvers() == 0, "the lead was handed over %d times", s.handOvers())
 	})
+}
+
+// With the default limits the move leaves that replica behind. Once it has caught up it is given the lead, and gives that back, since it
+// can't reach the source. D84 allows one more try in 50 s.
+func TestTheLeadDoesNotGoRoundBetweenSlowReplicasAndOneThatIsCutOff(t *testing.T) {
+	scenario(t, calm(2, 5), func(s *simulation) {
+		defer s.throttleAllWhoHaveACopy()()
+		for began := s.Now(); s.Now()-began < 50*time.Second; s.pass(time.Millisecond) {
+			s.expect(s.handOvers() == 0 || s.reached["event: catch-up done"] > 0, "the lead was handed over before that replica had caught up")
+		}
+		s.expect(s.handOvers() <= 4, "in 50 s the lead was handed over %d times", s.handOvers())
+	})
+}
+
+// throttleAllWhoHaveACopy keeps a move's copy from one follower, and denies CPU time to the rest of its group.
+func (s *simulation) throttleAllWhoHaveACopy() (mendLinks func()) {
+	mover, g := s.deployOn(0)[0], s.groups[1]
+	s.fill(mover, 200<<10)
+	s.awaitCalls()
+	spared := except(g.members, g.leader())[0]
+	rejoin := s.sever(func(from, to grid.NodeID) bool { return from.Group == 0 && to == spared.id })
+	var mend func()
+	s.when(phaseCopying, func(*sighting) { s.After(time.Second, func() { mend = s.cutLinks(grid.Registry, 0) }) })
+	s.awaitPhase(s.startMove(mover, 1), phaseChecked)
+	for _, m := range except(g.members, spared) {
+		m.hardware = throttled
+	}
+	return func() { mend(); rejoin() }
 }
 
 // S530. A move leaves a replica behind. That one has stopped at the takeover, and is the only one with a whole machine.

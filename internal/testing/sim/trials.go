@@ -128,9 +128,7 @@ func (s *simulation) bustle(slower time.Duration) (stop func()) {
 	going := func() bool { return on }
 	s.chatter(slower*max(s.setup.callGap, 30*time.Millisecond), going)
 	s.often(slower*s.setup.orderGap, func() bool {
-		if s.operator.resting {
-			return on
-		} else if on && s.Chance(0.3) {
+		if on && s.Chance(0.3) {
 			s.export(pick(s.Rand, s.services...))
 		} else if on && s.operator.open < 8 && s.operator.amend == nil && s.Chance(0.3) {
 			s.meddle()
@@ -147,29 +145,6 @@ func (s *simulation) bustle(slower time.Duration) (stop func()) {
 		return on
 	})
 	return func() { on = false }
-}
-
-// awaitReadyAmidMoves waits for replicas while the operator bustles. Moves don't wait for a replica whose copies take many seconds,
-// and it catches up only when they stop (S641). So if no others are unready when the time is up, the operator rests.
-func (s *simulation) awaitReadyAmidMoves(unready func() string) {
-	began := s.Now()
-	for _, m := range s.members() {
-		m.lateCopies = 0
-	}
-	stuck := func(m *member) bool {
-		return m.running() && (!m.agrees() || !m.replica.Health().Ready && !m.outpaced())
-	}
-	s.await(waitLimit, func() string {
-		return unless(s.Now()-began > waitLimit && slices.ContainsFunc(s.members(), (*member).outpaced) && !slices.ContainsFunc(s.members(), stuck), unready())
-	})
-	s.operator.resting = true
-	s.await(waitLimit, unready)
-	s.operator.resting = false
-}
-
-// outpaced reports whether a replica with tiny pages has passed one takeover for which it was late, only to be late for another.
-func (m *member) outpaced() bool {
-	return m.running() && !m.replica.Health().Ready && m.lateCopies >= 2 && m.tuning.PageBytes == tinyPageBytes
 }
 
 // jostle strikes with brief faults, until stop is called.
@@ -573,7 +548,7 @@ func (s *simulation) oldDisksReturn() {
 	s.pass(away + 4*time.Second)
 
 	// A power cut that some machines don't survive takes an operator, and no more than that.
-	s.awaitReadyAmidMoves(s.unreadyReplicas)
+	s.await(waitLimit, s.unreadyReplicas)
 	if s.Chance(0.5) || s.cutPower(g.members) == nil {
 		return
 	}
@@ -582,7 +557,7 @@ func (s *simulation) oldDisksReturn() {
 	s.pass(s.Between(4*time.Second, 8*time.Second))
 	s.vouch(survivors[0])
 	s.count("group needed trust-disks")
-	s.awaitReadyAmidMoves(func() string {
+	s.await(waitLimit, func() string {
 		return unless(!slices.ContainsFunc(survivors, func(m *member) bool { return !m.replica.Health().Ready }), "trust-disks has not helped")
 	})
 }
@@ -608,7 +583,7 @@ func (s *simulation) divergences() {
 			s.repairAfter(time.Second, s.diverge(victim))
 		}
 		s.pass(time.Second)
-		s.awaitReadyAmidMoves(s.unreadyReplicas)
+		s.await(waitLimit, s.unreadyReplicas)
 		calling = false
 	}
 }

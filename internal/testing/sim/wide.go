@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +26,9 @@ type widening struct {
 	dawdles  uint64 // one in so many lasts far longer than its fuel; or 0
 }
 
+// usualRest is more than any handler of a seed earns at the default HoldUp. A lower one would order rests of which two fill a whole wait.
+const usualRest = 10 * time.Second
+
 func (s *simulation) widen() {
 	r, shape := s.Rand, &s.setup
 	w := &widening{stumbles: pick[uint64](r, 0, 0, 16, 64), dawdles: pick[uint64](r, 0, 0, 0, 500)}
@@ -33,6 +38,9 @@ func (s *simulation) widen() {
 	shape.callGap = max(shape.callGap, 10*time.Millisecond)
 	if s.Chance(0.6) { // small limits excuse much
 		maps.DeleteFunc(shape.drawn.values, func(name string, _ int64) bool { return !slices.Contains(oftenDrawn, name) })
+	}
+	if drawn := shape.drawn.values; w.dawdles != 0 && drawn["Host.HoldUp"] != 0 {
+		drawn["Host.LongestRest"] = min(cmp.Or(drawn["Host.LongestRest"], math.MaxInt64), int64(usualRest))
 	}
 	w.trials = []trial{firstTrial(s.seed)}
 	if s.Chance(0.25) {
@@ -83,20 +91,8 @@ func (p watched) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, err
 		s.count("handler lasted long")
 		s.Spend(took)
 		s.unclocked += took
-		s.noteRest(took)
 	}
 	return p.Program.Run(h, &message, fuel)
-}
-
-// restsInAWait is by how much rests may lengthen one wait. Without it, a wait beside busy clients might never fail.
-const restsInAWait = 2 * time.Minute
-
-// noteRest allows for the rest that follows a long handler, if only a lowered limit can have made it so long. Two of those may fill a whole wait.
-func (s *simulation) noteRest(took time.Duration) {
-	const usual = 10 * time.Second
-	if rest := min(took*(took/s.shared.Host.HoldUp.Get()), s.shared.Host.LongestRest.Get()); rest > usual && s.setup.drawn.values["Host.HoldUp"] != 0 {
-		s.restsUntil = max(s.restsUntil, s.Now()+took+rest)
-	}
 }
 
 // A stumbling host traps once it has taken some writes.
