@@ -233,6 +233,11 @@ var mutants = []mutant{
 		"	if a.copy.state, e.host.tasksChanged = copyVerified, true; !matches {",
 		"	if a.copy.state, e.host.tasksChanged = copyVerified, true; false {",
 	}}},
+	{"drop-inline-copies-unconfirmed", []edit{{
+		"internal/statemachine/host/calls/retained.go",
+		"	if upTo >= c.lastRun {",
+		"	if true {",
+	}}},
 }
 
 // wideMutants each break a rule, or take out the fix of a bug, that ordinary seeds miss. Wide seeds hunt them.

@@ -13,6 +13,7 @@ const simPackage = "./internal/testing/sim"
 
 // scenarios has, for each mutant that seeds are slow to catch, a test that must fail with it.
 var scenarios = map[string]scenario{
+	"drop-inline-copies-unconfirmed":         {simPackage, "TestSmallOutcomesOutliveTheGroupThatWasForwardingThem"},
 	"erase-on-the-stable-index-alone":        {simPackage, "TestAStarvedReplicaKeepsItsStateUntilAMajorityWithANewerOneIsInTouch"},
 	"expire-calls-by-an-unsettled-clock":     {simPackage, "TestALongStepOfMostClocksCostsOnlyTime"},
 	"judge-a-deadline-by-the-calendar":       {simPackage, "TestADeadlineIsAsFarOffAsItsCallerMeant"},
