@@ -4,8 +4,8 @@
 
 **The cause.** Its fix went by whether the folder had been empty. Afterwards it held a state and the renamed log.
 
-**The fix** ([`node/replica.go`](../internal/node/replica.go)) goes by whether it has a log. **It costs** nothing.
+**The fix** went by whether it had a log. The serial numbers of L1000 have since replaced both rules.
 
-**The test.** `TestAMountPointIsKnownAgainAtTheNextStart`, in `node`.
+**The test.** `TestOnlyTheLogThatLastCaughtUpCounts`, in `wal`.
 
 **Found by** a model that attacked that fix and had written none of the code, on real processes.

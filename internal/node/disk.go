@@ -17,6 +17,7 @@ import (
 	"meridian/internal/identity/topology"
 	"meridian/internal/replica"
 	"meridian/internal/storage/disk"
+	"meridian/internal/storage/diskspace"
 )
 
 // lockData claims a replica's data folder until the result is closed. The lock is on the folder itself,
@@ -52,6 +53,16 @@ func sharesDisk(config *topology.Config, data string) bool {
 	}
 	var folder, parent syscall.Stat_t
 	return syscall.Stat(data, &folder) != nil || syscall.Stat(filepath.Dir(data), &parent) != nil || folder.Dev == parent.Dev
+}
+
+func mountsOf(data string) diskspace.Mounts {
+	ifApart := func(name string) string {
+		if path := filepath.Join(data, name); disk.Apart(data, path) {
+			return path
+		}
+		return ""
+	}
+	return diskspace.Mounts{Log: ifApart(replica.LogFolder), State: ifApart(replica.StateFolder)}
 }
 
 func exists(path string) bool {

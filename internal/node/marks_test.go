@@ -131,34 +131,3 @@ func TestAFolderThatIsWipedUnderItsReplicaIsClaimedAgain(t *testing.T) {
 		t.Errorf("another folder with no marks is taken: %v", err)
 	}
 }
-
-// L1000.
-func TestAMountPointThatWasFilledKeepsNoLogOnceTheDiskIsThere(t *testing.T) {
-	for _, filled := range []bool{true, false} {
-		k := &keeper{marks: foundedMarks(t, grid.NodeID{})[0], filled: filled}
-		var err error
-		if k.data, err = lockData(k.marks.data); err != nil {
-			t.Fatal(err)
-		}
-		hidden := k.marks.data + ".hidden"
-		if err := errors.Join(os.Rename(k.marks.data, hidden), os.CopyFS(k.marks.data, os.DirFS(hidden)), k.reclaim()); err != nil {
-			t.Fatal(err)
-		}
-		if k.data.Close(); exists(filepath.Join(hidden, "log")) == filled || !exists(filepath.Join(k.marks.data, "log")) {
-			t.Errorf("the wrong logs are left of a folder that was filled: %v", filled)
-		}
-	}
-}
-
-// L1030.
-func TestAMountPointIsKnownAgainAtTheNextStart(t *testing.T) {
-	data, err := lockData(foundedMarks(t, grid.NodeID{})[0].data)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer data.Close()
-	before := mayBeMountPoint(data.Name())
-	if err := giveUpLog(data); err != nil || before || !mayBeMountPoint(data.Name()) {
-		t.Errorf("it is taken for a disk, or was taken for a mount point before (%v): %v", before, err)
-	}
-}

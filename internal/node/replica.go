@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -13,8 +12,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"golang.org/x/sys/unix"
-
 	"meridian/internal/identity/topology"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/control"
@@ -22,7 +19,6 @@ import (
 	"meridian/internal/replica"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host"
-	"meridian/internal/storage/aside"
 	"meridian/internal/storage/disk"
 	"meridian/internal/storage/diskspace"
 )
@@ -45,7 +41,6 @@ type keeper struct {
 	memory  replica.Memory
 	marks   marks
 	data    *os.File          // the folder that it has locked and claimed
-	filled  bool              // that had no log when it was claimed
 	ballast diskspace.Ballast // nil on a disk that a whole grid shares
 }
 
@@ -90,7 +85,6 @@ func (k *keeper) claimData(ctx context.Context) (err error) {
 	if err := k.whenSpace(ctx, func() error { return finishFounding(k.folder, k.config, k.marks) }); err != nil {
 		return err
 	}
-	k.filled = mayBeMountPoint(k.data.Name())
 	return spendPermit(k.folder, k.data.Name())
 }
 
@@ -120,32 +114,9 @@ func (k *keeper) reclaim() error {
 		data.Close()
 		return err
 	}
-	if k.filled && !mayBeMountPoint(data.Name()) {
-		if err := giveUpLog(k.data); err != nil {
-			k.log.Error("the folder under the mount still holds a replica, which must never run: empty it", "error", err)
-		}
-	}
 	k.data.Close()
-	k.data, k.filled = data, mayBeMountPoint(data.Name())
+	k.data = data
 	return nil
-}
-
-// mayBeMountPoint reports whether a folder has no log: it is empty, or has been through giveUpLog.
-func mayBeMountPoint(dir string) bool {
-	_, err := os.Lstat(filepath.Join(dir, replica.LogFolder))
-	return errors.Is(err, os.ErrNotExist)
-}
-
-// giveUpLog is for a mount point that was taken for an empty disk, and filled. If the next start came before the mount too, it
-// would otherwise find a whole replica there, and so might the rest of its group.
-func giveUpLog(folder *os.File) error {
-	fd := int(folder.Fd())
-	if err := unix.Renameat(fd, replica.LogFolder, fd, aside.LitterPrefix+rand.Text()); errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return folder.Sync()
 }
 
 // awaitAdmission holds a replacement back until its predecessor can no longer be in any quorum.
@@ -216,6 +187,7 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 		return err
 	}
 	config.Load, config.Cached, config.Log, config.Ballast = engine.Load, engine.Cached, k.log, k.ballast
+	config.Home, config.Mounts = string(k.folder), mountsOf(config.Dir)
 	config.NewStopwatch = func() host.Stopwatch { return new(process.Stopwatch) }
 	config.Stopped = func(err error) {
 		select {

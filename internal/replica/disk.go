@@ -36,7 +36,7 @@ const (
 // Folders are those in a replica's folder that hold its data.
 var Folders = []string{logDir, stateDir, damagedDir}
 
-// LogFolder is the one without which a disk counts as empty.
+// LogFolder is the one of those that holds the log.
 const LogFolder = logDir
 
 // StateFolder is the one of those that holds the store.
@@ -79,7 +79,7 @@ func (r *Replica) openState() (err error) {
 	if err := r.cfg.FS.MkdirAll(r.cfg.Dir, 0o700); err != nil {
 		return err
 	}
-	r.space = diskspace.New(r.cfg.FS, r.cfg.Dir, r.limits.ReserveBytes.Use(), r.cfg.Ballast)
+	r.space = diskspace.NewMounted(r.cfg.FS, r.cfg.Dir, r.cfg.Mounts, r.limits.ReserveBytes.Use(), r.cfg.Ballast)
 	if _, err := r.cfg.FS.Stat(r.cfg.path(logDir)); err != nil && !r.space.Usage().Allows(diskspace.Checkpoint) {
 		return diskspace.ErrNoSpace // it has nothing to free, and would only stop at its first writes
 	}
@@ -107,8 +107,13 @@ func (r *Replica) openState() (err error) {
 }
 
 func (r *Replica) openLog(early wal.EarlyReader) (err error) {
-	if r.log, err = r.cfg.openLog(wal.Options{Space: r.space, Early: early}); err != nil {
+	if r.log, err = r.cfg.openLog(wal.Options{Space: r.space, Home: r.cfg.Home, Early: early}); err != nil {
 		return err
+	}
+	if record := r.log.Superseded(); record != "" {
+		r.recovery.lastRepair = "it has run on another disk since it last used this one"
+		r.cfg.Log.Warn("this replica has run on another disk since it last used this one, so it must catch up before it counts. "+
+			"If most of its group says so, check their mounts, and see the runbook", "record", record)
 	}
 	if givenUp, _ := r.cfg.unreadable(logDir).InUse(); r.log.Damaged() || r.log.Last() == 0 && givenUp {
 		r.recovery.lastRepair = cmp.Or(r.recovery.lastRepair, "its log was damaged or lost")

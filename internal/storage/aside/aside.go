@@ -19,8 +19,8 @@ const (
 	laterSuffix = ".later"
 	// gathering, inside a mount, holds files on their way aside. While it exists the mount must not be used.
 	gathering = "aside.partial"
-	// LitterPrefix is for what can't be removed, such as a file with a damaged inode.
-	LitterPrefix = "discarded."
+	// litterPrefix is for what can't be removed, such as a file with a damaged inode.
+	litterPrefix = "discarded."
 )
 
 // A Place is where the files of one folder go. Nothing can be renamed out of a mount, so if the folder is a mount of its
@@ -150,7 +150,7 @@ func (p Place) Discard() error {
 		}
 		names, _ := p.FS.List(base)
 		for _, name := range names {
-			if strings.HasPrefix(name, LitterPrefix) {
+			if strings.HasPrefix(name, litterPrefix) {
 				_ = p.FS.RemoveAll(p.FS.PathJoin(base, name)) // which works once the file system has been repaired
 			}
 		}
@@ -171,7 +171,7 @@ func (p Place) discard() (err error) {
 
 func (p Place) makeLitter(base, path string) error {
 	for n := 0; ; n++ {
-		litter := p.FS.PathJoin(base, fmt.Sprint(LitterPrefix, n))
+		litter := p.FS.PathJoin(base, fmt.Sprint(litterPrefix, n))
 		if taken, err := durable.Exists(p.FS, litter); err != nil {
 			return err
 		} else if !taken {

@@ -33,6 +33,8 @@ const (
 	// stepBytes go from the ballast to a file at a time. They are free in between, and another program may take them.
 	// What it gets of each MiB is in proportion to the step.
 	stepBytes = 32 << 10
+	// unbounded is an amount to which sizes can still be added.
+	unbounded = math.MaxInt64 / 4
 )
 
 // A Ballast holds disk space, and nothing else.
@@ -56,6 +58,7 @@ type Hurrier interface {
 type Space struct {
 	fs         vfs.FS
 	dir        string
+	mounts     Mounts
 	ballast    Ballast
 	maxReserve int64
 	step       int64 // see stepBytes
@@ -74,7 +77,8 @@ type Space struct {
 
 type measurement struct {
 	Usage
-	free      int64 // as the file system reports it
+	free      int64 // as the ballast's file system reports it
+	shown     int64 // the same of the disk that decides
 	claimed   int64
 	fewInodes bool // see limitByInodes
 }
@@ -82,7 +86,12 @@ type measurement struct {
 // New returns the space of the disk that holds dir, and takes its reserve. With a nil ballast the ranks still
 // hold among this replica's writers, but other programs can take the reserve.
 func New(fs vfs.FS, dir string, maxReserve int64, ballast Ballast) *Space {
-	s := &Space{fs: fs, dir: dir, ballast: ballast, maxReserve: maxReserve, step: stepBytes}
+	return NewMounted(fs, dir, Mounts{}, maxReserve, ballast)
+}
+
+// NewMounted is New for a folder that may have other disks mounted in it.
+func NewMounted(fs vfs.FS, dir string, mounts Mounts, maxReserve int64, ballast Ballast) *Space {
+	s := &Space{fs: fs, dir: dir, mounts: mounts, ballast: ballast, maxReserve: maxReserve, step: stepBytes}
 	if coarse, ok := ballast.(interface{ Grain() int64 }); ok {
 		s.step = max(s.step, coarse.Grain())
 	}
@@ -115,9 +124,9 @@ func (s *Space) Unclaimed() Usage {
 func (s *Space) FreeBytes() int64 {
 	m := s.last.Load()
 	if m.fewInodes {
-		return max(0, min(m.free, m.Available-m.Reserve))
+		return max(0, min(m.shown, m.Available-m.Reserve))
 	}
-	return m.free
+	return m.shown
 }
 
 // ExpectCompaction sets Usage.Compaction, from the next measurement on.
@@ -176,20 +185,23 @@ func (s *Space) look() Usage {
 
 // measure needs the lock. A disk that can't be measured counts as empty.
 func (s *Space) measure() *measurement {
-	const unbounded = math.MaxInt64 / 4 // to which sizes can be added
-	m := &measurement{Usage: Usage{Available: unbounded, Reserve: s.maxReserve}, free: unbounded}
-	if disk, err := s.fs.GetDiskUsage(s.dir); err == nil {
-		// A full XFS may report a few blocks less than none, as an unsigned number.
-		m.free = s.quota.limit(min(max(int64(disk.AvailBytes), 0), unbounded), s.ballast.Size())
-		// The reserve grows with its disk. It doesn't shrink with it, for then it is needed most.
-		s.reserve = min(max(s.reserve, int64(disk.TotalBytes/reserveShare), leastReserve), s.maxReserve)
-		m.Usage = Usage{Available: m.free + s.ballast.Size(), Reserve: s.reserve}
+	m := &measurement{Usage: Usage{Available: unbounded, Reserve: s.maxReserve}, free: unbounded, shown: unbounded}
+	if g, err := gaugeOf(s.fs, s.dir); err == nil {
+		g.free, g.ballast = s.quota.limit(g.free, s.ballast.Size()), s.ballast.Size()
+		m.free, g = g.free, s.limiting(g)
+		s.reserve = s.reserveFor(g.total)
+		m.Usage, m.shown = Usage{Available: g.available(), Reserve: s.reserve}, g.free
 		s.limitByInodes(m)
 	}
 	s.claimed = min(max(s.claimed, s.ballast.Size()-m.Reserve), s.claim.Load())
 	m.Compaction, m.claimed = s.compaction.Load(), s.claimed
 	s.last.Store(m)
 	return m
+}
+
+// reserveFor needs the lock. The reserve grows with its disk. It doesn't shrink with it, for then it is needed most.
+func (s *Space) reserveFor(diskBytes int64) int64 {
+	return min(max(s.reserve, diskBytes/reserveShare, leastReserve), s.maxReserve)
 }
 
 // Write calls write, which needs about this much space. For as long as that finds the disk full, Write gives up

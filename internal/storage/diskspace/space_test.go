@@ -88,3 +88,35 @@ func TestADiskThatReportsLessThanNothingIsFull(t *testing.T) {
 		t.Errorf("it has %d bytes free", space.FreeBytes())
 	}
 }
+
+// disks gives each folder a disk, of which it has the free MiB and all.
+type disks struct {
+	vfs.FS
+	mib map[string][2]uint64
+}
+
+func (d disks) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.mib[dir][0] << 20, TotalBytes: d.mib[dir][1] << 20}, nil
+}
+
+// S1240.
+func TestTheRanksApplyToWhicheverMountRunsOutFirst(t *testing.T) {
+	fs := disks{vfs.NewMem(), map[string][2]uint64{"roomy": {90000, 100000}, "full": {100, 100000}, "small": {1000, 1024}}}
+	for _, c := range []struct {
+		own                string
+		mounts             diskspace.Mounts
+		available, reserve int64
+	}{
+		{"roomy", diskspace.Mounts{State: "full"}, 100, 512},
+		{"roomy", diskspace.Mounts{Log: "full"}, 100, 512},
+		{"full", diskspace.Mounts{State: "roomy"}, 100, 512},
+		{"full", diskspace.Mounts{Log: "roomy", State: "roomy"}, 90000, 512},
+		{"roomy", diskspace.Mounts{State: "small"}, 1000, 128},
+		{"roomy", diskspace.Mounts{Log: "small"}, 90000, 128},
+	} {
+		space := diskspace.NewMounted(fs, c.own, c.mounts, 512<<20, nil)
+		if u := space.Usage(); u.Available>>20 != c.available || u.Reserve>>20 != c.reserve || space.FreeBytes() != u.Available {
+			t.Errorf("%+v: it has %d MiB, with %d free and a reserve of %d", c, u.Available>>20, space.FreeBytes()>>20, u.Reserve>>20)
+		}
+	}
+}

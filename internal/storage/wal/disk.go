@@ -41,6 +41,7 @@ type Batch struct {
 	oldest       *segment // of the log
 	offset, size int64
 	released     []*segment
+	heals        bool
 }
 
 // Flush makes the batch durable. Batches must be flushed one at a time, in the order they were
@@ -81,6 +82,7 @@ type disk struct {
 	last    header // of the last durable frame
 	link    uint32 // for the next frame
 	failure error
+	lineage lineage
 
 	mu       sync.Mutex
 	spares   []string // durably named files that hold nothing needed
@@ -92,6 +94,11 @@ type disk struct {
 func (d *disk) write(b *Batch) error {
 	if b.header.Number != d.flushed.Load()+1 {
 		return fmt.Errorf("frame %d is out of turn", b.header.Number)
+	}
+	if b.heals {
+		if err := d.supersedeOthers(); err != nil {
+			return err
+		}
 	}
 	if b.offset == 0 {
 		if err := d.begin(b.segment); err != nil {

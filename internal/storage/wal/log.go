@@ -58,6 +58,8 @@ type Options struct {
 	Space *diskspace.Space
 	// Founding is for a log that is made only to be copied to its machine. See foundingFile.
 	Founding bool
+	// Home, if set, is a folder that records which of a replica's logs is its current one. See lineage.
+	Home string
 	// Early, if it has a Take, is given committed entries during Open.
 	Early EarlyReader
 }
@@ -69,6 +71,8 @@ type Log struct {
 
 	state               State
 	damaged             bool
+	superseded          string // see Superseded
+	healed              bool   // since the last frame
 	baseIndex, baseTerm uint64
 	slots               []slot // slots[i] is entry baseIndex+1+i
 	position            int64  // the bytes ever appended, with headers and padding
@@ -126,7 +130,7 @@ func (l *Log) Flushed() uint64 {
 
 // Damaged reports whether the log has lost entries that it had acknowledged. It stays true across
 // restarts until a call to Healed has been flushed.
-func (l *Log) Damaged() bool { return l.damaged }
+func (l *Log) Damaged() bool { return l.damaged || l.superseded != "" }
 
 // MarkDamaged is for a log that is empty because its disk was lost. The mark is written with whatever is flushed
 // next, so the log never holds anything without it.
@@ -134,8 +138,9 @@ func (l *Log) MarkDamaged() { l.damaged = true }
 
 // Healed records that the loss has been made good.
 func (l *Log) Healed() {
-	l.changed = l.changed || l.damaged
-	l.damaged = false
+	if l.Damaged() {
+		l.damaged, l.superseded, l.healed, l.changed = false, "", true, true
+	}
 }
 
 // Term returns the term of an entry that is held, or of the base.
@@ -267,7 +272,7 @@ func (l *Log) Pending() *Batch {
 		return nil
 	}
 	fresh := l.slots[l.placed:]
-	b := &Batch{disk: l.disk, released: l.released, entries: make([]Entry, len(fresh))}
+	b := &Batch{disk: l.disk, released: l.released, heals: l.healed, entries: make([]Entry, len(fresh))}
 	b.header = header{
 		Number: l.next, Previous: l.previous,
 		State: l.state, Damaged: l.damaged,
@@ -296,7 +301,7 @@ func (l *Log) Pending() *Batch {
 	l.tail.size += b.size
 	l.position += b.size - body
 	l.previous, l.next = l.next, l.next+1
-	l.placed, l.released, l.changed = len(l.slots), nil, false
+	l.placed, l.released, l.changed, l.healed = len(l.slots), nil, false, false
 	return b
 }
 

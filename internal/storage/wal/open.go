@@ -65,6 +65,9 @@ func (l *Log) load(o Options) error {
 	if err != nil {
 		return err
 	}
+	if err := l.loadLineage(o.Home); err != nil {
+		return err
+	}
 	labelled, err := d.readLabel()
 	if err != nil {
 		return err

@@ -1,0 +1,115 @@
+package wal
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// A machine has one home folder, and a log on each of several disks.
+type machine struct {
+	t  *testing.T
+	fs vfs.FS
+}
+
+// newMachine has been founded on "disk".
+func newMachine(t *testing.T, fs vfs.FS) machine {
+	m := machine{t, fs}
+	must(t, fs.MkdirAll("home", 0o700))
+	l := m.open("disk")
+	extend(t, l, 2)
+	must(t, l.Close())
+	return m
+}
+
+func (m machine) open(dir string) *Log {
+	l, err := Open(m.fs, dir, Options{SegmentBytes: smallOptions.SegmentBytes, Home: "home"})
+	must(m.t, err)
+	return l
+}
+
+func (m machine) catchUp(dir string) error {
+	l := m.open(dir)
+	defer l.Close()
+	if l.Last() == 0 {
+		l.MarkDamaged()
+	}
+	extend(m.t, l, 1)
+	l.Healed()
+	return l.Pending().Flush()
+}
+
+func (m machine) counts(dir string) bool {
+	l := m.open(dir)
+	defer l.Close()
+	return !l.Damaged()
+}
+
+// L1000 and L1030. No life sees both logs.
+func TestOnlyTheLogThatLastCaughtUpCounts(t *testing.T) {
+	m := newMachine(t, vfs.NewMem())
+	last, next := "disk", "mount point"
+	for range 5 {
+		must(t, m.catchUp(next))
+		if !m.counts(next) || m.counts(last) {
+			t.Fatalf("on the %s it counts: %v, and on the %s: %v", next, m.counts(next), last, m.counts(last))
+		}
+		last, next = next, last
+	}
+}
+
+func TestALogThatNeverCaughtUpSupersedesNone(t *testing.T) {
+	m := newMachine(t, vfs.NewMem())
+	l := m.open("mount point")
+	l.MarkDamaged()
+	extend(t, l, 3)
+	if must(t, l.Close()); !m.counts("disk") {
+		t.Fatal("the real disk no longer counts")
+	}
+}
+
+func TestASupersededLogCountsAgainOnlyByAnOperatorsWord(t *testing.T) {
+	m := newMachine(t, vfs.NewMem())
+	l := m.open("disk")
+	mark := l.Mark()
+	must(t, errors.Join(l.Close(), m.catchUp("mount point")))
+	if l = m.open("disk"); l.Resume(mark) {
+		t.Error("it is resumed")
+	}
+	extend(t, l, 1)
+	if must(t, l.Close()); m.counts("disk") {
+		t.Error("it counts after a restart")
+	}
+	if must(t, m.fs.Remove(l.Superseded())); !m.counts("disk") {
+		t.Error("it doesn't count once that file has been removed")
+	}
+}
+
+func TestAPowerCutNeverLeavesTwoLogsThatCount(t *testing.T) {
+	for steps := 0; ; steps++ {
+		mem := vfs.NewCrashableMem()
+		m := newMachine(t, mem)
+		must(t, m.catchUp("mount point"))
+		left := -1
+		m.fs = errorfs.Wrap(mem, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if left == 0 {
+				return errorfs.ErrInjected
+			}
+			left--
+			return nil
+		}))
+		l := m.open("disk")
+		l.Healed()
+		left = steps
+		err := l.Pending().Flush()
+		m.fs = mem.CrashClone(vfs.CrashCloneCfg{})
+		if m.counts("disk") && m.counts("mount point") || err == nil && !m.counts("disk") {
+			t.Fatalf("after %d steps (%v) the disk counts: %v, and the mount point: %v", steps, err, m.counts("disk"), m.counts("mount point"))
+		}
+		if err == nil {
+			return
+		}
+	}
+}
