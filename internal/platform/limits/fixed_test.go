@@ -22,7 +22,7 @@ var fixed = map[string]string{
 		replica.usualEntries replica.usualQuestions replica.backupSilence`,
 	"a name, a version or part of a format": `consensus.learnerIDs sessions.Deferred host.lookupSpace host.migrationSpace host.secretSpace host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		sessions.eraLength sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
-		host.shed host.spilledCall host.spilledOutcome host.spillSpace replica.firstSteadyTime`,
+		host.shed host.spilledCall host.spilledOutcome host.spillSpace host.deedSpace replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `consensus.dealRations host.maxFactor host.recordKinds moves.View replica.link replica.onLost replica.due replica.gatherObservations
 		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,

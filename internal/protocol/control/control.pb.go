@@ -174,7 +174,7 @@ func (x Ready_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ready_Stage.Descriptor instead.
 func (Ready_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Progress_Stage int32
@@ -229,7 +229,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type Canvass_Step int32
@@ -287,7 +287,7 @@ func (x Canvass_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Canvass_Step.Descriptor instead.
 func (Canvass_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38, 0}
 }
 
 type LoadQuestion_Measure int32
@@ -339,7 +339,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -398,7 +398,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70, 0}
 }
 
 type BlockedService_Cause int32
@@ -453,7 +453,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -505,6 +505,9 @@ type Message struct {
 	//	*Message_Retire
 	//	*Message_Flush
 	//	*Message_LookUp
+	//	*Message_Owners
+	//	*Message_ShowDeed
+	//	*Message_Deed
 	//	*Message_Flushed
 	//	*Message_Mirror
 	//	*Message_Held
@@ -730,6 +733,33 @@ func (x *Message) GetLookUp() uint64 {
 	return 0
 }
 
+func (x *Message) GetOwners() *Owners {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Owners); ok {
+			return x.Owners
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetShowDeed() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_ShowDeed); ok {
+			return x.ShowDeed
+		}
+	}
+	return 0
+}
+
+func (x *Message) GetDeed() *Deed {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Deed); ok {
+			return x.Deed
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetFlushed() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*Message_Flushed); ok {
@@ -918,6 +948,18 @@ type Message_LookUp struct {
 	LookUp uint64 `protobuf:"varint,360,opt,name=look_up,json=lookUp,proto3,oneof"` // to the registry, which returns it behind all its rows: see host/lookups.go
 }
 
+type Message_Owners struct {
+	Owners *Owners `protobuf:"bytes,370,opt,name=owners,proto3,oneof"`
+}
+
+type Message_ShowDeed struct {
+	ShowDeed uint32 `protobuf:"varint,371,opt,name=show_deed,json=showDeed,proto3,oneof"` // to a group: prove that you have had this service
+}
+
+type Message_Deed struct {
+	Deed *Deed `protobuf:"bytes,372,opt,name=deed,proto3,oneof"` // the answer, if it has one
+}
+
 type Message_Flushed struct {
 	Flushed bool `protobuf:"varint,61,opt,name=flushed,proto3,oneof"` // to the group that asked for a Flush
 }
@@ -1003,6 +1045,12 @@ func (*Message_Retire) isMessage_Kind() {}
 func (*Message_Flush) isMessage_Kind() {}
 
 func (*Message_LookUp) isMessage_Kind() {}
+
+func (*Message_Owners) isMessage_Kind() {}
+
+func (*Message_ShowDeed) isMessage_Kind() {}
+
+func (*Message_Deed) isMessage_Kind() {}
 
 func (*Message_Flushed) isMessage_Kind() {}
 
@@ -1091,10 +1139,12 @@ type Row struct {
 	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Module        []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"` // SHA-256 of the code; only the owner needs it
 	Deleted       bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Importing     bool                   `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"` // a new service takes no calls but $import until $open
-	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"`           // the move that this row commits
-	Revivals      uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"` // how often it has been revived from a backup
-	Access        *Access                `protobuf:"bytes,20,opt,name=access,proto3" json:"access,omitempty"`       // unset if it has no tenant, and is open to none
+	Importing     bool                   `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"`    // a new service takes no calls but $import until $open
+	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"`              // the move that this row commits
+	Revivals      uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"`    // how often it has been revived from a backup
+	Access        *Access                `protobuf:"bytes,20,opt,name=access,proto3" json:"access,omitempty"`          // unset if it has no tenant, and is open to none
+	Owners        []uint32               `protobuf:"varint,370,rep,packed,name=owners,proto3" json:"owners,omitempty"` // all groups that have had it, once it has moved
+	Deed          []byte                 `protobuf:"bytes,371,opt,name=deed,proto3" json:"deed,omitempty"`             // for a new owner: see Deed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1249,126 @@ func (x *Row) GetAccess() *Access {
 	return nil
 }
 
+func (x *Row) GetOwners() []uint32 {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *Row) GetDeed() []byte {
+	if x != nil {
+		return x.Deed
+	}
+	return nil
+}
+
+// Owners has a group begin to check who speaks for a service: see host/deeds.go.
+type Owners struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"` // each has only a service and its owners
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`   // of Ed25519, with which the registry signs deeds; it follows all such rows
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owners) Reset() {
+	*x = Owners{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owners) ProtoMessage() {}
+
+func (x *Owners) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owners.ProtoReflect.Descriptor instead.
+func (*Owners) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Owners) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Owners) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// A Deed proves that its sender has had a service.
+type Deed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"` // the registry's, of grid.DeedStatement
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deed) Reset() {
+	*x = Deed{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deed) ProtoMessage() {}
+
+func (x *Deed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deed.ProtoReflect.Descriptor instead.
+func (*Deed) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Deed) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *Deed) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Access says whose a service is, and who else may call it.
 type Access struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1211,7 +1381,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[3]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1393,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[3]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1406,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Access) GetTenant() string {
@@ -1274,7 +1444,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1456,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1469,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Quota) GetTenant() string {
@@ -1349,7 +1519,7 @@ type QuotaUse struct {
 
 func (x *QuotaUse) Reset() {
 	*x = QuotaUse{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1531,7 @@ func (x *QuotaUse) String() string {
 func (*QuotaUse) ProtoMessage() {}
 
 func (x *QuotaUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1544,7 @@ func (x *QuotaUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaUse.ProtoReflect.Descriptor instead.
 func (*QuotaUse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QuotaUse) GetTenant() string {
@@ -1414,7 +1584,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1596,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1609,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TenantRecord) GetQuota() *Quota {
@@ -1504,7 +1674,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1686,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1699,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Retire) GetGroup() uint32 {
@@ -1572,7 +1742,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1754,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1767,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Flush) GetAsker() uint32 {
@@ -1626,7 +1796,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1808,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1821,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Module) GetHash() []byte {
@@ -1684,7 +1854,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1866,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1879,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Migrate) GetService() uint32 {
@@ -1773,7 +1943,7 @@ type Migrated struct {
 
 func (x *Migrated) Reset() {
 	*x = Migrated{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1955,7 @@ func (x *Migrated) String() string {
 func (*Migrated) ProtoMessage() {}
 
 func (x *Migrated) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1968,7 @@ func (x *Migrated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrated.ProtoReflect.Descriptor instead.
 func (*Migrated) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Migrated) GetService() uint32 {
@@ -1839,7 +2009,7 @@ type ModuleReady struct {
 
 func (x *ModuleReady) Reset() {
 	*x = ModuleReady{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +2021,7 @@ func (x *ModuleReady) String() string {
 func (*ModuleReady) ProtoMessage() {}
 
 func (x *ModuleReady) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2034,7 @@ func (x *ModuleReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleReady.ProtoReflect.Descriptor instead.
 func (*ModuleReady) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ModuleReady) GetHash() []byte {
@@ -1884,7 +2054,7 @@ type DropModule struct {
 
 func (x *DropModule) Reset() {
 	*x = DropModule{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2066,7 @@ func (x *DropModule) String() string {
 func (*DropModule) ProtoMessage() {}
 
 func (x *DropModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2079,7 @@ func (x *DropModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropModule.ProtoReflect.Descriptor instead.
 func (*DropModule) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DropModule) GetHash() []byte {
@@ -1930,7 +2100,7 @@ type ModuleGone struct {
 
 func (x *ModuleGone) Reset() {
 	*x = ModuleGone{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2112,7 @@ func (x *ModuleGone) String() string {
 func (*ModuleGone) ProtoMessage() {}
 
 func (x *ModuleGone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2125,7 @@ func (x *ModuleGone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleGone.ProtoReflect.Descriptor instead.
 func (*ModuleGone) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ModuleGone) GetHash() []byte {
@@ -1984,7 +2154,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2166,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2179,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Begin) GetMove() uint64 {
@@ -2051,7 +2221,7 @@ type Begun struct {
 
 func (x *Begun) Reset() {
 	*x = Begun{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2233,7 @@ func (x *Begun) String() string {
 func (*Begun) ProtoMessage() {}
 
 func (x *Begun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2246,7 @@ func (x *Begun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begun.ProtoReflect.Descriptor instead.
 func (*Begun) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Begun) GetMove() uint64 {
@@ -2118,7 +2288,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2300,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2313,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Expect) GetModule() []byte {
@@ -2233,7 +2403,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2415,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2428,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Pace) GetMove() uint64 {
@@ -2314,7 +2484,7 @@ type Ready struct {
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2496,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2509,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ready) GetMove() uint64 {
@@ -2368,7 +2538,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2550,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2563,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Mirror) GetMove() uint64 {
@@ -2436,7 +2606,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2618,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2631,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Changes) GetMove() uint64 {
@@ -2539,7 +2709,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2721,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2734,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Held) GetMove() uint64 {
@@ -2601,7 +2771,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2783,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2796,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Seal) GetSourceIndex() uint64 {
@@ -2667,7 +2837,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2849,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2862,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Frozen) GetMove() uint64 {
@@ -2713,7 +2883,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2895,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2908,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -2773,7 +2943,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2955,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2968,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -2832,7 +3002,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +3014,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +3027,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -2884,7 +3054,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3066,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3079,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -2936,7 +3106,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3118,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3131,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -2982,7 +3152,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3164,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3177,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -3039,7 +3209,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3221,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3234,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -3162,7 +3332,7 @@ type Observations struct {
 
 func (x *Observations) Reset() {
 	*x = Observations{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3344,7 @@ func (x *Observations) String() string {
 func (*Observations) ProtoMessage() {}
 
 func (x *Observations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3357,7 @@ func (x *Observations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observations.ProtoReflect.Descriptor instead.
 func (*Observations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Observations) GetCut() uint64 {
@@ -3393,7 +3563,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3575,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3588,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -3462,7 +3632,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3644,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3657,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -3575,7 +3745,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +3757,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +3770,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplicaStatus) GetZone() string {
@@ -3880,7 +4050,7 @@ type Canvass struct {
 
 func (x *Canvass) Reset() {
 	*x = Canvass{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +4062,7 @@ func (x *Canvass) String() string {
 func (*Canvass) ProtoMessage() {}
 
 func (x *Canvass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +4075,7 @@ func (x *Canvass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
 func (*Canvass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Canvass) GetStep() Canvass_Step {
@@ -3936,7 +4106,7 @@ type Delay struct {
 
 func (x *Delay) Reset() {
 	*x = Delay{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4118,7 @@ func (x *Delay) String() string {
 func (*Delay) ProtoMessage() {}
 
 func (x *Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4131,7 @@ func (x *Delay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delay.ProtoReflect.Descriptor instead.
 func (*Delay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Delay) GetCpuNanos() int64 {
@@ -4009,7 +4179,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4191,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4204,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -4063,7 +4233,7 @@ type SlowReplica struct {
 
 func (x *SlowReplica) Reset() {
 	*x = SlowReplica{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4245,7 @@ func (x *SlowReplica) String() string {
 func (*SlowReplica) ProtoMessage() {}
 
 func (x *SlowReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4258,7 @@ func (x *SlowReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowReplica.ProtoReflect.Descriptor instead.
 func (*SlowReplica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SlowReplica) GetReplica() uint32 {
@@ -4130,7 +4300,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4312,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4325,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -4185,7 +4355,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4367,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4380,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -4258,7 +4428,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4440,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4453,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -4529,7 +4699,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4711,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4724,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Asker) GetAccount() string {
@@ -4589,7 +4759,7 @@ type FateQuestion struct {
 
 func (x *FateQuestion) Reset() {
 	*x = FateQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4771,7 @@ func (x *FateQuestion) String() string {
 func (*FateQuestion) ProtoMessage() {}
 
 func (x *FateQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4784,7 @@ func (x *FateQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion.ProtoReflect.Descriptor instead.
 func (*FateQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FateQuestion) GetService() uint32 {
@@ -4641,7 +4811,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4823,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4836,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -4695,7 +4865,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +4877,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4720,7 +4890,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -4756,7 +4926,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4938,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4951,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -4831,7 +5001,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4843,7 +5013,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4856,7 +5026,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -4938,7 +5108,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5120,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5133,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -4985,7 +5155,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4997,7 +5167,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +5180,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -5048,7 +5218,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5060,7 +5230,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5073,7 +5243,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -5127,7 +5297,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5139,7 +5309,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5152,7 +5322,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -5175,7 +5345,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5187,7 +5357,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5200,7 +5370,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -5241,7 +5411,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5253,7 +5423,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5266,7 +5436,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -5293,7 +5463,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5305,7 +5475,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5318,7 +5488,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -5349,7 +5519,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5361,7 +5531,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5374,7 +5544,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -5433,7 +5603,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5445,7 +5615,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5458,7 +5628,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -5520,7 +5690,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5532,7 +5702,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5545,7 +5715,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Report) GetError() string {
@@ -5684,7 +5854,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5696,7 +5866,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5709,7 +5879,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Health) GetZone() string {
@@ -5886,7 +6056,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5898,7 +6068,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5911,7 +6081,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -5952,7 +6122,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5964,7 +6134,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5977,7 +6147,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6007,7 +6177,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6019,7 +6189,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6032,7 +6202,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6106,7 +6276,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6118,7 +6288,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6131,7 +6301,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -6328,7 +6498,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6340,7 +6510,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6353,7 +6523,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -6396,7 +6566,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6408,7 +6578,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6421,7 +6591,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -6500,7 +6670,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6512,7 +6682,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6525,7 +6695,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -6568,7 +6738,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6580,7 +6750,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6593,7 +6763,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -6630,7 +6800,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6642,7 +6812,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6655,7 +6825,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Refused) GetAddress() string {
@@ -6698,7 +6868,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6710,7 +6880,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6723,7 +6893,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -6761,7 +6931,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6773,7 +6943,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6786,7 +6956,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -6845,7 +7015,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6857,7 +7027,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6870,7 +7040,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -6976,7 +7146,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6988,7 +7158,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7001,7 +7171,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -7080,7 +7250,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7092,7 +7262,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7105,7 +7275,7 @@ func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion_Call.ProtoReflect.Descriptor instead.
 func (*FateQuestion_Call) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *FateQuestion_Call) GetCaller() []byte {
@@ -7147,7 +7317,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x15api/v1/services.proto\"\xa2\f\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x15api/v1/services.proto\"\xa6\r\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -7168,7 +7338,10 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04pace\x18\x10 \x01(\v2\x16.meridian.control.PaceH\x00R\x04pace\x122\n" +
 	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x12/\n" +
 	"\x05flush\x18< \x01(\v2\x17.meridian.control.FlushH\x00R\x05flush\x12\x1a\n" +
-	"\alook_up\x18\xe8\x02 \x01(\x04H\x00R\x06lookUp\x12\x1a\n" +
+	"\alook_up\x18\xe8\x02 \x01(\x04H\x00R\x06lookUp\x123\n" +
+	"\x06owners\x18\xf2\x02 \x01(\v2\x18.meridian.control.OwnersH\x00R\x06owners\x12\x1e\n" +
+	"\tshow_deed\x18\xf3\x02 \x01(\rH\x00R\bshowDeed\x12-\n" +
+	"\x04deed\x18\xf4\x02 \x01(\v2\x16.meridian.control.DeedH\x00R\x04deed\x12\x1a\n" +
 	"\aflushed\x18= \x01(\bH\x00R\aflushed\x122\n" +
 	"\x06mirror\x18\x11 \x01(\v2\x18.meridian.control.MirrorH\x00R\x06mirror\x12,\n" +
 	"\x04held\x18\x12 \x01(\v2\x16.meridian.control.HeldH\x00R\x04held\x12?\n" +
@@ -7187,7 +7360,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04kind\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
-	"\x04rows\x18\x02 \x03(\v2\x15.meridian.control.RowR\x04rows\"\x98\x02\n" +
+	"\x04rows\x18\x02 \x03(\v2\x15.meridian.control.RowR\x04rows\"\xc6\x02\n" +
 	"\x03Row\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -7198,7 +7371,15 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\timporting\x18\a \x01(\bR\timporting\x12\x12\n" +
 	"\x04move\x18\b \x01(\x04R\x04move\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x120\n" +
-	"\x06access\x18\x14 \x01(\v2\x18.meridian.control.AccessR\x06access\"Y\n" +
+	"\x06access\x18\x14 \x01(\v2\x18.meridian.control.AccessR\x06access\x12\x17\n" +
+	"\x06owners\x18\xf2\x02 \x03(\rR\x06owners\x12\x13\n" +
+	"\x04deed\x18\xf3\x02 \x01(\fR\x04deed\"E\n" +
+	"\x06Owners\x12)\n" +
+	"\x04rows\x18\x01 \x03(\v2\x15.meridian.control.RowR\x04rows\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\">\n" +
+	"\x04Deed\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"Y\n" +
 	"\x06Access\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1e\n" +
 	"\vopen_to_all\x18\x02 \x01(\bR\topenToAll\x12\x17\n" +
@@ -7799,7 +7980,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                 // 0: meridian.control.Strain
 	(Fate)(0),                   // 1: meridian.control.Fate
@@ -7812,183 +7993,188 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*Message)(nil),             // 8: meridian.control.Message
 	(*Rows)(nil),                // 9: meridian.control.Rows
 	(*Row)(nil),                 // 10: meridian.control.Row
-	(*Access)(nil),              // 11: meridian.control.Access
-	(*Quota)(nil),               // 12: meridian.control.Quota
-	(*QuotaUse)(nil),            // 13: meridian.control.QuotaUse
-	(*TenantRecord)(nil),        // 14: meridian.control.TenantRecord
-	(*Retire)(nil),              // 15: meridian.control.Retire
-	(*Flush)(nil),               // 16: meridian.control.Flush
-	(*Module)(nil),              // 17: meridian.control.Module
-	(*Migrate)(nil),             // 18: meridian.control.Migrate
-	(*Migrated)(nil),            // 19: meridian.control.Migrated
-	(*ModuleReady)(nil),         // 20: meridian.control.ModuleReady
-	(*DropModule)(nil),          // 21: meridian.control.DropModule
-	(*ModuleGone)(nil),          // 22: meridian.control.ModuleGone
-	(*Begin)(nil),               // 23: meridian.control.Begin
-	(*Begun)(nil),               // 24: meridian.control.Begun
-	(*Expect)(nil),              // 25: meridian.control.Expect
-	(*Pace)(nil),                // 26: meridian.control.Pace
-	(*Ready)(nil),               // 27: meridian.control.Ready
-	(*Mirror)(nil),              // 28: meridian.control.Mirror
-	(*Changes)(nil),             // 29: meridian.control.Changes
-	(*Held)(nil),                // 30: meridian.control.Held
-	(*Seal)(nil),                // 31: meridian.control.Seal
-	(*Frozen)(nil),              // 32: meridian.control.Frozen
-	(*Prepared)(nil),            // 33: meridian.control.Prepared
-	(*Left)(nil),                // 34: meridian.control.Left
-	(*Settled)(nil),             // 35: meridian.control.Settled
-	(*Release)(nil),             // 36: meridian.control.Release
-	(*Abort)(nil),               // 37: meridian.control.Abort
-	(*Failed)(nil),              // 38: meridian.control.Failed
-	(*Progress)(nil),            // 39: meridian.control.Progress
-	(*Observations)(nil),        // 40: meridian.control.Observations
-	(*Overtime)(nil),            // 41: meridian.control.Overtime
-	(*DiskCredit)(nil),          // 42: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),       // 43: meridian.control.ReplicaStatus
-	(*Canvass)(nil),             // 44: meridian.control.Canvass
-	(*Delay)(nil),               // 45: meridian.control.Delay
-	(*Ping)(nil),                // 46: meridian.control.Ping
-	(*SlowReplica)(nil),         // 47: meridian.control.SlowReplica
-	(*Squeeze)(nil),             // 48: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),         // 49: meridian.control.SpaceAdvice
-	(*Question)(nil),            // 50: meridian.control.Question
-	(*Asker)(nil),               // 51: meridian.control.Asker
-	(*FateQuestion)(nil),        // 52: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),     // 53: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),         // 54: meridian.control.LogQuestion
-	(*LogPage)(nil),             // 55: meridian.control.LogPage
-	(*LogRecord)(nil),           // 56: meridian.control.LogRecord
-	(*UsageQuestion)(nil),       // 57: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),         // 58: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),        // 59: meridian.control.ServiceUsage
-	(*Lives)(nil),               // 60: meridian.control.Lives
-	(*TimelineQuestion)(nil),    // 61: meridian.control.TimelineQuestion
-	(*Timeline)(nil),            // 62: meridian.control.Timeline
-	(*Addresses)(nil),           // 63: meridian.control.Addresses
-	(*LoadQuestion)(nil),        // 64: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),      // 65: meridian.control.ExportQuestion
-	(*Report)(nil),              // 66: meridian.control.Report
-	(*Health)(nil),              // 67: meridian.control.Health
-	(*Clock)(nil),               // 68: meridian.control.Clock
-	(*GatewayClock)(nil),        // 69: meridian.control.GatewayClock
-	(*Backlog)(nil),             // 70: meridian.control.Backlog
-	(*Load)(nil),                // 71: meridian.control.Load
-	(*ApplyTotals)(nil),         // 72: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),          // 73: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 74: meridian.control.LongWait
-	(*Pool)(nil),                // 75: meridian.control.Pool
-	(*Refused)(nil),             // 76: meridian.control.Refused
-	(*CalendarLead)(nil),        // 77: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 78: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 79: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 80: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),   // 81: meridian.control.FateQuestion.Call
-	(*v1.Exported)(nil),         // 82: meridian.v1.Exported
-	(*v1.SnapshotRequest)(nil),  // 83: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),   // 84: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil), // 85: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),  // 86: meridian.v1.InspectResponse
+	(*Owners)(nil),              // 11: meridian.control.Owners
+	(*Deed)(nil),                // 12: meridian.control.Deed
+	(*Access)(nil),              // 13: meridian.control.Access
+	(*Quota)(nil),               // 14: meridian.control.Quota
+	(*QuotaUse)(nil),            // 15: meridian.control.QuotaUse
+	(*TenantRecord)(nil),        // 16: meridian.control.TenantRecord
+	(*Retire)(nil),              // 17: meridian.control.Retire
+	(*Flush)(nil),               // 18: meridian.control.Flush
+	(*Module)(nil),              // 19: meridian.control.Module
+	(*Migrate)(nil),             // 20: meridian.control.Migrate
+	(*Migrated)(nil),            // 21: meridian.control.Migrated
+	(*ModuleReady)(nil),         // 22: meridian.control.ModuleReady
+	(*DropModule)(nil),          // 23: meridian.control.DropModule
+	(*ModuleGone)(nil),          // 24: meridian.control.ModuleGone
+	(*Begin)(nil),               // 25: meridian.control.Begin
+	(*Begun)(nil),               // 26: meridian.control.Begun
+	(*Expect)(nil),              // 27: meridian.control.Expect
+	(*Pace)(nil),                // 28: meridian.control.Pace
+	(*Ready)(nil),               // 29: meridian.control.Ready
+	(*Mirror)(nil),              // 30: meridian.control.Mirror
+	(*Changes)(nil),             // 31: meridian.control.Changes
+	(*Held)(nil),                // 32: meridian.control.Held
+	(*Seal)(nil),                // 33: meridian.control.Seal
+	(*Frozen)(nil),              // 34: meridian.control.Frozen
+	(*Prepared)(nil),            // 35: meridian.control.Prepared
+	(*Left)(nil),                // 36: meridian.control.Left
+	(*Settled)(nil),             // 37: meridian.control.Settled
+	(*Release)(nil),             // 38: meridian.control.Release
+	(*Abort)(nil),               // 39: meridian.control.Abort
+	(*Failed)(nil),              // 40: meridian.control.Failed
+	(*Progress)(nil),            // 41: meridian.control.Progress
+	(*Observations)(nil),        // 42: meridian.control.Observations
+	(*Overtime)(nil),            // 43: meridian.control.Overtime
+	(*DiskCredit)(nil),          // 44: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),       // 45: meridian.control.ReplicaStatus
+	(*Canvass)(nil),             // 46: meridian.control.Canvass
+	(*Delay)(nil),               // 47: meridian.control.Delay
+	(*Ping)(nil),                // 48: meridian.control.Ping
+	(*SlowReplica)(nil),         // 49: meridian.control.SlowReplica
+	(*Squeeze)(nil),             // 50: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),         // 51: meridian.control.SpaceAdvice
+	(*Question)(nil),            // 52: meridian.control.Question
+	(*Asker)(nil),               // 53: meridian.control.Asker
+	(*FateQuestion)(nil),        // 54: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),     // 55: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),         // 56: meridian.control.LogQuestion
+	(*LogPage)(nil),             // 57: meridian.control.LogPage
+	(*LogRecord)(nil),           // 58: meridian.control.LogRecord
+	(*UsageQuestion)(nil),       // 59: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),         // 60: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),        // 61: meridian.control.ServiceUsage
+	(*Lives)(nil),               // 62: meridian.control.Lives
+	(*TimelineQuestion)(nil),    // 63: meridian.control.TimelineQuestion
+	(*Timeline)(nil),            // 64: meridian.control.Timeline
+	(*Addresses)(nil),           // 65: meridian.control.Addresses
+	(*LoadQuestion)(nil),        // 66: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),      // 67: meridian.control.ExportQuestion
+	(*Report)(nil),              // 68: meridian.control.Report
+	(*Health)(nil),              // 69: meridian.control.Health
+	(*Clock)(nil),               // 70: meridian.control.Clock
+	(*GatewayClock)(nil),        // 71: meridian.control.GatewayClock
+	(*Backlog)(nil),             // 72: meridian.control.Backlog
+	(*Load)(nil),                // 73: meridian.control.Load
+	(*ApplyTotals)(nil),         // 74: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),          // 75: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 76: meridian.control.LongWait
+	(*Pool)(nil),                // 77: meridian.control.Pool
+	(*Refused)(nil),             // 78: meridian.control.Refused
+	(*CalendarLead)(nil),        // 79: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 80: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 81: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 82: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),   // 83: meridian.control.FateQuestion.Call
+	(*v1.Exported)(nil),         // 84: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),  // 85: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),   // 86: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil), // 87: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),  // 88: meridian.v1.InspectResponse
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	9,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	17, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	20, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	23, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	24, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	25, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	27, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	29, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	33, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	34, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	35, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	36, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	37, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	38, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	39, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	26, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	15, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	16, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
-	28, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	30, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
-	21, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	22, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
-	12, // 22: meridian.control.Message.quota:type_name -> meridian.control.Quota
-	13, // 23: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
-	18, // 24: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
-	19, // 25: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
-	10, // 26: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	11, // 27: meridian.control.Row.access:type_name -> meridian.control.Access
-	12, // 28: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	82, // 29: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	2,  // 30: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	31, // 31: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	31, // 32: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	31, // 33: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	3,  // 34: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	39, // 35: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	0,  // 36: meridian.control.Observations.strain:type_name -> meridian.control.Strain
-	32, // 37: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	42, // 38: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	41, // 39: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	39, // 40: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	42, // 41: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	45, // 42: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	46, // 43: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	49, // 44: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	48, // 45: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	44, // 46: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
-	4,  // 47: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	45, // 48: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	63, // 49: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	64, // 50: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	65, // 51: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	83, // 52: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	60, // 53: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	61, // 54: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	57, // 55: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	54, // 56: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	53, // 57: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	52, // 58: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	51, // 59: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	81, // 60: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	84, // 61: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	59, // 62: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	5,  // 63: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	9,  // 64: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	67, // 65: meridian.control.Report.health:type_name -> meridian.control.Health
-	71, // 66: meridian.control.Report.load:type_name -> meridian.control.Load
-	80, // 67: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	85, // 68: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	62, // 69: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	58, // 70: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	55, // 71: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	86, // 72: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	1,  // 73: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	70, // 74: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	68, // 75: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	69, // 76: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	74, // 77: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	47, // 78: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	47, // 79: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	74, // 80: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	68, // 81: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	79, // 82: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	78, // 83: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	77, // 84: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	75, // 85: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	75, // 86: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	75, // 87: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	76, // 88: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	74, // 89: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	73, // 90: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	72, // 91: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	6,  // 92: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	7,  // 93: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	19, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	22, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	25, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	26, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	27, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	29, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	31, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	35, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	36, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	37, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	38, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	39, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	40, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	41, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	28, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	17, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	18, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	11, // 18: meridian.control.Message.owners:type_name -> meridian.control.Owners
+	12, // 19: meridian.control.Message.deed:type_name -> meridian.control.Deed
+	30, // 20: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	32, // 21: meridian.control.Message.held:type_name -> meridian.control.Held
+	23, // 22: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	24, // 23: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	14, // 24: meridian.control.Message.quota:type_name -> meridian.control.Quota
+	15, // 25: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
+	20, // 26: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
+	21, // 27: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
+	10, // 28: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	13, // 29: meridian.control.Row.access:type_name -> meridian.control.Access
+	10, // 30: meridian.control.Owners.rows:type_name -> meridian.control.Row
+	14, // 31: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	84, // 32: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	2,  // 33: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	33, // 34: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	33, // 35: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	33, // 36: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	3,  // 37: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	41, // 38: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	0,  // 39: meridian.control.Observations.strain:type_name -> meridian.control.Strain
+	34, // 40: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	44, // 41: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	43, // 42: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	41, // 43: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	44, // 44: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	47, // 45: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	48, // 46: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	51, // 47: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	50, // 48: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	46, // 49: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
+	4,  // 50: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	47, // 51: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	65, // 52: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	66, // 53: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	67, // 54: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	85, // 55: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	62, // 56: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	63, // 57: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	59, // 58: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	56, // 59: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	55, // 60: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	54, // 61: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	53, // 62: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	83, // 63: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	86, // 64: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	61, // 65: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	5,  // 66: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	9,  // 67: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	69, // 68: meridian.control.Report.health:type_name -> meridian.control.Health
+	73, // 69: meridian.control.Report.load:type_name -> meridian.control.Load
+	82, // 70: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	87, // 71: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	64, // 72: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	60, // 73: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	57, // 74: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	88, // 75: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	1,  // 76: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	72, // 77: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	70, // 78: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	71, // 79: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	76, // 80: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	49, // 81: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	49, // 82: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	76, // 83: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	70, // 84: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	81, // 85: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	80, // 86: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	79, // 87: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	77, // 88: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	77, // 89: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	77, // 90: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	78, // 91: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	76, // 92: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	75, // 93: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	74, // 94: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	6,  // 95: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	7,  // 96: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -8016,6 +8202,9 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Message_Retire)(nil),
 		(*Message_Flush)(nil),
 		(*Message_LookUp)(nil),
+		(*Message_Owners)(nil),
+		(*Message_ShowDeed)(nil),
+		(*Message_Deed)(nil),
 		(*Message_Flushed)(nil),
 		(*Message_Mirror)(nil),
 		(*Message_Held)(nil),
@@ -8029,10 +8218,10 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Message_Migrated)(nil),
 		(*Message_Slowdown)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[32].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[35].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[42].OneofWrappers = []any{
+	file_internal_protocol_control_control_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[34].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[37].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[44].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -8047,17 +8236,17 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Inspect)(nil),
 		(*Question_Fate)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[48].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[56].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[63].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[66].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[50].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[58].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[65].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   74,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

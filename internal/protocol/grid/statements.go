@@ -21,3 +21,8 @@ func ReplacementStatement(id NodeID, generation uint32, address string) []byte {
 func RetirementStatement(group GroupID) []byte {
 	return fmt.Appendf(nil, "Meridian: retire group %v", group)
 }
+
+// DeedStatement says that a group has been given a service. The registry signs it, and not the authority.
+func DeedStatement(service ServiceID, group GroupID) []byte {
+	return fmt.Appendf(nil, "Meridian: group %d has had service %d", group, service)
+}

@@ -42,8 +42,15 @@ func (h *Host) sampleBlocked(period time.Duration, groupRan bool) {
 		}
 		h.blocked[key] = b
 	}
+	awaited := map[grid.ServiceID]int{}
 	for id, parked := range h.parked {
-		add(id, control.BlockedService_UNKNOWN_ROUTE, len(parked.messages))
+		awaited[id] = len(parked.messages)
+	}
+	for c, messages := range h.unproven.claims {
+		awaited[c.from] += messages
+	}
+	for id, messages := range awaited {
+		add(id, control.BlockedService_UNKNOWN_ROUTE, messages)
 	}
 	for s := range h.services {
 		switch {

@@ -125,7 +125,10 @@ func (e *destinationEnd) deliverCopies(move grid.MoveID) {
 	copies := c.waiting
 	c.waiting, e.host.parkedBytes = parked{}, e.host.parkedBytes-copies.bytes
 	for _, message := range copies.messages {
-		if !isClientCall(message) || !e.strays(move, message) {
+		if !isClientCall(message) {
+			e.env.Note("copy delivered")
+			e.host.Receive(c.source, message)
+		} else if !e.strays(move, message) {
 			e.env.Note("copy delivered")
 			e.host.deliver(message, true)
 		}

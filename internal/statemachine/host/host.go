@@ -116,6 +116,8 @@ type replicated struct {
 	spillArea  spillArea
 	doubts     doubts
 	lookups    lookups
+	deeds      deeds
+	unproven   unproven
 	migrations []waitingMigration
 	secret     string
 	roll       roll
@@ -142,6 +144,10 @@ func (h *Host) Control(from grid.GroupID, m *control.Message) {
 		h.onHeld(from, m.Held)
 	case *control.Message_Flushed:
 		h.onFlushed(from)
+	case *control.Message_ShowDeed:
+		h.showDeed(from, grid.ServiceID(m.ShowDeed))
+	case *control.Message_Deed:
+		h.onDeed(from, m.Deed)
 	}
 }
 
@@ -149,6 +155,8 @@ func (h *Host) obey(m *control.Message) {
 	switch m := m.Kind.(type) {
 	case *control.Message_Rows:
 		h.onRows(m.Rows)
+	case *control.Message_Owners:
+		h.onOwners(m.Owners)
 	case *control.Message_LookUp:
 		h.onLookedUp(m.LookUp)
 	case *control.Message_RestoredAt:
@@ -215,7 +223,7 @@ func (h *Host) Advance(observations *control.Observations) grid.Time {
 	h.merge(h.desk())
 	h.posted.EndEntry()
 	defer h.advanceLookups() // when it is known who has been frozen
-	wake = min(wake, h.reloadModules())
+	wake = min(wake, h.reloadModules(), h.proofDueAt())
 	return min(wake, h.drainOverflows(), h.advanceDoubts(), h.advanceDepartures(observations), h.freeOldCopies(), h.reportQuotas(), h.nextAlarm(), h.recheckAt)
 }
 

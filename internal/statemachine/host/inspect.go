@@ -129,7 +129,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	for _, parked := range h.parked {
 		load.Waiting += int64(len(parked.messages))
 	}
-	load.Waiting += int64(len(h.doubts.all))
+	load.Waiting += int64(len(h.doubts.all) + len(h.unproven.messages))
 	for _, o := range h.overflows {
 		load.Waiting += int64(o.next - o.first)
 	}

@@ -107,7 +107,12 @@ func (h *Host) describeLookups() []string {
 	return []string{`the registry has not said whether an address exists, so handlers that call one which the group doesn't know are told "no room"`}
 }
 
-func (h *Host) onLookedUp(question uint64) { h.lookups.answered, h.lookups.unsaved = question, true }
+func (h *Host) onLookedUp(question uint64) {
+	h.lookups.answered, h.lookups.unsaved = question, true
+	if question == h.lookups.asked {
+		h.dropForged(h.lookups.askedAt)
+	}
+}
 
 // advanceLookups ends an entry.
 func (h *Host) advanceLookups() {
@@ -115,7 +120,8 @@ func (h *Host) advanceLookups() {
 	for _, w := range h.shards {
 		ls.services, w.lookingUp = append(ls.services, w.lookingUp...), nil
 	}
-	if len(ls.services) == 0 && !ls.unsaved {
+	wantsProof := h.proofDueAt() <= h.env.Now
+	if len(ls.services) == 0 && !ls.unsaved && !wantsProof {
 		return
 	}
 	ls.services = slices.DeleteFunc(ls.services, func(s *service) bool {
@@ -124,7 +130,7 @@ func (h *Host) advanceLookups() {
 		}
 		return !s.looksUp
 	})
-	if ls.asked == ls.answered && slices.ContainsFunc(ls.services, func(s *service) bool { return s.lookup.question > ls.asked }) {
+	if wantsProof || ls.asked == ls.answered && slices.ContainsFunc(ls.services, func(s *service) bool { return s.lookup.question > ls.asked }) {
 		ls.asked, ls.askedAt = ls.asked+1, h.env.Now
 		h.tellRegistry(&control.Message{Kind: &control.Message_LookUp{LookUp: ls.asked}})
 	}

@@ -98,7 +98,7 @@ func (h *Host) awaitsRegistry() bool {
 			return true
 		}
 	}
-	return len(h.parked) > 0
+	return len(h.parked) > 0 || len(h.unproven.messages) > 0
 }
 
 // OnlyCallsRoll reports whether a slice has nothing but roll calls and their answers, which nobody needs if its group is retired.

@@ -15,12 +15,13 @@ func (h *Host) onRows(m *control.Rows) {
 	for _, change := range m.Rows {
 		h.onRow(change)
 	}
+	h.deliverProven()
 }
 
 func (h *Host) onRow(change *control.Row) {
 	id := grid.ServiceID(change.Service)
 	route := grid.Route{Owner: grid.GroupID(change.Owner), Epoch: grid.Epoch(change.Epoch)}
-	if h.knows(id) && route.Epoch < h.rows[id].Epoch {
+	if h.noteDeed(change); h.knows(id) && route.Epoch < h.rows[id].Epoch {
 		return
 	}
 	h.observeRow(id, route)

@@ -156,6 +156,7 @@ func (h *Host) load(saved []byte) error {
 		disk: unlimitedCredit, recheckAt: grid.Never, parked: map[grid.ServiceID]parked{}, overflows: map[grid.ServiceID]overflow{},
 		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(), compiling: map[moduleHash]struct{}{},
 		sourceEnd: newSourceEnd(h), destinationEnd: newDestinationEnd(h),
+		deeds: deeds{owners: map[grid.ServiceID][]grid.GroupID{}}, unproven: unproven{claims: map[claim]int{}},
 	}
 	h.residences.byHash, h.residences.pinned, h.programs.allowed = map[moduleHash]*residence{}, map[grid.MoveID]moduleHash{}, map[moduleHash]int{}
 	for i := range h.shards {
@@ -204,6 +205,7 @@ func (h *Host) load(saved []byte) error {
 	h.loadLookups()
 	h.loadMigrations()
 	h.loadSecret()
+	h.loadDeeds()
 	h.roll.read(&r)
 	h.readOverflows(&r)
 	for h.readMoves(&r); r.More(); {

@@ -52,6 +52,11 @@ type Logic interface {
 // A Foreseer is a Logic that wants to see the next few messages first, to ask the processor for the memory that they need.
 type Foreseer interface{ Foresee(messages [][]byte) }
 
+// A Receiver is a Logic that checks who has sent a message. It is given those of the streams by Receive, and not by Deliver.
+type Receiver interface {
+	Receive(from grid.GroupID, message []byte)
+}
+
 // A Request is a gateway's command. The same one may be in the log more than once.
 type Request struct {
 	Gateway uint16
@@ -370,9 +375,12 @@ func (m *Machine) input(in input) {
 }
 
 func (m *Machine) slice(from grid.GroupID, data []byte) {
+	receiver, _ := m.logic.(Receiver)
 	for message := range m.messages(data) {
 		switch {
 		case grid.Kind(message[0]).FromGateway(): // only a gateway speaks for a client, and no group passes its calls on
+		case grid.Kind(message[0]) != grid.KindControl && receiver != nil:
+			receiver.Receive(from, message)
 		case grid.Kind(message[0]) != grid.KindControl:
 			m.logic.Deliver(message)
 		default:

@@ -159,6 +159,7 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 	r.sendRows() // or the new group would get this entry's rows twice
 	r.state.Groups = slices.Insert(r.state.Groups, i, &record.Group{Id: add.Group})
 	r.sendTable(add.Group, 0)
+	r.tellDeedKey(add.Group)
 	r.giveBudget(r.state.Groups[i], r.state.ModuleBudget)
 	for _, g := range r.state.Groups {
 		if g.Retired || g.Condemned { // gateways ask it, when the registry is down

@@ -42,6 +42,8 @@ func (r *Registry) noteQuotaUse(group uint32, use *control.QuotaUse) {
 	t, ok := r.tenants.Get(use.Tenant)
 	if !ok || r.group(group).GetRetired() {
 		return
+	} else if _, reported := t.Bytes[group]; !reported && !r.mayHaveServed(group, use.Tenant) {
+		return
 	}
 	t.PaidAt = max(t.PaidAt, int64(r.env.Now)) + int64(r.quotaOf(t, group).Price(time.Duration(use.CpuNanos)))
 	nearCPU := 2*grid.Time(t.PaidAt).Sub(r.env.Now) > r.env.Limits.Host.CPUBurst.Get()

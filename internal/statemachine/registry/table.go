@@ -18,7 +18,7 @@ type change struct {
 }
 
 func rowOf(s *record.Service) *control.Row {
-	return &control.Row{Service: s.Id, Address: s.Address, Owner: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted, Access: accessOf(s), Revivals: s.Revivals}
+	return &control.Row{Service: s.Id, Address: s.Address, Owner: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted, Access: accessOf(s), Revivals: s.Revivals, Owners: s.Owners}
 }
 
 // publish makes a changed service part of the current version, and returns the row that will be sent.
@@ -27,11 +27,12 @@ func (r *Registry) publish(s *record.Service, former uint32) *control.Row {
 		r.refuseMigration(s, "the service was deleted, or its group was lost, before its migration had ended")
 	}
 	s.Version, r.group(former).OwnedUntil = r.state.Version, r.state.Version
+	deed := r.grantDeed(s, former)
 	r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
 	r.records.Put(historyKey(s.Id, s.Version), s)
 	r.use.Update(s)
 	row := rowOf(s)
-	if s.Migration != 0 {
+	if row.Deed = deed; s.Migration != 0 {
 		row.Module = nil
 	}
 	r.unsent = append(r.unsent, change{row: row, version: s.Version, former: former})
@@ -102,6 +103,7 @@ func (r *Registry) sendTable(group uint32, from uint64) {
 func encodeForOthers(row *control.Row) []byte {
 	return control.EncodeRow(&control.Row{
 		Service: row.Service, Address: row.Address, Owner: row.Owner, Epoch: row.Epoch, Deleted: row.Deleted, Move: row.Move, Access: row.Access, Revivals: row.Revivals,
+		Owners: row.Owners,
 	})
 }
 

@@ -38,6 +38,7 @@ type State struct {
 	Backups          *v1.BackupStatus       `protobuf:"bytes,340,opt,name=backups,proto3" json:"backups,omitempty"`
 	OrderedAsOf      uint64                 `protobuf:"varint,60,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"` // of the latest order that has spoken for every service: see overtaking.go
 	Slowdowns        []*Slowdown            `protobuf:"bytes,490,rep,name=slowdowns,proto3" json:"slowdowns,omitempty"`
+	DeedKey          []byte                 `protobuf:"bytes,370,opt,name=deed_key,json=deedKey,proto3" json:"deed_key,omitempty"` // private, of Ed25519: see registry/deeds.go
 	LastMove         uint64                 `protobuf:"varint,9,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
 	LastOrder        uint64                 `protobuf:"varint,10,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	LastAudit        uint64                 `protobuf:"varint,11,opt,name=last_audit,json=lastAudit,proto3" json:"last_audit,omitempty"`
@@ -172,6 +173,13 @@ func (x *State) GetOrderedAsOf() uint64 {
 func (x *State) GetSlowdowns() []*Slowdown {
 	if x != nil {
 		return x.Slowdowns
+	}
+	return nil
+}
+
+func (x *State) GetDeedKey() []byte {
+	if x != nil {
+		return x.DeedKey
 	}
 	return nil
 }
@@ -701,6 +709,7 @@ type Service struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revivals      uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"`
 	RevivedFrom   uint32                 `protobuf:"varint,341,opt,name=revived_from,json=revivedFrom,proto3" json:"revived_from,omitempty"` // the group that was lost the last time
+	Owners        []uint32               `protobuf:"varint,370,rep,packed,name=owners,proto3" json:"owners,omitempty"`                       // see control.Row
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Owner         uint32                 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -769,6 +778,13 @@ func (x *Service) GetRevivedFrom() uint32 {
 		return x.RevivedFrom
 	}
 	return 0
+}
+
+func (x *Service) GetOwners() []uint32 {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
 }
 
 func (x *Service) GetId() uint32 {
@@ -1901,7 +1917,7 @@ var File_internal_statemachine_registry_record_record_proto protoreflect.FileDes
 
 const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\x98\t\n" +
+	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xb4\t\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1914,7 +1930,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\arollout\x18d \x01(\v2\x1e.meridian.request.RolloutStateR\arollout\x124\n" +
 	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12\"\n" +
 	"\rordered_as_of\x18< \x01(\x04R\vorderedAsOf\x128\n" +
-	"\tslowdowns\x18\xea\x03 \x03(\v2\x19.meridian.record.SlowdownR\tslowdowns\x12\x1b\n" +
+	"\tslowdowns\x18\xea\x03 \x03(\v2\x19.meridian.record.SlowdownR\tslowdowns\x12\x1a\n" +
+	"\bdeed_key\x18\xf2\x02 \x01(\fR\adeedKey\x12\x1b\n" +
 	"\tlast_move\x18\t \x01(\x04R\blastMove\x12\x1d\n" +
 	"\n" +
 	"last_order\x18\n" +
@@ -1979,10 +1996,11 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\xd2\x05\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\xeb\x05\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
-	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x0e\n" +
+	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x17\n" +
+	"\x06owners\x18\xf2\x02 \x03(\rR\x06owners\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\rR\x05owner\x12\x14\n" +
