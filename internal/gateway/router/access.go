@@ -13,6 +13,7 @@ import (
 // rightful callers, and learn from its refusals how busy they are. So a call that the last row doesn't admit waits apart, for a
 // newer row: the service may just have been opened. If it hasn't, the call may still be the resend of one that was let in before the
 // service was closed, so the owner is asked what has become of it. If not, the call ends as one to an unknown address does.
+// All that is for a service that is or has been open to some. For the others, see hidden.go.
 
 // A gate is what a router knows of who may call a service.
 type gate struct {
@@ -46,6 +47,11 @@ func (g *gate) admits(c grid.Caller) bool { return c.Operator() || g.access.Admi
 
 func (t *tracker) holdStranger(s *service, in *Call, done func(Outcome)) {
 	c := *in
+	if s.hidesFrom(c.Caller) {
+		c.Address = []byte(s.address + decoySuffix)
+		t.accept(&c, done)
+		return
+	}
 	c.Address, c.Method, c.Body = slices.Clone(c.Address), slices.Clone(c.Method), slices.Clone(c.Body)
 	s.strangers = append(s.strangers, stranger{c, done, t.now})
 	if !s.lookingUp {
@@ -95,9 +101,22 @@ func (t *tracker) dismissStrangers(s *service) {
 
 // dismiss shuts out a call that is in its service's queue, and has no attempt open.
 func (t *tracker) dismiss(c *call) {
-	s, payload, waiters := c.service, slices.Clone(c.payload), c.waiters
+	s := c.service
+	for _, w := range t.withdraw(c) {
+		if s.hidesFrom(w.call.Caller) {
+			t.holdStranger(s, &w.call, w.done)
+		} else {
+			s.shutOut(w)
+		}
+	}
+}
+
+// withdraw takes such a call out of the queue, and returns it for each of its waiters.
+func (t *tracker) withdraw(c *call) (strangers []stranger) {
+	address, _ := trueAddress(c.service.address)
+	payload, waiters := slices.Clone(c.payload), c.waiters
 	in := Call{
-		Address: []byte(s.address), Method: payload[:c.methodLen], Body: payload[c.methodLen:], Caller: c.caller, Session: c.session,
+		Address: []byte(address), Method: payload[:c.methodLen], Body: payload[c.methodLen:], Caller: c.caller, Session: c.session,
 		Number: c.number, Received: min(c.received, c.number-1), FirstSent: c.firstSent, Eras: c.eras, Era: c.era, Deadline: c.deadline,
 	}
 	if c.ack {
@@ -107,8 +126,9 @@ func (t *tracker) dismiss(c *call) {
 	t.finish(c, Outcome{Code: outcome.UnknownAddress})
 	for _, w := range waiters {
 		in.Tag, in.Timeout, in.Patience, in.DeferredTimeout = w.tag, w.until-t.now, w.waitLimit-t.now, w.deferred-t.now
-		s.shutOut(stranger{in, w.done, t.now})
+		strangers = append(strangers, stranger{in, w.done, t.now})
 	}
+	return strangers
 }
 
 // askFates asks a service's owner about the calls that are shut out, with one question at a time.

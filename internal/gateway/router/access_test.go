@@ -10,7 +10,7 @@ import (
 
 func TestAStrangersCallNeverJoinsAServicesQueue(t *testing.T) {
 	s, private := newScript(t), row("b", 0, 1)
-	private.Access = &control.Access{Tenant: "acme"}
+	private.Access = &control.Access{Tenant: "acme", WasOpen: true}
 	for range 2 { // before the router has the row, and after
 		s.call("b", 1)
 		s.resolved(private)

@@ -77,7 +77,7 @@ func (s *script) tellFate(r *control.Row, fate control.Fate) {
 
 func closed(address string) *control.Row {
 	r := row(address, 0, 1)
-	r.Access = &control.Access{Tenant: "acme"}
+	r.Access = &control.Access{Tenant: "acme", WasOpen: true}
 	return r
 }
 

@@ -29,6 +29,7 @@ type routeListener interface {
 	resolved(s *service, route grid.Route, first bool)
 	unresolved(s *service, certain bool) // certain means that no service has the address
 	learnRoute(*service, grid.Route)
+	unhide(decoy *service, row *control.Row)
 }
 
 // ErrUnknownAddress means that no service has the address.
@@ -42,7 +43,7 @@ func (r *Router) Resolve(address string, timeout time.Duration, done func(*contr
 
 func (r *resolver) resolve(address string, deadline time.Duration, done func(*control.Row, error)) {
 	var found *control.Row
-	r.search([]string{address}, r.nextInTurn(), func(row *control.Row) { found = row }, func(_ []string, certain bool) {
+	r.search([]string{address}, r.nextInTurn(), func(_ string, row *control.Row) { found = row }, func(_ []string, certain bool) {
 		switch {
 		case found != nil:
 			done(found, nil)
@@ -112,8 +113,13 @@ func (r *resolver) startLookups() {
 	}
 }
 
-func (r *resolver) takeRow(row *control.Row) {
-	s := r.byAddress[row.Address]
+func (r *resolver) takeRow(address string, row *control.Row) {
+	s := r.byAddress[address]
+	if address != row.Address {
+		r.listener.unhide(s, row)
+		r.notFound(s, false)
+		return
+	}
 	first := s.id == 0
 	if s.lookingUp, s.access = false, row.Access; first {
 		s.id = grid.ServiceID(row.Service)
@@ -179,7 +185,7 @@ func (r *resolver) forgetIfUnknown(s *service) {
 // has been deposed could deny an address that its successor has created.
 type search struct {
 	missing []string
-	found   func(*control.Row)
+	found   func(address string, row *control.Row)
 	claims  map[string][]claim // by address
 }
 
@@ -189,7 +195,7 @@ type claim struct {
 	row *control.Row
 }
 
-func (r *resolver) search(addresses []string, first []*group, found func(*control.Row), done func(missing []string, certain bool)) {
+func (r *resolver) search(addresses []string, first []*group, found func(string, *control.Row), done func(missing []string, certain bool)) {
 	s := &search{addresses, found, map[string][]claim{}}
 	r.consult(s, first, false, func(bool) {
 		r.consult(s, []*group{r.links.group(grid.Registry)}, true, func(certain bool) {
@@ -231,7 +237,11 @@ func (r *resolver) consult(s *search, groups []*group, patient bool, done func(a
 		done(len(s.missing) == 0)
 		return
 	}
-	missing := &control.Question_Resolve{Resolve: &control.Addresses{Addresses: s.missing}}
+	addresses := make([]string, len(s.missing))
+	for i, address := range s.missing {
+		addresses[i], _ = trueAddress(address)
+	}
+	missing := &control.Question_Resolve{Resolve: &control.Addresses{Addresses: addresses}}
 	left, all := len(groups), true
 	for _, g := range groups {
 		q := &control.Question{Kind: missing, Confirmed: g.id == grid.Registry}
@@ -273,8 +283,9 @@ func (s *search) take(from *group, believed bool, rows []*control.Row) {
 	}
 	var missing []string
 	for _, address := range s.missing {
-		if row := byAddress[address]; row != nil && (believed || s.seconds(from, row)) {
-			s.found(row)
+		asked, decoy := trueAddress(address)
+		if row := byAddress[asked]; row != nil && !(decoy && row.Access.NeverOpened()) && (believed || s.seconds(from, address, row)) {
+			s.found(address, row)
 		} else {
 			missing = append(missing, address)
 		}
@@ -283,12 +294,12 @@ func (s *search) take(from *group, believed bool, rows []*control.Row) {
 }
 
 // seconds reports whether another group has given the same row, and otherwise keeps it.
-func (s *search) seconds(from *group, row *control.Row) bool {
-	for _, c := range s.claims[row.Address] {
+func (s *search) seconds(from *group, address string, row *control.Row) bool {
+	for _, c := range s.claims[address] {
 		if c.by != from && c.row.Service == row.Service && c.row.Owner == row.Owner && c.row.Epoch == row.Epoch && proto.Equal(c.row.Access, row.Access) {
 			return true
 		}
 	}
-	s.claims[row.Address] = append(s.claims[row.Address], claim{from, row})
+	s.claims[address] = append(s.claims[address], claim{from, row})
 	return false
 }

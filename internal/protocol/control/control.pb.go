@@ -1374,7 +1374,8 @@ type Access struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	OpenToAll     bool                   `protobuf:"varint,2,opt,name=open_to_all,json=openToAll,proto3" json:"open_to_all,omitempty"`
-	OpenTo        []string               `protobuf:"bytes,3,rep,name=open_to,json=openTo,proto3" json:"open_to,omitempty"` // tenants
+	OpenTo        []string               `protobuf:"bytes,3,rep,name=open_to,json=openTo,proto3" json:"open_to,omitempty"`       // tenants
+	WasOpen       bool                   `protobuf:"varint,370,opt,name=was_open,json=wasOpen,proto3" json:"was_open,omitempty"` // it has been closed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1428,6 +1429,13 @@ func (x *Access) GetOpenTo() []string {
 		return x.OpenTo
 	}
 	return nil
+}
+
+func (x *Access) GetWasOpen() bool {
+	if x != nil {
+		return x.WasOpen
+	}
+	return false
 }
 
 // Quota tells a group a tenant's quotas, and how much of them is used. host/quota.go has the protocol.
@@ -7379,11 +7387,12 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\">\n" +
 	"\x04Deed\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"Y\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"u\n" +
 	"\x06Access\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1e\n" +
 	"\vopen_to_all\x18\x02 \x01(\bR\topenToAll\x12\x17\n" +
-	"\aopen_to\x18\x03 \x03(\tR\x06openTo\"\xa4\x01\n" +
+	"\aopen_to\x18\x03 \x03(\tR\x06openTo\x12\x1a\n" +
+	"\bwas_open\x18\xf2\x02 \x01(\bR\awasOpen\"\xa4\x01\n" +
 	"\x05Quota\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1e\n" +

@@ -14,6 +14,11 @@ func (a *Access) opensTo(tenant []byte) bool {
 	return a.GetOpenToAll() || slices.Contains(a.GetOpenTo(), string(tenant))
 }
 
+// NeverOpened reports whether the service has always been private.
+func (a *Access) NeverOpened() bool {
+	return !a.GetOpenToAll() && len(a.GetOpenTo()) == 0 && !a.GetWasOpen()
+}
+
 // Price returns how long a tenant's quota takes to pay for so much CPU time. With no quota that is no time.
 func (q *Quota) Price(cpu time.Duration) time.Duration {
 	if q.GetMillicores() <= 0 {

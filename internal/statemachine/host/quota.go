@@ -7,7 +7,9 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/sessions"
+	"meridian/internal/storage/store"
 )
 
 // A tenant's quotas of bytes and CPU hold for all groups together, but no call may wait for the registry. So each group goes by its
@@ -33,6 +35,38 @@ type quota struct {
 }
 
 func (q *quota) bytesLeft() int64 { return q.told.Bytes - q.told.BytesElsewhere - q.bytes }
+
+// Shards can't see each other's writes while they run side by side, nor a handler those that others have queued. So a tenant
+// is tight if one round could add all that is left. Its writes are then not queued, and its shards run one after another.
+
+// tightFor takes a round's budget. Each shard may overrun that by one handler.
+func (h *Host) tightFor(t *tenant, budget int64) bool {
+	return t.quota.told.GetBytes() > 0 && t.quota.bytesLeft() < budget/budgets.WriteByteWork+store.Parts*int64(h.limits.MaxEffectBytes.Get())
+}
+
+// runsInOrder reports whether the tenant's shards must not run side by side.
+func (t *tenant) runsInOrder() bool {
+	shards := 0
+	for i := 0; t.tight && i < len(t.shares); i++ {
+		if t.shares[i].listed {
+			shards++
+		}
+	}
+	return shards > 1
+}
+
+// bytesLeft is what a service's handler knows to be left of its tenant's quota.
+func (s *service) bytesLeft() int64 {
+	t := s.tenant
+	left := t.quota.bytesLeft()
+	if !t.tight {
+		return left - s.share.grown
+	}
+	for i := range t.shares {
+		left -= t.shares[i].grown
+	}
+	return left
+}
 
 // worthReporting is true before the changes that so many groups keep to themselves could add up to what is left of the bytes.
 // So a tenant that is far from its quotas causes few reports.
@@ -136,7 +170,7 @@ func (t *handler) checkBytes() error {
 	if q.told.GetBytes() == 0 || s.phase() == awaitingBackup { // a revival brings back what was stored, and can't be called off
 		return nil
 	}
-	over := s.share.grown + grown - q.bytesLeft()
+	over := grown - s.bytesLeft()
 	if over <= 0 || t.source != fromClients && !s.beyondGrace(over) {
 		return nil
 	}
@@ -160,7 +194,7 @@ func (t *tenant) countKept() {
 // They hold back no handler's writes, for it takes those to end them.
 func (s *service) keepsTooMuch(kept int64) bool {
 	q := &s.tenant.quota
-	return q.told.GetBytes() > 0 && s.beyondGrace(kept+s.share.grown-q.bytesLeft())
+	return q.told.GetBytes() > 0 && s.beyondGrace(kept-s.bytesLeft())
 }
 
 // heldBytes is what a service stores, with the outcomes that await a retry.

@@ -48,17 +48,13 @@ func (t *handler) Write(key, value []byte, present bool, grown int64) error {
 	return nil
 }
 
-// Room is 0 for a service whose writes must each be seen at once: by a move's mirror, or by the check of an import.
+// Room is 0 for a service whose writes must each be seen at once: by a move's mirror, by the check of an import, or by a quota.
 func (t *handler) Room() int64 {
 	s, w := t.service, t.service.shard
-	if s.mirrored() != nil || s.importing {
+	if s.mirrored() != nil || s.importing || s.tenant.tight {
 		return 0
 	}
-	room := min(w.limits.StoredBytes.Get()-t.storedBytes(), w.host.round.growth-w.ledger.Written)
-	if q := &s.tenant.quota; q.told.GetBytes() != 0 {
-		room = min(room, q.bytesLeft()-s.share.grown)
-	}
-	return room
+	return min(w.limits.StoredBytes.Get()-t.storedBytes(), w.host.round.growth-w.ledger.Written)
 }
 
 // storedBytes is what counts toward StoredBytes. Outcomes that await a retry hold back new work, but not the handlers that would end them.

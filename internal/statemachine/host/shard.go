@@ -282,7 +282,7 @@ func (h *Host) runRound(shards []*shard) {
 	for _, w := range shards {
 		all, most = all+w.expected(), max(most, w.expected())
 	}
-	if len(shards) > 1 && h.worthSpreading(timeOf(all-most)) {
+	if len(shards) > 1 && !h.tenants.inOrder && h.worthSpreading(timeOf(all-most)) {
 		longest := slices.Clone(shards)
 		slices.SortStableFunc(longest, func(a, b *shard) int { return cmp.Compare(b.expected(), a.expected()) })
 		h.parallelism.Spread(len(longest), func(i int) { workInOrder(longest[i : i+1]) })

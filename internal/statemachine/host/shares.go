@@ -82,13 +82,19 @@ func (h *Host) planRound(budget int64) {
 	if len(active) == 0 {
 		return
 	}
+	for _, t := range active {
+		t.tight = h.tightFor(t, budget)
+	}
+	h.tenants.inOrder = active[0].runsInOrder()
 	level := active[0].served + max(budget/int64(len(active)), fuel(h.limits.TurnWork.Get()), 1)
 	for _, t := range active {
 		part := min(level-t.served, budget)
 		if part <= 0 {
 			return
 		}
-		budget -= part
+		if budget -= part; t.runsInOrder() != h.tenants.inOrder {
+			continue // its part is left for a round of its own kind
+		}
 		var weights [store.Parts]int64
 		var total int64
 		for i := range t.shares {

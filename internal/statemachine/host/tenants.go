@@ -23,12 +23,13 @@ type tenant struct {
 	rank     int    // its place among all, by name
 	reports  bool   // it is in tenants.reporting
 	identity []byte // what handlers are told of a caller that is one of its services
-	private  access // that of all its services which are open to nobody
+	private  access // that of all its services which have never been open
 	rows     int
 	quota    quota
 	served   int64                            // see shares.go
 	waiting  struct{ services, messages int } // when the round began
 	kept     int64                            // then, in all of its shares
+	tight    bool                             // the round at hand could use up its quota of bytes
 	stored   tenantState
 	shares   [store.Parts]share
 }
@@ -50,6 +51,8 @@ type tenants struct {
 	sorted []*tenant // by name
 	floor  int64     // see shares.go
 	active []*tenant // scratch for planRound
+
+	inOrder bool // the round at hand is for those whose shards run one after another
 
 	// reporting saves a look at every tenant in every entry, and is not saved. So it must decide nothing: it has, by name,
 	// at least all whose use is worth reporting to a grid of reportingFor groups.
@@ -84,7 +87,7 @@ func (ts *tenants) setAccess(r *row, a *control.Access) {
 		r.access.tenant.rows--
 	}
 	t := ts.named(a.GetTenant())
-	if t.rows, r.access = t.rows+1, &t.private; a.GetOpenToAll() || len(a.GetOpenTo()) > 0 {
+	if t.rows, r.access = t.rows+1, &t.private; !a.NeverOpened() {
 		r.access = &access{a, t}
 	}
 }

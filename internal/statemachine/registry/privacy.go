@@ -83,10 +83,11 @@ func (r *Registry) whereFor(c *request.Command, q *apiv1.WhereRequest) (*apiv1.W
 }
 
 func accessOf(s *record.Service) *control.Access {
-	if s.Tenant == "" && s.Audience == nil {
+	closed := s.Audience == nil && (s.WasOpen || s.AudienceAsOf != 0) // an earlier build has left only the latter
+	if s.Tenant == "" && s.Audience == nil && !closed {
 		return nil
 	}
-	return &control.Access{Tenant: s.Tenant, OpenToAll: s.Audience.GetAll(), OpenTo: s.Audience.GetTenants()}
+	return &control.Access{Tenant: s.Tenant, OpenToAll: s.Audience.GetAll(), OpenTo: s.Audience.GetTenants(), WasOpen: closed}
 }
 
 // setAudience doesn't wait for a move of the service to end: that may take hours, and the service may have to be closed now.
@@ -112,6 +113,7 @@ func (r *Registry) setAudience(c *request.Command, q *apiv1.SetAudienceRequest) 
 	}
 	r.audit(c, 0, "set-audience", "%s is %s", s.Address, audience.Words())
 	r.state.Version++
+	s.WasOpen = s.WasOpen || s.Audience != nil
 	s.Audience, s.AudienceAsOf = audience, max(s.AudienceAsOf, c.AsOf)
 	noteOperator(c, s)
 	r.publish(s, s.Owner)

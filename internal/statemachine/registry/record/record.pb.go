@@ -729,6 +729,7 @@ type Service struct {
 	Tenant        string                 `protobuf:"bytes,70,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Audience      *v1.Audience           `protobuf:"bytes,71,opt,name=audience,proto3" json:"audience,omitempty"`
 	AudienceAsOf  uint64                 `protobuf:"varint,72,opt,name=audience_as_of,json=audienceAsOf,proto3" json:"audience_as_of,omitempty"`
+	WasOpen       bool                   `protobuf:"varint,371,opt,name=was_open,json=wasOpen,proto3" json:"was_open,omitempty"`                    // it has had an audience before its present one
 	OperatorsAsOf uint64                 `protobuf:"varint,73,opt,name=operators_as_of,json=operatorsAsOf,proto3" json:"operators_as_of,omitempty"` // the latest of those with which an operator has set its module or its audience
 	Migration     uint64                 `protobuf:"varint,420,opt,name=migration,proto3" json:"migration,omitempty"`                               // the number of the pending command whose migration it has been sent, or 0
 	Migrated      []uint64               `protobuf:"fixed64,421,rep,packed,name=migrated,proto3" json:"migrated,omitempty"`                         // the migrations that it has run since it got its module: see migrationRun
@@ -918,6 +919,13 @@ func (x *Service) GetAudienceAsOf() uint64 {
 		return x.AudienceAsOf
 	}
 	return 0
+}
+
+func (x *Service) GetWasOpen() bool {
+	if x != nil {
+		return x.WasOpen
+	}
+	return false
 }
 
 func (x *Service) GetOperatorsAsOf() uint64 {
@@ -1996,7 +2004,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\xeb\x05\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\x87\x06\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
 	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x17\n" +
@@ -2021,7 +2029,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\rordered_as_of\x18\" \x01(\x04R\vorderedAsOf\x12\x16\n" +
 	"\x06tenant\x18F \x01(\tR\x06tenant\x121\n" +
 	"\baudience\x18G \x01(\v2\x15.meridian.v1.AudienceR\baudience\x12$\n" +
-	"\x0eaudience_as_of\x18H \x01(\x04R\faudienceAsOf\x12&\n" +
+	"\x0eaudience_as_of\x18H \x01(\x04R\faudienceAsOf\x12\x1a\n" +
+	"\bwas_open\x18\xf3\x02 \x01(\bR\awasOpen\x12&\n" +
 	"\x0foperators_as_of\x18I \x01(\x04R\roperatorsAsOf\x12\x1d\n" +
 	"\tmigration\x18\xa4\x03 \x01(\x04R\tmigration\x12\x1b\n" +
 	"\bmigrated\x18\xa5\x03 \x03(\x06R\bmigrated\"\x95\x02\n" +
