@@ -1,18 +1,30 @@
-# H30: one replica's stolen key speaks for any service
+# H30: one replica's stolen key spoke for any service
 
-**How it showed.** By reading, among the siblings of [H16](H16-a-replicas-key-draws-calls.md), and then against one group: it ran a call that group 2 sent in the name of a service of group 1. An outcome or a notice of a backlog is believed likewise.
-The key can't draw or read calls between services, since groups take routes only from the registry.
+**Found by** a developer, by reading, among the siblings of [H16](H16-a-replicas-key-draws-calls.md).
 
-**The cause.** A service's old owners pass on what still reaches them, so a message may rightly come from a group that owns neither end. A group knows only who owns a service now.
+**How it showed.** A group ran a call that group 2 sent in the name of a service of group 1. Outcomes were believed likewise, and the registry believed any group about any tenant's use of its quotas.
 
-**Open.** A message is right only if its group has at some time owned its sender or its receiver. To check that, each row would have to list its past owners, since a group that is far behind is sent only the latest.
-Each message would have to carry its sender's epoch, and wait until the receiver's table has that. A service that had just moved could then not call a group that is cut off from the registry.
+**The cause.** A service's old owners pass on what still reaches them, so a message may rightly come from a group that owns neither end. A group knew only who owns a service now.
 
-**Tried.** Each group saved, with each row, the owners that it had seen. A call or an outcome from a group that had owned neither end waited until a row said otherwise. The forged call then didn't run, and 150 seeds passed. It was not kept, for two reasons.
-A group that had been sent only the latest row held an honest call from the owner before that for good: it had not run after an hour. And the forged call is, byte for byte, the honest call of a service that has just moved to that group,
-before the receiver's table has the move. So calls between live groups would stop while the registry is down, which is promised not to happen. The first takes past owners in the registry's rows. The second takes a route that the registry
-has signed, and that travels with the message. That is left to try.
+**The fix.** A message is believed only if its group has had its sender or its receiver (`host/unproven.go`).
 
-**The test.** `TestAnotherGroupCannotSpeakForAService`, which is expected to fail.
+- A row lists all groups that have had its service, so a group that is sent only the latest knows them too.
+- A commit brings the new owner a *deed*, which the registry has signed. A group that lacks the row asks the sender for that. So calls flow while the registry is down.
+- An unproven message waits, and counts as in the group's custody. It is dropped only when the registry has answered a later question, behind all its rows.
+- The registry makes its key in its first entry after a rollout. It reads the earlier owners from its history, and sends them ahead of the key. A group believes everyone until it has the key, so what an earlier build has sent is delivered.
 
-**Found by** a developer, in the way that is told above.
+The registry takes a report of a tenant's use only from a group that has had one of its services.
+
+| rejected | why |
+|---|---|
+| Each group keeps the owners that it has seen | Built first. A true call had not run after an hour, since its group had been sent only the latest row. A service that had just moved couldn't call while the registry was down |
+| A move's source introduces the destination to all groups | It needs no signature, but fails if the source is down too, and costs a message to every group for each move |
+| Deeds are sent unasked, ahead of the messages | Nothing would wait, but each stream would need a saved place in a list of deeds, and each deploy a signature |
+
+**What it costs.** A move costs the registry a signature, and its destination 64 bytes for good. A moved service's first message to a group that lacks the row waits for that, or for one more round trip.
+At the rollout the registry reads, in one entry, the history of every service that has moved.
+
+**What is left.** A former owner is believed for good ([H1260](H1260-a-former-owner-is-believed-for-good.md)). Any group can say that it stands still, which gives deferred replies more time.
+A group that has just been added believes everyone until it first hears from the registry.
+
+**The tests.** `TestAnotherGroupCannotSpeakForAService` and the others of `unproven_test.go` in `host`, and `deeds_test.go` in `registry`, `model` and `sim`. Every seed fails if a message is dropped as forged.

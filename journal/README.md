@@ -544,6 +544,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P808](P808-uplinks-take-a-tenants-share.md): a rollout failed the calls of a tenant with over 255 tokens.
 - [P1014](P1014-a-closed-service-with-a-backlog.md): a closed service with a slow backlog couldn't be moved.
 - [K55](K55-a-tenants-subjects-fill-a-service.md): one tenant's subjects fill an open service.
+- [K57](K57-a-burst-passes-a-quota-of-bytes.md): a burst passes a quota of bytes.
 
 ### A token or a key was trusted with too much, or for too long
 
@@ -552,7 +553,10 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [H17](H17-any-deploy-token-reads-any-code.md): any `deploy` token reads any service's code.
 - [H12](H12-a-replicas-key.md): any replica's key read other groups' data, and stopped their nodes for good.
 - [H16](H16-a-replicas-key-draws-calls.md): one replica's stolen key draws other groups' calls.
-- [H30](H30-a-replicas-key-speaks-for-any-service.md): one replica's stolen key speaks for any service.
+- [H30](H30-a-replicas-key-speaks-for-any-service.md): one replica's stolen key spoke for any service.
+- [H1260](H1260-a-former-owner-is-believed-for-good.md): a group is believed for good about a service that has left it.
+- [K56](K56-a-private-address-is-told-from-an-unused-one.md): a private address could be told from an unused one.
+- [H1262](H1262-an-address-that-has-been-open.md): one that has been open still can.
 - [H60](H60-a-former-owners-key-keeps-calls.md): the key of a service's former group kept a gateway's calls.
 - [H80](H80-a-registry-replicas-key.md): one registry replica's stolen key ended any node for good.
 - [H13](H13-ended-tokens-come-back.md): ended tokens came back, ending them locked the operator out, and the first one outlived its revocation.

@@ -11,7 +11,8 @@ import (
 // service can have, and that is looked up in place of the true one. It then meets the very lookups, limits and timeouts of a call to
 // an unused address, whatever is down. A lookup that shows the service to have been opened gives it the decoy's calls.
 
-const decoySuffix = "\x00"
+// No call can name a decoy, since an address must be text.
+const decoySuffix = "\xff"
 
 // trueAddress returns the address that a lookup asks for.
 func trueAddress(address string) (_ string, decoy bool) {

@@ -9,7 +9,9 @@ import (
 
 // The callee's group hears of neither move from the registry, and the caller's former groups can't tell it.
 func TestAServiceThatHasMovedCallsAGroupThatIsCutOffFromTheRegistry(t *testing.T) {
-	scenario(t, calm(4, 3), func(s *simulation) {
+	shape := calm(4, 3)
+	shape.deeds = true
+	scenario(t, shape, func(s *simulation) {
 		services := s.deployOn(0, 3)
 		caller, callee := services[0], services[1]
 		for _, from := range []grid.GroupID{grid.Registry, 0, 1} {

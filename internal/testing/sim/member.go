@@ -93,6 +93,7 @@ func (m *member) config() replica.Config {
 		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Lockstep: m.s.lockstep(), Dir: simdisk.Dir, Load: m.compile, Cached: m.cached, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,
 		Upgrade: m.agent, Formats: m.installed.build.set(), Convert: m.convert, Reloads: m.s.setup.reloads && m.id.Index == 1,
+		Secret:       m.secret(),
 		Observer:     m,
 		Event:        m.event,
 		NewStopwatch: func() host.Stopwatch { return stopwatch{m.s} },
@@ -294,6 +295,7 @@ func (m *member) event(name string) {
 		if name == "wrong state refused" && !m.group.wrongState {
 			m.s.fail("replica %v has refused a peer's state, though nothing has changed one behind its checksums", m.id)
 		}
+		m.checkNothingForged(name)
 		m.s.aimAtRollout(m, name)
 		m.s.loseAt(m.group, name)
 		m.s.offerEvent(m.group, m.s.reached["event: "+name])
