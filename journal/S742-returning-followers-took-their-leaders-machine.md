@@ -12,7 +12,7 @@ The leader's traffic rose from 38 to 250 MB/s. It gave way for lack of CPU time,
 | A fixed rate | Too slow for a log that grows faster, and needless in an idle group. |
 | **A ration that follows the log's growth** | Chosen, and the only one built (`consensus/backfill.go`). |
 
-**The gain.** It [about halves](the-full-grid.md#the-eighth-question) the longest wait, to 6 to 8 s, in a group whose leader has no CPU to spare. So it is only partly mended.
+**The gain.** It [about halves](the-full-grid.md#the-eighth-question) the longest wait, to 6 to 8 s, in a group whose leader has no CPU to spare. [S964](S964-returning-followers-stall-a-busy-leader.md) has the rest.
 
 **The price.** A replica counts again only when its log has caught up. In a busy group that now takes up to 15 s for each that is coming back, with the longest log of 256 MiB. It took about 3 s for three.
 Until then the group has less to spare.

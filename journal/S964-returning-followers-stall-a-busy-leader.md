@@ -1,13 +1,32 @@
-# S964: followers that come back stall a leader with little to spare
+# S964: followers that came back stalled a leader with little to spare
 
-Open. It is what [S742](S742-returning-followers-took-their-leaders-machine.md) has left. No answer is wrong.
+It is what [S742](S742-returning-followers-took-their-leaders-machine.md) had left. No answer was wrong.
 
-**Found by** whoever ran [the full grid](the-full-grid.md#the-seventh-question), where calls waited up to 30 s as many minorities came back. In one busy group they waited 6 to 8 s.
+**Found by** whoever ran [the full grid](the-full-grid.md#the-seventh-question), where calls waited up to 30 s as many minorities came back. In one busy group they waited 6 to 8 s, and the leader gave way.
 
-**The cause,** as far as it is known. Three returning followers are sent four times the log's growth, and 16 MiB a second more, whatever their leader has to spare. Calls queue behind that work.
-The full grid also had changes of leader ([S962](S962-the-lead-went-round-for-late-answers.md)) and moves, and its waits were never traced.
+**The cause.** The group's busiest machine did all the work. It sent three returning followers four times the log's growth, and 16 MiB a second more.
+It also read those entries past the page cache, on the lane that commits, and Raft asked for 8 MiB for each follower at once.
 
-**Tried, and not kept.** The leader halved the followers' gain at each late tick, down to a quarter, and raised it again while its ticks were on time. In the test below the longest wait fell from 1.2 s to 0.25,
-and the followers were ready after 50 s in place of 38. But the guarantees allow 15 s for each, ticks are late on any crowded machine, and it was not measured on separate machines.
+| option | |
+|---|---|
+| Halve the rations at each late tick | Tried. In the simulation the longest wait fell from 1.2 s to 0.25, but three followers needed 50 s, where 45 are promised. |
+| One follower at a time | Not built. The leader sends as much in the end, and the last may fall off its log. |
+| **Other followers read and send the entries** | Chosen (`consensus/helpers.go`). |
 
-**The test.** `TestReturningFollowersDoNotStallALeaderWithLittleToSpare` (`sim`) is expected to fail. It charges each machine for the bytes that it sends. Calls wait 0.2 s before the return, and over 1 s after it, where it allows twice as long as before. Its leader doesn't give way.
+**The fix.** The leader still makes and rations each append, and asks a sound follower to fill in the entries and send it. Raft is given only the sizes of entries that are on disk, so whoever sends one reads it.
+If the receiver doesn't gain within a second, the leader sends them itself, for twice as long each time. Raft sees only a slower link, so the model is unchanged.
+
+In the simulation the longest wait after the return fell from 1.2 s to 0.07. A run on real processes had seven replicas with 0.3 cores each, and 700 calls of 16 KiB a second. Three followers were killed for 18 s.
+
+| after their return | before | after |
+|---|---|---|
+| longest wait | 4.5 s | 0.07 s |
+| refused | 872 | 0 |
+| changes of leader | 1 | 0 |
+| until all had caught up | 16 s | 9 s |
+
+**What it costs.** A helper reads and sends up to twice the log's growth, and 16 MiB a second more. One that can't help costs the receiver a second.
+
+**Not shown.** The full grid was not run again, and its waits at the faults themselves were never traced. A log that grows by under 1.3 MB a second is still sent by the leader, with no ration.
+
+**The tests.** `sim`: `TestReturningFollowersDoNotStallALeaderWithLittleToSpare` and `TestAReturningFollowerCatchesUpWhateverBecomesOfItsHelper`.

@@ -248,6 +248,8 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		}
 	case kind == grid.FrameAppends && fromPeer:
 		r.node.ReceiveAppends(int(from.Index), content)
+	case kind == grid.FrameBackfill && fromPeer:
+		r.node.ReceiveBackfill(int(from.Index), content)
 	case kind == grid.FrameStatus && fromPeer:
 		r.onStatus(int(from.Index), content)
 	case kind == grid.FrameHash && fromPeer:

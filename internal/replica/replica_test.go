@@ -126,3 +126,8 @@ func FuzzQuestions(f *testing.F) {
 		ask(&control.Question{Kind: &control.Question_Load{Load: &control.LoadQuestion{Services: []uint32{7}}}}),
 		ask(&control.Question{Kind: &control.Question_Export{Export: &control.ExportQuestion{Service: 1}}}))
 }
+
+func FuzzBackfill(f *testing.F) {
+	envelope := []byte{1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 3, 2, 1, 1, 2, 0, 0, 0}
+	fuzzFrames(f, grid.FrameBackfill, 0, append([]byte{0, 2, 2}, envelope...), append([]byte{9, 0, 0}, envelope...))
+}

@@ -47,6 +47,8 @@ type Consensus struct {
 	CaughtUpEntries Entries `default:"256" draw:"4.."`
 	// BackfillRate is how many bytes a second a busy leader's lagging followers are sent together, beyond what follows from its log's growth.
 	BackfillRate Bytes `default:"16MiB" draw:"64KiB.."`
+	// HelperReview is the time in which such a follower must gain while another sends it those entries, or the leader sends them itself.
+	HelperReview Duration `default:"1s" draw:"50ms.."`
 
 	// Batched appends.
 

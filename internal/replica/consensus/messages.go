@@ -39,7 +39,7 @@ func fromLeader(t pb.MessageType) bool {
 	return t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgSnap || t == pb.MsgTimeoutNow
 }
 
-func (n *Node) transmit(to int, m *pb.Message) {
+func (n *Node) envelop(to int, m *pb.Message) envelope {
 	p := &n.peers[to]
 	n.tellVoteTime(m)
 	n.tellApplied(m)
@@ -52,6 +52,14 @@ func (n *Node) transmit(to int, m *pb.Message) {
 	} else if n.lead == voterID(to) {
 		e.awaited, e.hashes, n.hashes = n.awaited, n.hashes, n.hashes[:0]
 	}
+	return e
+}
+
+func (n *Node) transmit(to int, m *pb.Message) {
+	if !n.readEntries(m) {
+		return
+	}
+	p, e := &n.peers[to], n.envelop(to, m)
 	channel := grid.Urgent
 	if isPulse(m) {
 		channel = grid.Pulse

@@ -63,9 +63,9 @@ func (n *Node) sendPaired() {
 		}
 		switch {
 		case o.to != o.via:
-			n.sendAppends(o.via, int(n.Self.Index), o, partner.head)
+			n.sendAppends(o.via, grid.Urgent, int(n.Self.Index), o, partner.head)
 		case partner.head != nil:
-			n.sendAppends(o.via, int(n.Self.Index), partner, o.head)
+			n.sendAppends(o.via, grid.Urgent, int(n.Self.Index), partner, o.head)
 		default:
 			world.SendJoined(n.World, n.node(o.to), grid.Urgent, o.head, o.rest)
 		}
@@ -76,9 +76,9 @@ func (n *Node) sendPaired() {
 
 func sameData(a, b []byte) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 
-func (n *Node) sendAppends(next, leader int, o outgoing, relaysHead []byte) {
+func (n *Node) sendAppends(next int, channel grid.Channel, leader int, o outgoing, relaysHead []byte) {
 	head := wire.Bytes(wire.Uint(wire.Uint([]byte{byte(grid.FrameAppends)}, leader), o.to), o.head)
-	world.SendJoined(n.World, n.node(next), grid.Urgent, append(wire.Uint(head, len(o.rest)), relaysHead...), o.rest)
+	world.SendJoined(n.World, n.node(next), channel, append(wire.Uint(head, len(o.rest)), relaysHead...), o.rest)
 }
 
 // ReceiveAppends takes a grid.FrameAppends without its first byte. One that is malformed is dropped.
@@ -93,7 +93,7 @@ func (n *Node) ReceiveAppends(from int, content []byte) {
 		if int(leader) != from {
 			return
 		}
-		if n.sendAppends(int(to), from, outgoing{to: int(to), head: head, rest: rest}, nil); len(own) > len(rest) {
+		if n.sendAppends(int(to), grid.Urgent, from, outgoing{to: int(to), head: head, rest: rest}, nil); len(own) > len(rest) {
 			n.Receive(from, own[1:])
 		}
 		return

@@ -2,9 +2,12 @@ package consensus
 
 import (
 	"fmt"
+	"math"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian/internal/storage/wal"
 )
 
 // storage shows raft the log.
@@ -26,11 +29,12 @@ func (s storage) members() *pb.ConfState {
 	return members
 }
 
+// Entries reads nothing from the disk. Raft asks for a whole window at once, and needs only the sizes. Whoever sends them calls readEntries.
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if base, _ := s.Log.Base(); lo <= base {
 		return nil, raft.ErrCompacted
 	}
-	stored, err := s.Log.Entries(lo, hi, int(min(maxSize, uint64(s.Limits.MaxInflightBytes.Get()))))
+	stored, err := s.Log.Outline(lo, hi, int(min(maxSize, uint64(s.Limits.MaxInflightBytes.Get()))))
 	if err != nil {
 		s.Failed(err)
 		return nil, raft.ErrCompacted // the one error that raft survives
@@ -43,6 +47,31 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 		entries[i] = &pb.Entry{Index: &stored[i].Index, Term: &stored[i].Term, Data: stored[i].Data}
 	}
 	return entries, nil
+}
+
+// readEntries gives a message's entries the data that storage.Entries has left out. It reports false if the log no longer has them.
+func (n *Node) readEntries(m *pb.Message) bool {
+	unread := m.GetEntries()
+	for len(unread) > 0 && !wal.Unread(unread[len(unread)-1].Data) {
+		unread = unread[:len(unread)-1]
+	}
+	if len(unread) == 0 {
+		return true
+	}
+	first, last := unread[0], unread[len(unread)-1]
+	base, _ := n.Log.Base()
+	if term, ok := n.Log.Term(last.GetIndex()); !ok || term != last.GetTerm() || first.GetIndex() <= base {
+		return false
+	}
+	stored, err := n.Log.Entries(first.GetIndex(), last.GetIndex()+1, math.MaxInt)
+	if err != nil {
+		n.Failed(err)
+		return false
+	}
+	for i, e := range unread {
+		e.Data = stored[i].Data
+	}
+	return true
 }
 
 func (s storage) Term(i uint64) (uint64, error) {

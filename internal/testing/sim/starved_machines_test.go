@@ -14,9 +14,6 @@ import (
 
 // It is a fortieth of the group that showed this: its log grows by 400 kB a second, and a machine can send 3 MB a second.
 func TestReturningFollowersDoNotStallALeaderWithLittleToSpare(t *testing.T) {
-	if knownbug.Open(t, "S964", `after their return a call waited`) {
-		return
-	}
 	shape := calm(1, 7)
 	shape.tuning = func() replica.Tuning {
 		tuning := smallTuning()
@@ -51,6 +48,8 @@ func TestReturningFollowersDoNotStallALeaderWithLittleToSpare(t *testing.T) {
 		s.restart(away)
 		after, changes := longestIn(20*time.Second), s.reached["event: elected"]-elections
 		s.expect(after < 2*max(whole, without) && changes == 0, "after their return a call waited %v, and the leader changed %d times", after, changes)
+		t.Logf("calls waited %v in the whole group, %v without three, and %v after their return", whole, without, after)
+		s.await(25*time.Second, s.unreadyReplicas) // 15 s for each, in all
 		going = false
 	})
 }
