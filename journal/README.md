@@ -654,6 +654,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S810](S810-one-dead-name-server.md): one dead name server cut off clients and restarted replicas.
 - [S832](S832-catch-up-on-a-slow-link.md): a catch-up never ended on a slow link.
 - [S966](S966-a-catch-up-stands-on-very-slow-senders.md): a catch-up stands still while its senders are very slow.
+- [S1200](S1200-two-senders-were-slower-than-one.md): on a long link, two senders were half as fast as one.
 - [P800](P800-moves-aborted-while-modules-wait.md): moves are aborted while their modules wait to be compiled.
 - [P801 and P901](P801-a-copy-that-waits-is-aborted.md): a copy that is made to wait is aborted.
 

@@ -96,8 +96,10 @@ func (r *Replica) askPeers() {
 		return
 	}
 	if _, differing := q.differing(); r.state.restoring || r.world.Elapsed() > q.until && len(differing) == 0 {
-		*q = inquiry{}
-		r.server.Confirm(0)
+		// What is verified stays so. A very slow server may come to its next fetch only now.
+		if *q = (inquiry{}); r.state.restoring {
+			r.server.Confirm(0)
+		}
 		return
 	}
 	for i := range uint16(r.cfg.Replicas) {

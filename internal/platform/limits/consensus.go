@@ -49,6 +49,8 @@ type Consensus struct {
 	BackfillRate Bytes `default:"16MiB" draw:"64KiB.."`
 	// HelperReview is the time in which such a follower must gain while another sends it those entries, or the leader sends them itself.
 	HelperReview Duration `default:"1s" draw:"50ms.."`
+	// HelperBackoff is how often the time for which it does that is doubled, as one helper fails after another.
+	HelperBackoff Count `default:"6" draw:"1.."`
 
 	// Batched appends.
 

@@ -19,9 +19,6 @@ import (
 // A grid.FrameBackfill holds the receiver's index, the index and term of the append's last entry, and the receiver's envelope without entries.
 // The helper makes a grid.FrameAppends of it. See journal/S964-returning-followers-stall-a-busy-leader.md.
 
-// maxHelpBackoff is how often the time without a helper is doubled.
-const maxHelpBackoff = 6
-
 // help is a leader's record of who sends one follower its old entries.
 type help struct {
 	active   bool
@@ -89,7 +86,7 @@ func (n *Node) reviewHelp(to int, gain int64) {
 		return
 	}
 	n.Event("helper given up")
-	*h = help{reviewAt: now + interval<<min(h.failures, maxHelpBackoff), failures: h.failures + 1}
+	*h = help{reviewAt: now + interval<<n.Limits.HelperBackoff.Clamp(h.failures), failures: h.failures + 1}
 }
 
 func (n *Node) askHelper(helper, to int, m *pb.Message) {

@@ -15,11 +15,40 @@ import (
 // A link is what a puller has measured of the way from one group.
 type link struct {
 	arrivedAt [grid.MaxReplicas]time.Duration // the last page from each replica
+	slow      [grid.MaxReplicas]slowAnswer
 
 	// These are of the last page, unless that was both quicker and far smaller than the one before.
 	took       time.Duration
 	bytes      int
 	measuredAt time.Duration
+}
+
+// A slowAnswer is how long a sender has lately taken over a fetch, if the usual timeouts leave too little room for that. It is kept
+// for each sender, so that a dead one is still given up soon.
+type slowAnswer struct{ took, at time.Duration }
+
+// answerTime returns that time, or 0 if there is no recent figure.
+func (p *Puller) answerTime(group grid.GroupID, sender int) time.Duration {
+	a := p.end(group).link.slow[sender]
+	if p.World.Elapsed()-a.at > 2*p.Limits.ImageLease.Get() {
+		return 0
+	}
+	return min(a.took, p.Limits.ImageLease.Get())
+}
+
+// slowSendersGrace is how much longer such a sender has to come by a page. That may take it several steps, and by its next turn its image would have lapsed.
+func (p *Puller) slowSendersGrace(l *pull, sender int) time.Duration {
+	return staleIntervals * p.answerTime(p.senders(l), sender)
+}
+
+// noteAnswer is given every answer. Refusals count too, since a sender may have to give several before its first page.
+func (p *Puller) noteAnswer(from grid.NodeID, got page) {
+	now, before := p.World.Elapsed(), p.answerTime(from.Group, int(from.Index))
+	took := max(before*3/4, min(now-got.askedAt, max(p.longestUsualWait(), 2*before))) // one late answer may only have met a pause
+	if took <= p.longestUsualWait()/2 {
+		took = 0
+	}
+	p.end(from.Group).link.slow[from.Index] = slowAnswer{took, now}
 }
 
 // pageTime returns how long a page takes once it is its turn, or 0 if there is no recent figure.

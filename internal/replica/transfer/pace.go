@@ -134,7 +134,7 @@ func timeFor(bytes, bytesPerSecond int64) time.Duration {
 // pageSize is how much to ask for. A window's first page is small, so that it comes in time on a new connection. The others
 // are larger, since each has a fixed cost at both ends. So is the first, if that is likely to be all: such a copy needs one table, not two.
 func (p *Puller) pageSize(l *pull, w *window) int {
-	if w.taken == 0 && (l.Until == 0 || l.refusals > 1 || l.Copy.Bytes > int64(p.fullPageBytes(l))) {
+	if w.taken == 0 && !w.warm && (l.Until == 0 || l.refusals > 1 || l.Copy.Bytes > int64(p.fullPageBytes(l))) {
 		return min(p.PageBytes, p.fullPageBytes(l))
 	}
 	return p.fullPageBytes(l)

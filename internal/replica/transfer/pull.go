@@ -36,6 +36,7 @@ type pull struct {
 	ahead         *nextStripe   // or nil
 	partner       int           // the replica to ask for the next such stripe
 	stripeLatency time.Duration // the mean of the last stripe's pages
+	finishedBy    uint          // a bit for the sender of that stripe
 
 	replica     int // of the source
 	turns       int // to another replica, since the last page

@@ -211,7 +211,7 @@ func (p *Puller) fetch(l *pull) {
 		return
 	}
 	if s := l.ahead; s != nil && s.nonce == 0 && due() { // its first page says where a third stripe can start
-		p.ask(l, &s.window, s.sender, s.next, func() bool { return p.mayAskAhead(l) })
+		p.ask(l, &s.window, s.sender, s.next, func() bool { return due() && p.mayAskAhead(l) })
 	}
 	p.ask(l, &l.window, l.replica, l.at.Next, func() bool { return due() && p.hasRoom(l) })
 	if s := l.ahead; s != nil {
@@ -336,7 +336,7 @@ func (p *Puller) refused(l *pull, v verdict) {
 		p.changeSenders(l)
 	case (v == soon || v == unknown) && p.lags(l):
 		p.turnAway(l)
-	case v == soon && !p.Limits.CheckpointTimeout.Reached((now-l.turnedAt)>>min(2, l.refusals/p.Replicas)):
+	case v == soon && !p.Limits.CheckpointTimeout.Reached((now-l.turnedAt-p.slowSendersGrace(l, l.replica))>>min(2, l.refusals/p.Replicas)):
 	case v == unknown && l.Copy.Move != 0 && !l.needed && !p.Limits.FetchTimeout.Reached(now-l.heardAt):
 		// A follower learns of a move a little after its leader. Were we to turn, all our peers would end up
 		// at whichever replica learns first, and that may be the leader.
@@ -379,6 +379,7 @@ func (p *Puller) Receive(from grid.NodeID, frame []byte) {
 		return
 	}
 	got.memory = frame
+	p.noteAnswer(from, got)
 	if got.verdict == served && len(p.pulls) > 0 { // a page that is too late to be taken shows best what the link is like
 		p.end(from.Group).latency = p.World.Elapsed() - got.askedAt
 		p.noteArrival(from, got)

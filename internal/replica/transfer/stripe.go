@@ -9,6 +9,7 @@ import (
 // replicas of the source at once. The round is divided into stripes of a few MiB, and each stripe is one window. Only a sender
 // can tell where a stripe should end, so it says that with the stripe's first page. The receiver then asks a second
 // replica for the stripe that starts there, and keeps its pages in memory until their turn comes.
+// A sender that has just finished a stripe is asked for all of its next at once. A first page by itself would cost each stripe a round trip.
 //
 // So the pages are still written in order, with one record of progress. No data depends on the second stripe: when it
 // is given up, its keys are asked for again. But a second sender that dies can cost a timeout. See journal/two-senders.md.
@@ -40,6 +41,7 @@ func (p *Puller) openStripe(l *pull) {
 		l.partner = (l.partner + 1) % p.Replicas
 	}
 	l.ahead = &nextStripe{sender: l.partner, next: l.end}
+	l.ahead.warm = l.finishedBy == 1<<l.partner && p.linkHasRoom(l, &l.ahead.window)
 }
 
 // mayAskAhead reports whether the second sender may be asked for another page.
@@ -48,7 +50,8 @@ func (p *Puller) mayAskAhead(l *pull) bool {
 	if s == nil || s.taken > 0 && s.endsAt(s.next) {
 		return false
 	}
-	return !p.Limits.PagesAhead.Exceeded(len(s.pages)+s.inFlight) && (s.inFlight == 0 || s.taken > 0 && p.linkHasRoom(l, &s.window))
+	opening := s.warm && s.nonce == 0 // a second fetch must wait for the stripe's end to be known
+	return !p.Limits.PagesAhead.Exceeded(len(s.pages)+s.inFlight) && (s.inFlight == 0 || opening || s.taken > 0 && p.linkHasRoom(l, &s.window))
 }
 
 // receiveAhead takes a page from the second sender.
@@ -75,7 +78,7 @@ func (p *Puller) dropAhead(l *pull) {
 // like the death of any sender.
 func (p *Puller) endStripe(l *pull) {
 	s := l.ahead
-	if s == nil || s.nonce == 0 {
+	if l.finishedBy = 1 << l.replica; s == nil || s.nonce == 0 {
 		p.closeWindow(l)
 		return
 	}

@@ -23,6 +23,7 @@ import (
 type window struct {
 	nonce       uint64        // or 0 if no window is open
 	end         []byte        // the key at which its stripe ends, or nil if it goes to the end of the round
+	warm        bool          // it need not begin with one small page: see stripe.go
 	taken       uint64        // pages
 	inFlight    int           // pages that have been asked for after those
 	charged     int64         // bytes, for the pages in flight
@@ -134,7 +135,7 @@ func (p *Puller) closeWindow(l *pull) {
 func (p *Puller) timeoutAt(l *pull) time.Duration {
 	e := p.end(p.senders(l))
 	usual := min(max(p.Limits.FetchTimeout.Get()<<min(3, l.refusals/p.Replicas), 2*e.latency), p.longestUsualWait())
-	return l.silentSince + max(usual, 2*p.pageTime(&e.link))
+	return l.silentSince + max(usual, 2*p.pageTime(&e.link), 2*p.answerTime(p.senders(l), l.replica))
 }
 
 func (p *Puller) longestUsualWait() time.Duration { return p.Limits.FetchTimeout.Get() << 3 }

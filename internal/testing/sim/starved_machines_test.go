@@ -83,28 +83,43 @@ func TestNoCallWaitsForACheckpointThatASlowDiskHoldsUp(t *testing.T) {
 	})
 }
 
-// With steps of 6 s it is ready after 90 s.
-func TestACatchUpAdvancesHoweverSlowItsSendersAre(t *testing.T) {
-	if knownbug.Open(t, "S966", `it has fetched nothing`) {
-		return
+// S966.
+func TestACatchUpAdvancesHoweverSlowItsSendersAre(t *testing.T) { catchUpFromSlowSenders(t, 3) }
+
+// If it asked each of so many in turn, every image would lapse before its second fetch.
+func TestACatchUpKeepsToOneOfManySlowSenders(t *testing.T) { catchUpFromSlowSenders(t, 7) }
+
+func TestACopyEndsHoweverSlowItsSendersAre(t *testing.T) {
+	scenario(t, calm(2, 3), func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		s.fill(mover, 300<<10)
+		s.awaitCalls()
+		stepIn(6*time.Second, s.groups[0].members...)
+		s.move(mover, 1)
+		stepIn(0, s.groups[0].members...)
+	})
+}
+
+func stepIn(d time.Duration, members ...*member) {
+	for _, m := range members {
+		m.hardware.Floor[world.Background] = d
 	}
-	scenario(t, calm(1, 3), func(s *simulation) {
+}
+
+func catchUpFromSlowSenders(t *testing.T, replicas int) {
+	scenario(t, calm(1, replicas), func(s *simulation) {
 		c, g := s.deployOn(0)[0], s.groups[0]
 		for range 10 {
 			s.outcomeOf(s.ask(c, testservice.Task{Keys: 100, Writes: 10, ValueBytes: 2000}))
 		}
 		stop := s.keepCalling(c, 200*time.Millisecond, largeCall(10<<10))
 		s.pass(25 * time.Second)
-		stepIn := func(d time.Duration, members ...*member) {
-			for _, m := range members {
-				m.hardware.Floor[world.Background] = d
-			}
-		}
 		stepIn(12*time.Second, g.members...)
 		m := s.wipeFollower(g)
 		stepIn(0, m)
 		s.pass(10 * time.Minute)
 		s.expect(m.replica.Health().CatchUpBytes > 0, "after ten minutes it has fetched nothing")
+		s.expect(m.replica.Health().Ready, "after ten minutes it is not ready")
 		stop()
 		stepIn(0, g.members...)
 	})

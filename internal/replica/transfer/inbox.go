@@ -1,0 +1,47 @@
+package transfer
+
+import (
+	"sync"
+
+	"meridian/internal/protocol/grid"
+)
+
+// An Inbox holds the fetches that wait for a server's lane. Each says all that its reader needs, so only a reader's newest is kept.
+// Otherwise a sender that is slower than its readers' timeouts would answer ever older fetches, all of them given up.
+type Inbox struct {
+	mu      sync.Mutex
+	waiting map[inboxKey]fetch
+}
+
+type inboxKey struct {
+	reader
+	renewal bool // of a lease, which asks for no page
+}
+
+// Put takes a grid.FrameFetch without its first byte, from any goroutine.
+func (b *Inbox) Put(s *Server, from grid.NodeID, content []byte) {
+	f, err := decodeFetch(content)
+	if err != nil {
+		return
+	}
+	key := inboxKey{reader{from, f.move}, f.pages == 0}
+	b.mu.Lock()
+	if b.waiting == nil {
+		b.waiting = map[inboxKey]fetch{}
+	}
+	older, queued := b.waiting[key]
+	if !queued || f.askedAt >= older.askedAt {
+		b.waiting[key] = f
+	}
+	b.mu.Unlock()
+	if queued {
+		return
+	}
+	s.Lane.Do(func() {
+		b.mu.Lock()
+		newest := b.waiting[key]
+		delete(b.waiting, key)
+		b.mu.Unlock()
+		s.Receive(from, newest.frame()[1:])
+	})
+}
