@@ -37,6 +37,13 @@ type doubt struct {
 	reachedAt  time.Duration // when a follower first got through
 	throughAt  time.Duration // when one last did
 	follower   int
+	timed      timedSlice // outlasts the doubt
+}
+
+// A timedSlice is one that had been sent by some time, and not acknowledged.
+type timedSlice struct {
+	number uint64 // or 0
+	at     time.Duration
 }
 
 // getsThrough reports whether a follower has lately been answered. One that was may since have failed.
@@ -44,12 +51,22 @@ func (d *doubt) getsThrough(r *Replica) bool {
 	return d.throughAt != 0 && r.world.Elapsed()-d.throughAt <= r.limits.DoubtTTL.Get()
 }
 
-func (c *streamSender) endDoubt(k *link) { k.doubt = doubt{answeredAt: c.r.world.Elapsed()} }
+func (c *streamSender) endDoubt(k *link) {
+	k.doubt = doubt{answeredAt: c.r.world.Elapsed(), timed: k.doubt.timed}
+}
 
 // answered takes an answer from the group's leader.
 func (c *streamSender) answered(k *link) {
-	if k.doubt.reachedAt != 0 {
+	// Late answers may follow each other so closely that no doubt arises between them. The sign must last for as long as they are late.
+	now, timed := c.r.world.Elapsed(), &k.doubt.timed
+	stillLate := now < c.r.provenUntil[k.group] && timed.number != 0 && c.r.limits.DoubtTimeout.Reached(now-timed.at-c.ackTime(k))
+	if k.doubt.reachedAt != 0 || stillLate {
 		c.r.proveLink(k.group)
+	}
+	if k.acked == k.sent {
+		*timed = timedSlice{}
+	} else if k.acked >= timed.number {
+		*timed = timedSlice{k.sent, now}
 	}
 	c.endDoubt(k)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +10,14 @@ import (
 
 // S962. Whoever leads two groups, the frames between them wait behind a backlog. Those of their followers don't.
 func TestTheLeadDoesNotGoRoundWhileAnotherGroupsAnswersAreOnlyLate(t *testing.T) {
-	scenario(t, calm(2, 5), func(s *simulation) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) { delayLeadersAnswers(t, seed+1) })
+	}
+}
+
+func delayLeadersAnswers(t *testing.T, seed uint64) {
+	scenarioWithSeed(t, seed, calm(2, 5), func(s *simulation) {
 		services := s.deployOn(0, 1)
 		stop := s.keepCalling(services[0], 200*time.Millisecond, relayAndWait(services[1], 1))
 		s.pass(3 * time.Second)
