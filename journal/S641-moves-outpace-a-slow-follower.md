@@ -1,6 +1,6 @@
 # S641: moves outpace a follower whose copies take many seconds
 
-Mended, except in groups with 24 modules or more. No answer was wrong, but the group had one replica less to spare until the moves stopped.
+No answer was wrong, but the group had one replica less to spare until the moves stopped.
 
 **How it showed.** Wide seeds 1000204 and 1201017 failed at `610bd599`: a replica with pages of 128 bytes was not ready after a minute in which moves kept arriving.
 The seeds were [given an excuse](seeds-that-lost-their-aim.md#replicas-that-moves-outpace), and then no test showed the fault.
@@ -20,10 +20,13 @@ To wait for such a replica instead would have cost every move 10 s.
 
 **What it costs.** Such a replica reads those entries twice. It holds up to 256 copies early, in at most half of the disk space that copies may use.
 
-**My wrong guess** was that a copy's space always follows from the move's number. Among many modules it depends on the state (`placeByModule`). Wide seed 393 showed a copy in the wrong space, which then failed its digest.
+**My wrong guess** was that a copy's space always follows from the move's number. Among many modules it depended on the state (`placeByModule`). Wide seed 393 showed a copy in the wrong space, which then failed its digest.
 `TestAFollowerAmongManyModulesFetchesNoCopyIntoTheWrongSpace` now guards that.
 
-**What is left.** So in such a group a replica begins early only the moves that its machine expects already. `TestAFollowerAmongManyModulesWhoseCopiesTakeManySecondsDoesNotLoseGround` is expected to fail, and the seeds keep their excuse.
-It would be mended if the registry chose the shard, and named it in `Expect`. And a replica whose link or disk can't carry the moves' bytes still falls behind. It is not ready meanwhile.
+**Among many modules** such a replica therefore still fell behind. An arriving service is now always placed by its move's number, and only new services by their module.
+So a group of 24 modules or more loses [that gain](many-modules.md#what-cold-code-costs) for the services that have moved in: at most 8% of its memory, and about 4% of its CPU time, by the earlier figures.
+The registry could choose the shard and name it in `Expect`. That was not built, since it would have to count each group's services by module.
 
-**The tests.** `sim`: `TestAFollowerWhoseCopiesTakeManySecondsDoesNotLoseGround` and `TestAReturningFollowerCatchesUpWhileMovesKeepComing`, both with the tag `slow`.
+**What is left.** A replica whose link or disk can't carry the moves' bytes still falls behind. It is not ready meanwhile.
+
+**The tests.** `sim`: `TestAFollowerWhoseCopiesTakeManySecondsDoesNotLoseGround`, `TestAFollowerAmongManyModulesWhoseCopiesTakeManySecondsDoesNotLoseGround` and `TestAReturningFollowerCatchesUpWhileMovesKeepComing`, all with the tag `slow`.

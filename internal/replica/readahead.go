@@ -24,7 +24,6 @@ import (
 type laterCopies struct {
 	read    uint64 // the last entry
 	reading bool
-	modules int                     // that those entries bring
 	taken   map[grid.GroupID]uint64 // see machine.NewControls
 	copies  map[grid.MoveID]laterCopy
 	wanted  []host.Copy // what the puller was last given, with the machine's own
@@ -42,7 +41,7 @@ func (a *applier) readOn() {
 		return
 	}
 	if l.read <= m.Index() {
-		l.read, l.modules, l.taken, l.copies = m.Index(), 0, map[grid.GroupID]uint64{}, map[grid.MoveID]laterCopy{}
+		l.read, l.taken, l.copies = m.Index(), map[grid.GroupID]uint64{}, map[grid.MoveID]laterCopy{}
 	}
 	l.reading = true
 	after := l.read
@@ -86,13 +85,8 @@ func (a *applier) takeLater(entries []wal.Entry) {
 // noteLater takes a message of the last entry that has been read.
 func (a *applier) noteLater(from grid.GroupID, m *control.Message) {
 	l := &a.later
-	if m.GetModule() != nil {
-		l.modules++
-	}
 	if expect := m.GetExpect(); expect != nil && from == grid.Registry {
-		if c, sure := a.host.CopyFor(expect, l.modules); sure {
-			l.copies[c.Move] = laterCopy{Copy: c, expectedAt: l.read}
-		}
+		l.copies[grid.MoveID(expect.Move)] = laterCopy{Copy: host.CopyFor(expect), expectedAt: l.read}
 	}
 	if mirror := m.GetMirror(); mirror != nil && !mirror.NoCopy {
 		move := grid.MoveID(mirror.Move)

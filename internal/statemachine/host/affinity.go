@@ -17,7 +17,8 @@ type affinity struct {
 
 func (h *Host) hasManyModules() bool { return h.limits.ManyModules.Reached(len(h.residences.byHash)) }
 
-// placeByModule returns a new or arriving service's space, which may then be in another shard's part of the store.
+// placeByModule returns a new service's space, which may then be in another shard's part of the store. An arriving one's must not
+// depend on the state, since a replica that is behind fetches its copy ahead of that: see CopyFor.
 func (h *Host) placeByModule(scattered store.SpaceID, module []byte) store.SpaceID {
 	if len(module) != len(moduleHash{}) || !h.hasManyModules() {
 		return scattered
@@ -29,9 +30,6 @@ func (h *Host) placeByModule(scattered store.SpaceID, module []byte) store.Space
 			if !s.deleted {
 				a.services[s.module]++
 			}
-		}
-		for _, arriving := range h.residences.pinned {
-			a.services[arriving]++
 		}
 	}
 	if a.services[hash]++; h.limits.ServicesTogether.Exceeded(a.services[hash]) {

@@ -69,7 +69,7 @@ func (e *destinationEnd) onExpect(m *control.Expect) {
 	a := &arrival{
 		move: move, source: grid.GroupID(m.Source), bytes: m.Bytes, bytesPerSecond: m.BytesPerSecond, load: m.Load, inRounds: m.InRounds,
 		urgent: m.Urgent, state: movestate.Fetching,
-		service: e.host.newService(grid.ServiceID(m.Service), e.host.placeByModule(arrivedSpace(move), m.Module)),
+		service: e.host.newService(grid.ServiceID(m.Service), arrivedSpace(move)),
 	}
 	e.arrivals[move], e.host.tasksChanged = a, true
 	e.host.pinModule(a, m.Module)

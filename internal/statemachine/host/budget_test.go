@@ -72,12 +72,12 @@ func TestAmongManyModulesTheFirstServicesOfEachShareAShard(t *testing.T) {
 	}
 	g.wait(time.Second)
 	g.restart()
-	for _, a := range g.host.arrivals {
-		shards[a.service.space.Part()] = true
+	for move := range grid.MoveID(4) {
+		g.expect(g.host.arrivals[move+1].service.space == CopyFor(&control.Expect{Move: uint64(move + 1)}).Space, "true")
 	}
 	for id := uint32(10); id < 100; id++ {
 		g.rows(&control.Row{Service: id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
-		if shards[g.host.rows[id].service.space.Part()] = true; int(id-10)+4 < together {
+		if shards[g.host.rows[id].service.space.Part()] = true; int(id-10) < together {
 			g.expect(len(shards), "1")
 		}
 	}

@@ -8,12 +8,10 @@ import (
 
 // These are for a replica that fetches copies before its host asks for them. They change nothing.
 
-// CopyFor returns the copy that a host will ask for once the move's mirror has started, but for Until. Up to newModules may come before
-// the message. It reports false if the group may have many by then, since the copy's space then depends on the entries between.
-func (h *Host) CopyFor(m *control.Expect, newModules int) (Copy, bool) {
+// CopyFor returns the copy that a host will ask for once the move's mirror has started, but for Until.
+func CopyFor(m *control.Expect) Copy {
 	move := grid.MoveID(m.Move)
-	return Copy{Move: move, Source: grid.GroupID(m.Source), Space: arrivedSpace(move), Bytes: m.Bytes, BytesPerSecond: m.BytesPerSecond, Load: m.Load},
-		len(h.residences.byHash)+newModules < h.limits.ManyModules.Get()
+	return Copy{Move: move, Source: grid.GroupID(m.Source), Space: arrivedSpace(move), Bytes: m.Bytes, BytesPerSecond: m.BytesPerSecond, Load: m.Load}
 }
 
 // BeforeMirror is CopyFor for a move that is expected already, and whose mirror has yet to start.

@@ -8,7 +8,6 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/testservice"
 	"meridian/internal/testing/slow"
 )
@@ -30,16 +29,13 @@ func TestAFollowerWhoseCopiesTakeManySecondsDoesNotLoseGround(t *testing.T) {
 	leaveAFollowerBehind(t, 200, 1500*time.Millisecond, 20*time.Second, func(*limits.Set) {})
 }
 
-// There a copy's space depends on the state, so one that is fetched ahead of the machine could be put in the wrong place.
+// There a new service's space depends on the state. If a copy's did, one that is fetched ahead of the machine could be put in the wrong place.
 func TestAFollowerAmongManyModulesFetchesNoCopyIntoTheWrongSpace(t *testing.T) {
 	leaveAFollowerBehind(t, 60, 1500*time.Millisecond, 20*time.Second, func(l *limits.Set) { l.Host.ManyModules.Set(1) })
 }
 
 func TestAFollowerAmongManyModulesWhoseCopiesTakeManySecondsDoesNotLoseGround(t *testing.T) {
 	slow.Only(t)
-	if knownbug.Open(t, "S641", `the follower fell \S+ behind`) {
-		return
-	}
 	leaveAFollowerBehind(t, 200, 1500*time.Millisecond, 20*time.Second, func(l *limits.Set) { l.Host.ManyModules.Set(1) })
 }
 
