@@ -1,7 +1,6 @@
 // Plays the gateways and one service to the TypeScript client, on a clock of its own. It prints what went wrong, if anything did.
-// As "browser" it may send any request twice, and show only the second answer.
+// As a "browser", or a proxy that retries, it may send any request twice, and show only the second answer.
 const [, , scenario, host] = process.argv, browser = host === "browser", exit = process.exit, print = console.log;
-if (browser) Object.defineProperty(process, "versions", { value: {} });
 const { Client } = await import("./meridian.js");
 
 let now = 0, timers = [], seed = 0;
@@ -26,9 +25,11 @@ async function finish(promise) {
   }
 }
 
+const sleep = (ms, signal) => new Promise((wake, fail) => (setTimeout(wake, ms), signal?.addEventListener("abort", fail)));
+const streamOf = (parts, ms) => ({ getReader: () => ({ read: async () => (ms && (await sleep(ms)), { done: parts.length === 0, value: new TextEncoder().encode(parts.shift()) }) }) });
 const respond = (answer) => ({
   ok: "reply" in answer, headers: new Map([["Date", new Date(trueTime()).toUTCString()], ...("reply" in answer ? [["Meridian-Epoch", "1"]] : [])]),
-  arrayBuffer: async () => new TextEncoder().encode(answer.reply).buffer, json: async () => answer,
+  body: streamOf([answer.reply]), json: async () => answer,
 });
 const refusal = (code) => ({ kind: "refusal", code, retryable: !["unknown_session", "unauthenticated"].includes(code) });
 const expired = { kind: "outcome_unknown", code: "outcome_unknown", reason: "expired", retryable: false };
@@ -115,8 +116,21 @@ await {
   // The first gateway's reply breaks off, and fetch doesn't heed its signal.
   async silence() {
     const service = new Service();
-    globalThis.fetch = async (url, request) => ({ ...respond(service.serve(request)), ...(url.includes("//one") && { arrayBuffer: () => new Promise(() => {}) }) });
+    globalThis.fetch = async (url, request) => ({ ...respond(service.serve(request)), ...(url.includes("//one") && { body: { getReader: () => ({ read: () => new Promise(() => {}) }) } }) });
     want(await finish(connect().text("s", "m", "1")), "1");
+  },
+
+  // A reply takes 20 s to come.
+  async slowReply() {
+    const service = new Service();
+    globalThis.fetch = async (_, request) => ({ ...respond(service.serve(request)), body: streamOf([..."ten pieces"], 2000) });
+    want(await finish(connect().text("s", "m", "1")), "ten pieces");
+  },
+
+  // A body takes 20 s to go, and the first gateway is paused.
+  async slowBody() {
+    globalThis.fetch = async (url, { body, signal }) => (await sleep(url.includes("//one") ? 100_000 : body ? 20_000 : 100, signal), respond({ reply: "done" }));
+    want(await finish(connect().text("s", "m", " ".repeat(1 << 20))), "done");
   },
 
   // The first gateway's clock is ahead.

@@ -34,12 +34,14 @@ interface Problem {
 
 type Answer = { era?: string; gatewayTime?: number } & ({ reply: Uint8Array } | { problem: Problem });
 
+type Body = BodyInit & { length: number };
+
 /** An Attempt is one request: a call, its withdrawal, or an acknowledgement. */
 interface Attempt {
   path: string;
   identity: string;
   received: number;
-  body?: BodyInit;
+  body?: Body;
   withdrawn?: boolean; // it gets its number's outcome, or else uses that number up with a reject
 }
 
@@ -70,15 +72,13 @@ const doubtMs = 60 * 60_000; // by then a stray attempt is far too old to run
 const firstAttemptMs = 2000; // each further attempt gets twice as long,
 const longestAttemptMs = 64_000; // up to this
 const answerMs = 1000; // for the gateway's own timeout to arrive
+const slowestBytesPerMs = 16; // of a body on its way to a gateway that is alive
 const clockSlackMs = 30_000; // clocks that differ by less cause no refusal
 const owedBytes = 512; // a reply of this size is acknowledged even if no call follows,
 const ackDelayMs = 250; // after this long
 
-// If a connection that it has used before breaks, a browser sends the request again and shows only the second answer. Node's fetch doesn't.
-const versions = (globalThis as { process?: { versions?: Record<string, string> } }).process?.versions;
-const resendsUnseen = !versions?.node || ["electron", "nw", "bun", "deno"].some((other) => other in versions);
-
-// After any other refusal, an unseen request for the same call may have been accepted.
+// A browser or a proxy may send a request again, and show only the second answer.
+// So after any refusal but these, an unseen request for the same call may have been accepted.
 const lasting = ["malformed", "too_large", "forbidden", "not_found", "wrong_method", "unknown_address", "gap", "unknown_session", "stale_era", "bad_stamp"];
 const shedding = ["overloaded", "rate_limited"];
 const sessionLost = ["gap", "unknown_session"];
@@ -126,7 +126,7 @@ export class Client {
     return flow;
   }
 
-  private async send(flow: Flow, names: string[], body: BodyInit): Promise<Uint8Array> {
+  private async send(flow: Flow, names: string[], body: Body): Promise<Uint8Array> {
     if (names.some((name) => /^\.{0,2}$/.test(name))) throw new CallError("refusal", "malformed", "A URL can't hold this address or method.");
     const path = (flow.path = names.map(encodeURIComponent).join("/")), wait = waitOf(this.options.timeoutMs ?? 30_000);
     if (flow.inDoubt) await this.endDoubt(flow, wait);
@@ -145,10 +145,11 @@ export class Client {
       const { problem } = answer as { problem: Problem };
       this.mendClock(identity, answer);
       inDoubt ||= problem.kind === "outcome_unknown";
-      unseen ||= resendsUnseen && !lasting.includes(problem.code);
+      unseen ||= !lasting.includes(problem.code);
       let again = problem.retryable;
       if (!inDoubt && shedding.includes(problem.code)) {
-        if ((again = unseen)) refusal ??= problem;
+        refusal ??= problem;
+        again = true;
       } else if (!inDoubt && !unseen && [...sessionLost, ...needsStamp].includes(problem.code)) {
         // A new stamp keeps its number, so that only one of the two can run.
         if (sessionLost.includes(problem.code)) this.restart(flow);
@@ -159,7 +160,7 @@ export class Client {
         this.restart(flow);
       } else if (inDoubt || unseen) {
         Object.assign(flow, { inDoubt: true, usedAt: Date.now() });
-      } else if (resendsUnseen) {
+      } else {
         this.restart(flow); // so that no later call can be given the outcome of an unseen request that comes late
       }
       throw failure({ ...problem, kind: inDoubt || unseen ? "outcome_unknown" : problem.kind });
@@ -234,16 +235,15 @@ export class Client {
     // A gateway that may be silent must leave time to go back to one that is not.
     const gateway = this.gateway, left = (end - performance.now()) / (answered.size > 0 && !answered.has(gateway) ? 4 : 1);
     const timeout = Math.max(1, Math.ceil(Math.min(firstAttemptMs * 2 ** attempt, longestAttemptMs, left)));
-    const abort = new AbortController(), timer = setTimeout(() => abort.abort(), timeout + answerMs);
-    const late = new Promise<never>((_, fail) => abort.signal.addEventListener("abort", () => fail(new Error("its answer broke off"))));
-    late.catch(() => {});
+    const watch = new Watch(timeout + answerMs, end + answerMs), sendingMs = request.withdrawn ? 0 : (request.body?.length ?? 0) / slowestBytesPerMs;
+    if (sendingMs > answerMs) watch.allowForSending(sendingMs, `${this.gateways[gateway]}/healthz`);
     let answer: Answer;
     try {
       const response = await fetch(`${this.gateways[gateway]}/v1/call/${request.path}`, {
         method: "POST",
         body: request.withdrawn ? undefined : request.body,
         redirect: "manual",
-        signal: abort.signal,
+        signal: watch.signal,
         headers: {
           Authorization: `Bearer ${this.options.token.trim()}`,
           "Meridian-Call": request.identity,
@@ -252,14 +252,14 @@ export class Client {
           ...(request.withdrawn && { "Meridian-Deadline": "1" }),
         },
       });
-      answer = await Promise.race([read(response), late]); // Node's fetch can lose its signal once it has returned
+      answer = await Promise.race([read(response, watch), watch.late]); // Node's fetch can lose its signal once it has returned
       answered.add(gateway);
       unwilling.delete(gateway);
     } catch (error) {
       if (unwilling.size > 0) unwilling.add(gateway);
       answer = { problem: { kind: "outcome_unknown", code: "timeout", detail: `No answer from ${this.gateways[gateway]}: ${error}`, retryable: true } };
     } finally {
-      clearTimeout(timer);
+      watch.stop();
     }
     flow.era = answer.era ?? flow.era;
     if ("reply" in answer) return answer;
@@ -268,6 +268,37 @@ export class Client {
     if (code === "unauthenticated") answer.problem.retryable = unwilling.add(gateway).size < this.gateways.length;
     if ((kind === "outcome_unknown" && retryable) || code === "unavailable" || code === "unauthenticated") this.gateway = (gateway + 1) % this.gateways.length;
     return answer;
+  }
+}
+
+/** A Watch aborts an attempt after a silence, or at its end. */
+class Watch {
+  private readonly abort = new AbortController();
+  private timer?: ReturnType<typeof setTimeout>;
+  private probe?: ReturnType<typeof setTimeout>; // while no answer has begun
+  readonly signal = this.abort.signal;
+  readonly late = new Promise<never>((_, fail) => this.signal.addEventListener("abort", () => fail(new Error("its answer broke off"))));
+
+  constructor(private readonly silenceMs: number, private readonly end: number) {
+    this.late.catch(() => {});
+    this.extend();
+  }
+
+  extend(moreMs = 0) {
+    this.stop();
+    this.timer = setTimeout(() => this.abort.abort(), Math.min(this.silenceMs + moreMs, this.end - performance.now()));
+  }
+
+  /** Fetch doesn't show how far a body has come. So a large one gets more time if its gateway answers another request. */
+  allowForSending(ms: number, url: string) {
+    const ask = () => fetch(url, { mode: "no-cors", cache: "no-store", signal: this.signal }).then(() => this.probe && this.extend(ms), () => {});
+    this.probe = setTimeout(ask, this.silenceMs / 4);
+  }
+
+  stop() {
+    clearTimeout(this.timer);
+    clearTimeout(this.probe);
+    this.probe = undefined;
   }
 }
 
@@ -283,13 +314,25 @@ async function pause(attempt: number, { end }: Wait): Promise<boolean> {
   return true;
 }
 
-async function read(response: Response): Promise<Answer> {
+async function read(response: Response, watch: Watch): Promise<Answer> {
   const { headers } = response;
   const known = { era: headers.get("Meridian-Era") ?? undefined, gatewayTime: Date.parse(headers.get("Date") ?? "") };
-  if (response.ok && headers.has("Meridian-Epoch")) return { ...known, reply: new Uint8Array(await response.arrayBuffer()) };
+  if (response.ok && headers.has("Meridian-Epoch")) return { ...known, reply: await readReply(response, watch) };
   const problem = await response.json().catch(() => undefined);
   if (!["reject", "refusal", "outcome_unknown"].includes(problem?.kind)) throw new Error(`status ${response.status}, from something other than a gateway`);
   return { ...known, problem };
+}
+
+async function readReply(response: Response, watch: Watch): Promise<Uint8Array> {
+  const parts: Uint8Array[] = [], reader = response.body?.getReader();
+  for (let part; (part = await reader?.read()) && !part.done; ) {
+    watch.signal.throwIfAborted();
+    watch.extend();
+    parts.push(part.value);
+  }
+  const reply = new Uint8Array(parts.reduce((length, part) => length + part.length, 0));
+  parts.reduce((at, part) => (reply.set(part, at), at + part.length), 0);
+  return reply;
 }
 
 const failure = (p: Problem) => new CallError(p.kind, p.reason ?? p.code, p.detail ?? p.title ?? p.code);
