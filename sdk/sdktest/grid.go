@@ -79,7 +79,9 @@ func New() *Grid {
 
 // Deploy puts a service at an address. If there is one, this upgrades it and keeps its state.
 func (g *Grid) Deploy(address string, s sdk.Service) {
-	limit("sdktest: an address", len(address), maxAddress)
+	if len(address) > maxAddress {
+		panic(tooLarge("sdktest: an address", len(address), maxAddress))
+	}
 	if g.services[address] == nil {
 		g.services[address] = &service{address: address, access: access{tenant: g.tenantOf(address)}, state: state{
 			store: map[string][]byte{}, timers: map[string]timer{}, deferred: map[uint64]deferredCall{},

@@ -28,6 +28,7 @@ type handling struct {
 	calls, ownReply, replies []func()
 
 	timerChanges, effectBytes int
+	stoppedBy                 error
 }
 
 var errTrap = errors.New("trap")
@@ -39,13 +40,13 @@ func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handl
 		maps.Clone(s.store), maps.Clone(s.timers), maps.Clone(s.deferred), s.unanswered,
 	}}
 	defer func() {
-		if r := recover(); r == errTimers || r == errTooMuch {
-			err = stopped{r.(error)}
+		if r := recover(); h.stoppedBy != nil {
+			err = h.stoppedBy
 		} else if r != nil {
 			err = fmt.Errorf("%w: %s", errTrap, reason(fmt.Sprint("panic: ", r)))
 		}
 	}()
-	if g.onItsClock(func() { err = handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial)) }); err != nil {
+	if g.onItsClock(func() { err = handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial)) }); err != nil || h.stoppedBy != nil {
 		return err
 	}
 	h.queueTimers()
@@ -67,7 +68,7 @@ func (g *Grid) runCall(s *service, from caller, method string, body []byte, a an
 		}
 		reply, err := s.Calls[method](c, body)
 		if err == nil && h.answer != nil {
-			limit("a reply", len(reply), maxBody)
+			h.limit("a reply", len(reply), maxBody)
 			h.ownReply = append(h.ownReply, h.reply(h.answer, reply))
 		}
 		return err
@@ -117,7 +118,7 @@ func (g *Grid) endDeferred(s *service, ticket uint64) {
 			if _, open := h.deferred[ticket]; err != nil || !open {
 				return err
 			}
-			limit("a reply", len(reply), maxBody)
+			h.limit("a reply", len(reply), maxBody)
 			return h.ReplyTo(ticket, reply)
 		})
 		if g.noteFailure(s, call.method, err); err == nil || errors.Is(err, errTrap) {
@@ -149,20 +150,20 @@ func (h *handling) reply(a answer, body []byte) func() {
 }
 
 func (h *handling) Get(key string) ([]byte, bool) {
-	limit("a key", len(key), maxKey)
+	h.limit("a key", len(key), maxKey)
 	value, ok := h.store[key]
-	return clone(value), ok
+	return slices.Clone(value), ok
 }
 
 func (h *handling) Put(key string, value []byte) {
-	limit("a key", len(key), maxKey)
-	limit("a value", len(value), maxValue)
+	h.limit("a key", len(key), maxKey)
+	h.limit("a value", len(value), maxValue)
 	h.countWrite(key, value)
 	h.store[key] = clone(value)
 }
 
 func (h *handling) Delete(key string) {
-	limit("a key", len(key), maxKey)
+	h.limit("a key", len(key), maxKey)
 	if _, ok := h.store[key]; ok {
 		h.countWrite(key, nil)
 	}
@@ -170,7 +171,7 @@ func (h *handling) Delete(key string) {
 }
 
 func (h *handling) Next(from, to string) (key string, value []byte, ok bool) {
-	limit("a bound", max(len(from), len(to)), maxKey+1)
+	h.limit("a bound", max(len(from), len(to)), maxKey+1)
 	for k := range h.store {
 		if k >= from && (to == "" || k < to) && (!ok || k < key) {
 			key, ok = k, true
@@ -227,17 +228,17 @@ func (h *handling) Defer() uint64 {
 }
 
 func (h *handling) DeferUntil(at int64, onTimeout string, body []byte) uint64 {
-	limit("a name", len(onTimeout), maxName)
-	limit("a timeout's body", len(body), maxContext)
+	h.limit("a name", len(onTimeout), maxName)
+	h.limit("a timeout's body", len(body), maxContext)
 	if at > h.grid.now+int64(maxTimeout) {
-		panic(fmt.Sprintf("a deferred reply's timeout is at most %v ahead", maxTimeout))
+		h.trap(fmt.Sprintf("a deferred reply's timeout is at most %v ahead", maxTimeout))
 	}
 	return h.deferCall(deferredCall{timer: h.newTimer(at, onTimeout, body), named: true})
 }
 
 func (h *handling) deferCall(call deferredCall) uint64 {
 	if h.answer == nil {
-		panic("only a call's handler may defer its reply, and only once")
+		h.trap("only a call's handler may defer its reply, and only once")
 	}
 	ticket := h.grid.serial
 	call.answer, h.answer = h.answer, nil

@@ -1,6 +1,7 @@
 package sdktest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -38,10 +39,22 @@ type stopped struct{ error }
 
 func (stopped) Is(target error) bool { return target == errTrap }
 
-func limit(what string, size, most int) {
+// stop ends the handler. As on a grid, it fails even if it recovers.
+func (h *handling) stop(cause error) {
+	h.stoppedBy = cmp.Or(h.stoppedBy, cause)
+	panic(cause)
+}
+
+func (h *handling) trap(words string) { h.stop(fmt.Errorf("%w: %s", errTrap, words)) }
+
+func (h *handling) limit(what string, size, most int) {
 	if size > most {
-		panic(fmt.Sprintf("%s of %d bytes is too large: the limit is %d", what, size, most))
+		h.trap(tooLarge(what, size, most))
 	}
+}
+
+func tooLarge(what string, size, most int) string {
+	return fmt.Sprintf("%s of %d bytes is too large: the limit is %d", what, size, most)
 }
 
 // reason returns as much of a handler's words as its caller is told.
@@ -49,14 +62,14 @@ func reason(text string) string { return strings.ToValidUTF8(text[:min(len(text)
 
 func (h *handling) countWrite(key string, value []byte) {
 	if h.effectBytes += len(value); h.effectBytes > maxEffectBytes {
-		panic(errTooMuch)
+		h.stop(stopped{errTooMuch})
 	}
 	h.effectBytes += 1 + len(key) + len(h.store[key])
 }
 
 func (h *handling) countTimerChange() {
 	if h.timerChanges++; h.timerChanges > maxEffects {
-		panic(errTooMuch)
+		h.stop(stopped{errTooMuch})
 	}
 }
 

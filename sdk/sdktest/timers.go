@@ -26,16 +26,16 @@ func (t timer) compare(o timer) int {
 }
 
 func (h *handling) SetTimer(name string, at int64, method string, body []byte) {
-	limit("a name", max(len(name), len(method)), maxName)
-	limit("a timer's body", len(body), maxContext)
+	h.limit("a name", max(len(name), len(method)), maxName)
+	h.limit("a timer's body", len(body), maxContext)
 	if _, replaces := h.timers[name]; !replaces && len(h.timers) >= maxTimers {
-		panic(errTimers)
+		h.stop(stopped{errTimers})
 	}
 	h.timers[name] = h.newTimer(at, method, body)
 }
 
 func (h *handling) CancelTimer(name string) {
-	limit("a name", len(name), maxName)
+	h.limit("a name", len(name), maxName)
 	h.countTimerChange()
 	delete(h.timers, name)
 }
