@@ -377,3 +377,28 @@ func TestATokenPaysForOnlySoManyBusyConnections(t *testing.T) {
 		want(t, fmt.Sprint(paid, closed.Load(), again), fmt.Sprint(maxBusyConnections, 4, true))
 	})
 }
+
+// P1124: each connection's handler runs only once all of them have had their chance to begin a request.
+func TestABurstOfNewConnectionsWithTokensLosesNone(t *testing.T) {
+	for delay, wanted := range map[time.Duration]string{time.Microsecond: "0 closed, 1000 let in", time.Minute: "872 closed, 128 let in"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := strangers{files: connlimit.NewPool(4 * maxNewcomers)}
+			var closed, letIn atomic.Int64
+			var all sync.WaitGroup
+			for i := range 1000 {
+				all.Go(func() {
+					v := s.meet(&countedConn{closed: &closed})
+					time.Sleep(time.Duration(i))
+					followVisitor(v, http.StateIdle)
+					followVisitor(v, http.StateActive)
+					if time.Sleep(delay); v.recognise(&bearer{account: new(account)}, true) {
+						letIn.Add(1)
+					}
+				})
+			}
+			all.Wait()
+			synctest.Wait()
+			want(t, fmt.Sprintf("%d closed, %d let in", closed.Load(), letIn.Load()), wanted)
+		})
+	}
+}

@@ -60,6 +60,8 @@ type seat struct {
 	conn  net.Conn
 	lobby *lobby
 
+	lost atomic.Bool // so its connection is being closed
+
 	place  *list.Element // these two are under the lobby's lock
 	weight int
 }
@@ -78,6 +80,7 @@ func (s *seat) take(l *lobby, weight, limit int) {
 	for l.weight, s.weight = l.weight+weight-s.weight, weight; l.weight > limit; {
 		first := l.guests.Front().Value.(*seat)
 		l.remove(first)
+		first.lost.Store(true)
 		go first.conn.Close() // that waits for its reader to be run, and the listener must not
 	}
 }
@@ -89,6 +92,20 @@ func (s *seat) leave() {
 		defer l.mu.Unlock()
 		l.remove(s)
 		s.lobby = nil
+	}
+}
+
+// giveWay holds up a newcomer for a moment while a lobby is half full. In a burst, those before it have yet to be run, and will then leave.
+func (l *lobby) giveWay(limit int) {
+	const turns = 50
+	for range turns {
+		l.mu.Lock()
+		crowded := 2*l.weight >= limit
+		l.mu.Unlock()
+		if !crowded {
+			return
+		}
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -291,7 +308,7 @@ func (v *visitor) recognise(b *bearer, multiplexed bool) bool {
 		v.debtor.Store(b)
 	}
 	v.endStrangeness()
-	return !v.change(func() { v.bearer, v.multiplexed = b, multiplexed })
+	return !v.change(func() { v.bearer, v.multiplexed = b, multiplexed }) && !v.strange.lost.Load() && !v.waiting.lost.Load()
 }
 
 // admit notes that a request has been let in, until leave is called.
@@ -361,6 +378,9 @@ func withVisitor(ctx context.Context, conn net.Conn) context.Context {
 
 func followVisitor(conn net.Conn, state http.ConnState) {
 	if v, ok := beneathTLS(conn).(*visitor); ok {
+		if state == http.StateActive && v.strangeness.Err() == nil {
+			v.strangers.connections.giveWay(maxStrangeConnections)
+		}
 		v.change(func() {
 			v.idled = v.idled || state == http.StateIdle
 			v.busy = v.idled && state == http.StateActive
