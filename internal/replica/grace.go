@@ -52,9 +52,10 @@ type task struct {
 }
 
 type agreement struct {
-	since  time.Duration // that a majority has done it
-	logged bool
-	late   replicaSet // the replicas that were no longer waited for when it was logged
+	since    time.Duration // that a majority has done it
+	logged   bool
+	loggedAt time.Duration
+	late     replicaSet // the replicas that were no longer waited for when it was logged
 }
 
 // agree reports, once, that a majority has done a task and that the other live replicas have too, or have
@@ -89,7 +90,7 @@ func (f *observations) agree(before map[task]agreement, c task, grace *limits.Du
 		}
 	}
 	if news {
-		a.logged, a.late = true, late
+		a.logged, a.loggedAt, a.late = true, now, late
 	}
 	f.agreed[c] = a
 	return news, done.size() == len(f.statuses)

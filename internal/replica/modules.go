@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
@@ -239,7 +240,11 @@ func (f *observations) reviewModules(before map[task]agreement) {
 			continue
 		}
 		has := func(s *control.ReplicaStatus) bool { return lists(s.Compiled, hash[:]) }
-		if ok, _ := f.agree(before, task{module: string(hash[:])}, &f.r.limits.CopyGrace, has); ok {
+		c := task{module: string(hash[:])}
+		if a := before[c]; a.logged && f.r.world.Elapsed()-a.loggedAt > max(f.r.limits.CopyGrace.Get(), time.Second) {
+			delete(before, c) // the group may have taken our word, and asked for the module again before its tasks showed that
+		}
+		if ok, _ := f.agree(before, c, &f.r.limits.CopyGrace, has); ok {
 			f.note().Compiled = append(f.note().Compiled, hash[:])
 		}
 	}

@@ -172,7 +172,7 @@ func (s *Server) serveUnwritten(f *fetch, offer host.Offer, u *store.Unwritten) 
 		s.NeedCheckpoint(u.Index)
 		return page{verdict: soon}
 	case p.verdict == served && p.Index < u.Index:
-		p.Page, p.total = u.Over(p.Page, f.from, f.since != 0, f.maxBytes), store.Sum{}
+		p.Page, p.total = u.Over(p.Page, f.from, f.end, f.since != 0, f.maxBytes), store.Sum{}
 	}
 	return p
 }

@@ -85,8 +85,11 @@ func (u *Unwritten) between(from, to []byte) []unwrittenChange {
 }
 
 // Over takes a page that starts at a key, and returns it as of u.Index. That may end earlier. Only a page of changes has
-// deletions. Any lane may call it.
-func (u *Unwritten) Over(old Page, from []byte, ofChanges bool, maxBytes int) Page {
+// deletions. It keeps within its stripe, whose end may be nil. Any lane may call it.
+func (u *Unwritten) Over(old Page, from, end []byte, ofChanges bool, maxBytes int) Page {
+	if old.Next == nil && end != nil && len(u.between(end, nil)) > 0 {
+		old.Next = end
+	}
 	changes := u.between(from, old.Next)
 	if old.Index = u.Index; len(changes) == 0 {
 		return old

@@ -47,7 +47,7 @@ func TestUnwrittenRecordsOverTheDiskGiveTheSpaceAsItWas(t *testing.T) {
 					page, err = s.ReadChanges(trackedSpace, 1, 0, from, nil, 700)
 				}
 				must(t, err)
-				page = u.Over(page, from, ofChanges, 700)
+				page = u.Over(page, from, nil, ofChanges, 700)
 				must(t, eachInOrder(page.Pairs, func(key, value []byte, present bool) error {
 					if got[string(key)] = string(value); !present && ofChanges {
 						delete(got, string(key))
@@ -72,5 +72,18 @@ func TestTooManyUnwrittenRecordsAreLeftToACheckpoint(t *testing.T) {
 	s.DropRanges(2, []Range{{[]byte("a"), []byte("b")}})
 	if s.Unwritten(1, 0, 1, 50) != nil || s.Unwritten(2, 0, 1, 50) != nil || s.Unwritten(1, 0, 1, 200) == nil {
 		t.Error("the wrong records were set aside")
+	}
+}
+
+// S1300: the disk has nothing beyond the stripe.
+func TestUnwrittenRecordsDoNotCarryAPageBeyondItsStripe(t *testing.T) {
+	s, end := openSmall(t, vfs.NewMem()), []byte("m")
+	for _, key := range []string{"a", "x", "y", "z"} {
+		s.Set(1, []byte(key), make([]byte, 100))
+	}
+	page, err := (&Pager{Store: s}).ReadStripe(1, nil, end, 250)
+	must(t, err)
+	if page = s.Unwritten(1, 0, 1, math.MaxInt64).Over(page, nil, end, false, 250); string(page.Next) != "m" || len(page.Pairs) > 150 {
+		t.Errorf("the page has %d bytes, and the next begins at %q", len(page.Pairs), page.Next)
 	}
 }
