@@ -2,7 +2,6 @@ package client
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -19,6 +18,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
 	"meridian/internal/platform/dial"
 	"meridian/internal/protocol/outcome"
@@ -130,7 +130,12 @@ func (f *failover) Do(request *http.Request) (*http.Response, error) {
 
 func (f *failover) tryGateways(request *http.Request) (response *http.Response, err error) {
 	gateways, first := f.client.gateways, f.preferred.Load()
-	var refusal *http.Response
+	var fallback *http.Response // if no other gateway answers
+	defer func() {
+		if fallback != nil && fallback != response {
+			fallback.Body.Close()
+		}
+	}()
 	for turn := range int64(len(gateways)) {
 		i := (first + turn) % int64(len(gateways))
 		var connected atomic.Bool
@@ -146,19 +151,22 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 		if response, err = f.routes[i].roundTrip(attempt); err == nil {
 			response, err = f.routes[i].checkAuthor(response)
 		}
-		if err == nil && !turnsTokenAway(response) {
-			return response, nil
+		// Without TLS, a gateway that hangs seems to take a connection. These only read, and commands begin with them.
+		path := request.URL.Path
+		reads := path == apiv1connect.GridExportProcedure || path == apiv1connect.GridDirectoryProcedure || path == apiv1connect.GridStatusProcedure
+		unready := err == nil && response.Header.Get(apiv1.UnreadyHeader) != ""
+		if err != nil || unready || turnsTokenAway(response) || response.StatusCode == http.StatusServiceUnavailable {
+			f.preferred.Store(i + 1)
 		}
 		if err == nil {
-			f.preferred.Store(i + 1)
-			if refusal = buffered(response); request.GetBody == nil {
-				break
+			if last := int(turn) == len(gateways)-1; !turnsTokenAway(response) && (!unready || !reads || last) || request.GetBody == nil {
+				return response, nil
+			} else if fallback != nil {
+				fallback.Body.Close()
 			}
+			fallback = response
 			continue
 		}
-		f.preferred.Store(i + 1)
-		// Without TLS, a gateway that hangs seems to take a connection. These two only read, and commands begin with them.
-		reads := request.URL.Path == apiv1connect.GridExportProcedure || request.URL.Path == apiv1connect.GridDirectoryProcedure
 		failure, ok := errors.AsType[*net.OpError](err)
 		proxy, proxied := errors.AsType[*ProxyError](err)
 		unsent := !connected.Load() || ok && failure.Op == "dial" || proxied && proxy.Refused()
@@ -166,8 +174,8 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 			return nil, err
 		}
 	}
-	if refusal != nil {
-		return refusal, nil
+	if fallback != nil {
+		return fallback, nil
 	}
 	return nil, err
 }
@@ -175,14 +183,6 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 // turnsTokenAway reports whether a gateway has refused the token before it read the request. Another may accept it: see tokenVerdict.
 func turnsTokenAway(response *http.Response) bool {
 	return response.Header.Get("Meridian-Code") == outcome.Unauthenticated.String()
-}
-
-// buffered frees the connection of a short response.
-func buffered(response *http.Response) *http.Response {
-	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-	response.Body.Close()
-	response.Body = io.NopCloser(bytes.NewReader(body))
-	return response
 }
 
 // inDoubt keeps the codes that mean "nothing was changed" for a gateway's own refusals. Connect has one for each way

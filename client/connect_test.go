@@ -1,6 +1,8 @@
 package client
 
 import (
+	"encoding/json"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
 )
 
@@ -22,17 +25,9 @@ func TestARequestGoesToTheNextGatewayIfThatIsSafe(t *testing.T) {
 		{"http", apiv1connect.GridExportProcedure, true},
 		{"http", apiv1connect.GridDirectoryProcedure, true},
 	} {
-		serve := func(handler http.HandlerFunc) string {
-			s := httptest.NewUnstartedServer(handler)
-			s.Config.Protocols = new(http.Protocols)
-			s.Config.Protocols.SetUnencryptedHTTP2(true)
-			s.Start()
-			t.Cleanup(s.Close)
-			return s.Listener.Addr().(*net.TCPAddr).String()
-		}
 		var reached atomic.Bool
-		broken := serve(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
-		sound := serve(func(http.ResponseWriter, *http.Request) { reached.Store(true) })
+		broken := servePlainHTTP2(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+		sound := servePlainHTTP2(t, func(http.ResponseWriter, *http.Request) { reached.Store(true) })
 		client, err := New(Config{Gateways: []string{c.scheme + "://" + broken, "http://" + sound}})
 		if err != nil {
 			t.Fatal(err)
@@ -47,6 +42,63 @@ func TestARequestGoesToTheNextGatewayIfThatIsSafe(t *testing.T) {
 		}
 		if reached.Load() != c.goesOn {
 			t.Errorf("%s by %s: the second gateway was reached: %v (%v)", c.procedure, c.scheme, reached.Load(), err)
+		}
+	}
+}
+
+func servePlainHTTP2(t *testing.T, handler http.HandlerFunc) string {
+	s := httptest.NewUnstartedServer(handler)
+	s.Config.Protocols = new(http.Protocols)
+	s.Config.Protocols.SetUnencryptedHTTP2(true)
+	s.Start()
+	t.Cleanup(s.Close)
+	return s.Listener.Addr().(*net.TCPAddr).String()
+}
+
+// S1121. The first gateway answers, but is cut off from the grid.
+func TestRequestsLeaveAGatewayThatIsCutOff(t *testing.T) {
+	for _, c := range []struct {
+		procedure  string
+		status     int
+		unready    string
+		othersDown bool
+		want       string
+	}{
+		{apiv1connect.GridPinProcedure, http.StatusServiceUnavailable, "", false, "cut sound "},
+		{apiv1connect.GridPinProcedure, http.StatusOK, "1", false, "cut sound "},
+		{apiv1connect.GridStatusProcedure, http.StatusOK, "1", false, "sound sound "},
+		{apiv1connect.GridStatusProcedure, http.StatusOK, "1", true, "cut cut "},
+	} {
+		cut := servePlainHTTP2(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(apiv1.UnreadyHeader, c.unready)
+			w.WriteHeader(c.status)
+			io.WriteString(w, `{"code":"unavailable","message":"cut"}`)
+		})
+		sound := servePlainHTTP2(t, func(w http.ResponseWriter, _ *http.Request) {
+			if c.othersDown {
+				panic(http.ErrAbortHandler)
+			}
+			io.WriteString(w, `{"message":"sound"}`)
+		})
+		client, err := New(Config{Gateways: []string{"http://" + cut, "http://" + sound}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		got := ""
+		for range 2 {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://grid"+c.procedure, strings.NewReader("{}"))
+			response, err := client.api.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var answer struct{ Message string }
+			json.NewDecoder(response.Body).Decode(&answer)
+			response.Body.Close()
+			got += answer.Message + " "
+		}
+		if got != c.want {
+			t.Errorf("%+v: the answers were from %s", c, got)
 		}
 	}
 }

@@ -445,6 +445,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P4](P4-exports-in-a-row.md): the 17th export in a row failed, and a finished import couldn't be run again.
 - [P13](P13-an-import-that-denied-its-digest.md): an import that had succeeded said that its digest was wrong.
 - [P946](P946-resends-used-up-a-rate.md): resends to a group that was down used up a token's rate.
+- [L1120](L1120-node-behind-a-retrying-proxy.md): behind a proxy that retries, a call from Node got another call's reply.
 
 ### Commands raced, or acted before they had checked
 
@@ -545,6 +546,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1014](P1014-a-closed-service-with-a-backlog.md): a closed service with a slow backlog couldn't be moved.
 - [K55](K55-a-tenants-subjects-fill-a-service.md): one tenant's subjects fill an open service.
 - [K57](K57-a-burst-passes-a-quota-of-bytes.md): a burst passes a quota of bytes.
+- [P1124](P1124-a-burst-of-new-connections.md): after a short stall, a gateway closed new clients' connections under calls that then ran.
 
 ### A token or a key was trusted with too much, or for too long
 
@@ -657,6 +659,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1200](S1200-two-senders-were-slower-than-one.md): on a long link, two senders were half as fast as one.
 - [P800](P800-moves-aborted-while-modules-wait.md): moves are aborted while their modules wait to be compiled.
 - [P801 and P901](P801-a-copy-that-waits-is-aborted.md): a copy that is made to wait is aborted.
+- [S1122](S1122-slow-transfers-were-aborted.md): the TypeScript client aborted transfers that were advancing.
 
 ### A wait had no end, or a retry chose the same target
 
@@ -667,6 +670,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S913](S913-typescript-client-spends-its-timeout-on-a-dead-gateway.md): the TypeScript client gave the last half of its timeout to a silent gateway.
 - [S922](S922-an-heir-without-room.md): `revive` never ended when an heir was low on disk.
 - [P952](P952-a-rollout-waits-for-compactions.md): a rollout stopped a group until its compactions had ended.
+- [S1121](S1121-commands-stayed-with-a-cut-off-gateway.md): commands never left a gateway that was cut off from the grid.
+- [S1301](S1301-a-module-stayed-reloading.md): a module could stay unloaded until the leader changed.
 
 ### Load was misjudged, or outran a machine
 
@@ -704,6 +709,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P972](P972-an-import-from-a-pipe.md): `import` from a pipe created its service, and then called the export cut short.
 - [old-disks-across-rollouts](old-disks-across-rollouts.md): two ways in which a disk's mark kept a node down after a rollout.
 - [three-small-faults-of-building-modules](three-small-faults-of-building-modules.md): three small faults in building and keeping modules.
+- [P1123](P1123-sdktest-and-missing-keys.md): `sdktest` gave a missing key a value, and let a handler survive a broken limit.
+- [S1300](S1300-a-page-passed-its-stripe.md): a page of a copy could go beyond its stripe.
 
 ### A test or its tools rested on timing
 

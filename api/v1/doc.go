@@ -27,6 +27,9 @@ func MayUndo(request any) bool {
 // FormatsHeader is on every response of the API, and holds the formats of the gateway's build. Those before 26 send none.
 const FormatsHeader = "Meridian-Formats"
 
+// UnreadyHeader is on the responses of a gateway that fails /readyz. Another gateway may do better.
+const UnreadyHeader = "Meridian-Unready"
+
 // Ended reports whether a move in this phase will change no more, but for the freeze in its receipt.
 func (p Phase) Ended() bool { return p == Phase_PHASE_DONE || p == Phase_PHASE_ABORTED }
 

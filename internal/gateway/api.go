@@ -42,6 +42,9 @@ func (g *Gateway) api() (string, http.Handler) {
 	errorWriter, build := connect.NewErrorWriter(), formats.Current.String()
 	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(apiv1.FormatsHeader, build)
+		if g.unready() != "" {
+			w.Header().Set(apiv1.UnreadyHeader, "1")
+		}
 		needed, known := admin.RuleFor(r.URL.Path)
 		if !known {
 			g.strangers.open(http.NotFound)(w, r)

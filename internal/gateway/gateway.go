@@ -243,23 +243,30 @@ func serveNotFound(w http.ResponseWriter, _ *http.Request) {
 	writeProblem(w, outcome.NotFound.Problem("calls go to "+callPath+"ADDRESS/METHOD"))
 }
 
-// serveReady asks for no more than one leader. A group that is down is down for every gateway, and taking
+// unready says why the gateway is of no use, if it is. It asks for no more than one leader. A group that is down is down for every gateway, and taking
 // them all out of service would spread its failure to the other groups.
-func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
-	switch {
+func (g *Gateway) unready() string {
+	switch stats := g.cfg.Router.Stats(); {
 	case g.stopping.Load():
-		http.Error(w, "stopping", http.StatusServiceUnavailable)
-	case g.cfg.Router.Stats().Leaders == 0:
-		http.Error(w, "waiting for a group to have a leader", http.StatusServiceUnavailable)
+		return "stopping"
+	case stats.Leaders == 0:
+		return "waiting for a group to have a leader"
 	case !g.bearers.revoked.known():
-		http.Error(w, "waiting for the registry's list of revoked tokens", http.StatusServiceUnavailable)
-	case g.cfg.Router.Stats().Unleased:
-		http.Error(w, "waiting for the registry, or for the groups to say which of them are retired", http.StatusServiceUnavailable)
-	default:
-		g.lastReady.Store(new(time.Now()))
-		g.readyChecks.Add(1)
-		fmt.Fprintln(w, "ready")
+		return "waiting for the registry's list of revoked tokens"
+	case stats.Unleased:
+		return "waiting for the registry, or for the groups to say which of them are retired"
 	}
+	return ""
+}
+
+func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if why := g.unready(); why != "" {
+		http.Error(w, why, http.StatusServiceUnavailable)
+		return
+	}
+	g.lastReady.Store(new(time.Now()))
+	g.readyChecks.Add(1)
+	fmt.Fprintln(w, "ready")
 }
 
 // keepHouse keeps the tokens up to date, and drops what has gone idle.

@@ -99,7 +99,11 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 	status := health.Judge(observed, survey)
 	status.Rollout = <-rollout
 	status.Backups = health.JudgeBackups(survey.GetBackups(), s.cfg.Router.Now())
-	return connect.NewResponse(s.censorStatus(ctx, status)), nil
+	response := connect.NewResponse(s.censorStatus(ctx, status))
+	if !slices.ContainsFunc(observed, health.Observation.Answers) { // it may be this gateway that is cut off
+		response.Header().Set(apiv1.UnreadyHeader, "1")
+	}
+	return response, nil
 }
 
 func (s *Server) replicasOf(group grid.GroupID) []grid.NodeID {

@@ -41,6 +41,9 @@ func (o Observation) MayBeElecting() bool {
 	return !o.HasQuorum() && o.answering() >= grid.Majority(len(o.Replicas))
 }
 
+// Answers reports whether any replica has been heard.
+func (o Observation) Answers() bool { return o.answering() > 0 || o.Relayed != nil }
+
 func (o Observation) ready() int { return o.count((*control.Health).GetReady) }
 
 func (o Observation) answering() int {
