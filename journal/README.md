@@ -680,6 +680,10 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1040](S1040-a-backlog-went-one-message-a-round-trip.md): with a very short stream, a backlog went at one message a round trip.
 - [S963](S963-a-loaded-restart-outlasts-ten-seconds.md): after a loaded restart on starved machines, calls take over 10 s to end.
 - [S964](S964-returning-followers-stall-a-busy-leader.md): followers that come back stall a leader with little to spare.
+- [S1201](S1201-slow-leaders-and-a-fast-one-that-is-cut-off.md): slow leaders kept handing over to a fast replica that was cut off.
+- [S1202](S1202-a-second-lost-leader-costs-a-replay.md): a second lost leader can cost a replay.
+- [S1203](S1203-a-group-waits-for-the-compiler.md): a whole group waits for the compiler.
+- [S1204](S1204-a-node-refuses-what-a-wipe-has-left.md): a node refuses what a wipe has left.
 - [S965](S965-calls-wait-for-a-slow-checkpoint.md): all of a group's calls wait for a slow checkpoint.
 - [P819](P819-a-wait-for-a-module-was-a-backlog.md): an idle group refused calls when its budget for modules was lowered.
 

@@ -97,7 +97,22 @@ func (r *Replica) heardAsFollower(group grid.GroupID, how *control.ReplicaStatus
 		if how.Reach = new(uint32(group)); how.Answered && !how.NotByLeader {
 			r.proveLink(group)
 		}
-		r.sendStatus(int(r.known.Index), how)
+		if r.sendStatus(int(r.known.Index), how); how.Answered {
+			r.outreached = outreached{r.known.Index, r.world.Elapsed()}
+		}
+	}
+}
+
+// outreached is the last leader in whose place a follower has got through to another group.
+type outreached struct {
+	leader uint16
+	at     time.Duration
+}
+
+// avoidCutOffPredecessor is for a new leader. However slow it is, it must not hand straight back to one that has given way for a cut link.
+func (r *Replica) avoidCutOffPredecessor() {
+	if o := r.outreached; o.at != 0 && !r.limits.DoubtTTL.Reached(r.world.Elapsed()-o.at) {
+		r.relievedAt[o.leader] = o.at
 	}
 }
 

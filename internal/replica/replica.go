@@ -80,6 +80,7 @@ type Replica struct {
 	ticks      int
 
 	provenUntil [grid.Registry + 1]time.Duration // its links to other groups: see reach.go
+	outreached  outreached
 
 	timelineLane world.Lane // made for the first question about the timeline
 	advanced     struct {   // the entry that it is working toward, and since when: see stalledFor
@@ -346,6 +347,7 @@ func (r *Replica) followLeadership() {
 }
 
 func (r *Replica) takeOffice() {
+	r.avoidCutOffPredecessor()
 	l := newLeader(r)
 	r.leader = l
 	r.applier.lane.Do(func() { r.applier.lead(l) })
