@@ -45,7 +45,6 @@ type Replica struct {
 	task     world.Lane // for the log's spare files, and other small jobs on the disk
 	applier  *applier
 	server   *transfer.Server
-	fetches  transfer.Inbox
 	puller   *transfer.Puller
 	verifier *transfer.Verifier
 	stop     sync.Once
@@ -222,7 +221,7 @@ func (r *Replica) receive(from sender, frame []byte) {
 	switch fromReplica := from.Group <= grid.Registry && int(from.Index) < r.cfg.Replicas; {
 	case kind >= grid.FrameSlices && !fromReplica:
 	case kind == grid.FrameFetch:
-		r.fetches.Put(r.server, from.NodeID, content)
+		r.server.Receive(from.NodeID, content)
 	case kind == grid.FramePage:
 		r.puller.Lane.Do(func() { r.puller.Receive(from.NodeID, frame) })
 	default:

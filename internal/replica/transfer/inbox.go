@@ -6,9 +6,9 @@ import (
 	"meridian/internal/protocol/grid"
 )
 
-// An Inbox holds the fetches that wait for a server's lane. Each says all that its reader needs, so only a reader's newest is kept.
+// An inbox holds the fetches that wait for a server's lane. Each says all that its reader needs, so only a reader's newest is kept.
 // Otherwise a sender that is slower than its readers' timeouts would answer ever older fetches, all of them given up.
-type Inbox struct {
+type inbox struct {
 	mu      sync.Mutex
 	waiting map[inboxKey]fetch
 }
@@ -18,13 +18,13 @@ type inboxKey struct {
 	renewal bool // of a lease, which asks for no page
 }
 
-// Put takes a grid.FrameFetch without its first byte, from any goroutine.
-func (b *Inbox) Put(s *Server, from grid.NodeID, content []byte) {
+// Receive takes a grid.FrameFetch without its first byte, from any goroutine.
+func (s *Server) Receive(from grid.NodeID, content []byte) {
 	f, err := decodeFetch(content)
 	if err != nil {
 		return
 	}
-	key := inboxKey{reader{from, f.move}, f.pages == 0}
+	b, key := &s.inbox, inboxKey{reader{from, f.move}, f.pages == 0}
 	b.mu.Lock()
 	if b.waiting == nil {
 		b.waiting = map[inboxKey]fetch{}
@@ -42,6 +42,6 @@ func (b *Inbox) Put(s *Server, from grid.NodeID, content []byte) {
 		newest := b.waiting[key]
 		delete(b.waiting, key)
 		b.mu.Unlock()
-		s.Receive(from, newest.frame()[1:])
+		s.answer(from, newest)
 	})
 }

@@ -53,6 +53,7 @@ type Server struct {
 	unwritten map[grid.MoveID]int64
 	confirmed atomic.Uint64
 	lentAt    atomic.Int64
+	inbox     inbox
 
 	// On Lane:
 	cursors  map[reader]cursor
@@ -93,12 +94,7 @@ func (s *Server) stocked() Shelf {
 	return s.shelf
 }
 
-// Receive takes a grid.FrameFetch without its first byte, on Lane.
-func (s *Server) Receive(from grid.NodeID, content []byte) {
-	f, err := decodeFetch(content)
-	if err != nil {
-		return
-	}
+func (s *Server) answer(from grid.NodeID, f fetch) {
 	if f.urgent {
 		world.Hurry(s.World)
 	}

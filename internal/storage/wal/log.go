@@ -157,22 +157,12 @@ func (l *Log) Term(i uint64) (uint64, bool) {
 // Entries returns the entries from lo up to but excluding hi: as many as have maxBytes of data
 // between them, and at least one. The caller must not change their data.
 func (l *Log) Entries(lo, hi uint64, maxBytes int) ([]Entry, error) {
-	if lo <= l.baseIndex || lo > hi || hi > l.Last()+1 {
-		return nil, fmt.Errorf("%w: want [%d, %d), have (%d, %d]", ErrRange, lo, hi, l.baseIndex, l.Last())
+	entries, err := l.Outline(lo, hi, maxBytes)
+	if err != nil {
+		return nil, err
 	}
 	first := int(lo - l.baseIndex - 1)
-	slots := l.slots[first : first+int(hi-lo)]
-	for i := range slots {
-		if maxBytes -= int(slots[i].size - entryHeaderBytes); maxBytes < 0 {
-			slots = slots[:max(i, 1)]
-			break
-		}
-	}
-	entries := make([]Entry, len(slots))
-	for i := range slots {
-		entries[i] = Entry{Index: lo + uint64(i), Term: slots[i].term, Data: slots[i].data}
-	}
-	onDisk := min(l.inMemory-first, len(slots))
+	slots, onDisk := l.slots[first:], min(l.inMemory-first, len(entries))
 	for from, to := 0, 0; from < onDisk; from = to {
 		for to < onDisk && slots[to].segment == slots[from].segment {
 			to++
