@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -122,6 +123,17 @@ func (f *failover) close() {
 
 // Do implements connect.HTTPClient.
 func (f *failover) Do(request *http.Request) (*http.Response, error) {
+	if request.GetBody != nil { // Connect's only rewinds its one reader, which an earlier attempt may still be reading
+		body, err := io.ReadAll(request.Body)
+		if err != nil {
+			return nil, err
+		}
+		request = request.Clone(request.Context())
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+		if len(body) > 0 {
+			request.Body, _ = request.GetBody()
+		}
+	}
 	if request.URL.Path == apiv1connect.GridExportProcedure {
 		return watchStream(request, f.client.cfg.Timeout, f.tryGateways)
 	}

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
 )
@@ -100,5 +102,31 @@ func TestRequestsLeaveAGatewayThatIsCutOff(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%+v: the answers were from %s", c, got)
 		}
+	}
+}
+
+// P1126. The first gateway refuses a request before it has read it.
+func TestARequestReachesTheNextGatewayWhole(t *testing.T) {
+	var whole atomic.Int64
+	refusing := servePlainHTTP2(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Meridian-Code", "unauthenticated")
+		http.NewResponseController(w).Flush()
+		io.Copy(io.Discard, r.Body)
+	})
+	sound := servePlainHTTP2(t, func(_ http.ResponseWriter, r *http.Request) {
+		if n, _ := io.Copy(io.Discard, r.Body); n == r.ContentLength {
+			whole.Add(1)
+		}
+	})
+	for range 10 {
+		client, err := New(Config{Gateways: []string{"http://" + refusing, "http://" + sound}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		client.Grid().Where(t.Context(), connect.NewRequest(&apiv1.WhereRequest{Address: strings.Repeat("a", 8<<20)}))
+		client.Close()
+	}
+	if whole.Load() != 10 {
+		t.Errorf("%d of 10 requests arrived whole", whole.Load())
 	}
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"testing"
+	"time"
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -37,4 +38,15 @@ func TestAClosedServiceGivesTheOutcomesOfEarlierCallsAndRunsNoNewOne(t *testing.
 	g.expect(send(1, 0, stamp) == grid.Replied, "true")
 	g.expect(send(2, 0, stamp) == grid.Private && send(1, 0, stamp+1) == grid.Private, "true")
 	g.expect(send(1, 1, 0) == grid.Expired && send(1, 0, stamp) == grid.Expired, "true") // it has been acknowledged
+
+	s := g.host.rows[10].service // as if it had just arrived, from a group that is down (L1101)
+	own := s.space
+	s.space, g.host.heldCopies[7] = arrivedSpace(7), &heldCopies{source: 1}
+	g.expect(fates(), "[FATE_RAN FATE_UNSURE FATE_WAITING]")
+	s.space = own
+	delete(g.host.heldCopies, 7)
+
+	g.passSeconds(20 * time.Minute) // the session is forgotten (L1102)
+	g.expect(fates()[0], "FATE_RAN")
+	g.expect(send(1, 0, stamp) == grid.Expired && send(2, 0, stamp) == grid.Expired && send(1, 0, g.now) == grid.Private, "true")
 }

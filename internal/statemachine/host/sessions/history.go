@@ -100,6 +100,10 @@ func watermarkOrderKey(id ID, stamp grid.Time) []byte {
 // watermarkOf returns the stamp of a session's watermark, or 0.
 func (t *Table) watermarkOf(id ID) grid.Time {
 	t.account.Charge(budgets.OutcomeWork, 0)
+	return t.readWatermark(id)
+}
+
+func (t *Table) readWatermark(id ID) grid.Time {
 	value, _ := t.space.Get(watermarkKey(id))
 	r := wire.Read(value)
 	return grid.Time(r.Uint())

@@ -77,10 +77,14 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 	return Run, Outcome{}
 }
 
-// HasRun reports whether a session's record covers a call. No attempt at such a call can run: the record stays until the stamp is too old.
+// HasRun reports whether a session's record covers a call, or may once have. No attempt at such a call can run: the record stays until
+// the stamp is too old. It may be asked outside an entry, so it charges nothing.
 func (t *Table) HasRun(id CallID, stamp grid.Time) bool {
 	s, exists := t.sessions.Get(id.Session)
-	return exists && id.Number <= s.Ran && stamp <= s.newestStamp
+	if exists && id.Number <= s.Ran && stamp <= s.newestStamp {
+		return true
+	}
+	return stamp > 0 && t.tooOld(&grid.ClientCall{FirstSent: stamp}) && (t.head.Forgotten.has(stamp) || stamp <= t.readWatermark(id.Session))
 }
 
 func (t *Table) acknowledge(c *grid.ClientCall) *Session {

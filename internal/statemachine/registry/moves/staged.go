@@ -65,5 +65,5 @@ func (c *Coordinator) finish(m, wanted *record.Move, order uint64) {
 	v.Staged, v.Ready, v.ByAutopilot = false, false, wanted.View.ByAutopilot
 	v.StagedOrder, v.Order, v.OrderedAt = v.Order, order, Timestamp(c.env)
 	m.Load, m.Urgent = max(m.Load, wanted.Load), wanted.Urgent
-	c.Steer(m, new(false), &wanted.View.RateLimit)
+	c.Steer(m, nil, &wanted.View.RateLimit)
 }

@@ -1,0 +1,20 @@
+package gateway
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// endIfUnacknowledged has the kernel break a connection whose peer has acknowledged nothing for so long. It would else try for minutes.
+func endIfUnacknowledged(conn net.Conn, after time.Duration) {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) {
+				unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(after.Milliseconds()))
+			})
+		}
+	}
+}

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package gateway
+
+import (
+	"net"
+	"time"
+)
+
+func endIfUnacknowledged(net.Conn, time.Duration) {}
