@@ -268,6 +268,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P11](P11-a-frozen-service-and-a-silent-registry.md): a frozen service waited for a registry that was down.
 - [P1013](P1013-a-paced-move-outlives-its-source.md): a paced move outlived its dead source for minutes.
 - [U1](U1-a-state-given-up-before-asking-for-the-copy.md): a replica gave up its state before it had asked its peers for a copy.
+- [L1101](L1101-a-refused-call-ran-after-a-move.md): a call was refused as `unknown_address`, and ran afterwards.
 
 ### Two steps of recovery waited for each other
 
@@ -446,6 +447,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P13](P13-an-import-that-denied-its-digest.md): an import that had succeeded said that its digest was wrong.
 - [P946](P946-resends-used-up-a-rate.md): resends to a group that was down used up a token's rate.
 - [L1120](L1120-node-behind-a-retrying-proxy.md): behind a proxy that retries, a call from Node got another call's reply.
+- [L1102](L1102-an-old-resend-at-a-closed-service.md): ten minutes after it ran, a call to a closed service was told that it was refused.
 
 ### Commands raced, or acted before they had checked
 
@@ -476,6 +478,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [K81](K81-retire-is-refused-after-drain.md): `retire` is refused after `drain` has called it safe.
 - [console-clicks-that-strayed](console-clicks-that-strayed.md): in the console, a click hit something else.
 - [console-ordered-more-than-it-showed](console-ordered-more-than-it-showed.md): the console ordered what its dialog didn't show.
+- [P1103](P1103-an-export-missed-an-upgrade.md): `delete --export` deleted a service that had been upgraded meanwhile.
+- [P1145](P1145-an-order-resumed-a-paused-move.md): a drain resumed a staged move that was paused.
 
 ### Work was not charged at its real cost
 
@@ -672,6 +676,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P952](P952-a-rollout-waits-for-compactions.md): a rollout stopped a group until its compactions had ended.
 - [S1121](S1121-commands-stayed-with-a-cut-off-gateway.md): commands never left a gateway that was cut off from the grid.
 - [S1301](S1301-a-module-stayed-reloading.md): a module could stay unloaded until the leader changed.
+- [S1125](S1125-pipelines-of-dead-machines.md): the pipelines of a dead machine shut their token's new clients out.
 
 ### Load was misjudged, or outran a machine
 
@@ -715,6 +720,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [three-small-faults-of-building-modules](three-small-faults-of-building-modules.md): three small faults in building and keeping modules.
 - [P1123](P1123-sdktest-and-missing-keys.md): `sdktest` gave a missing key a value, and let a handler survive a broken limit.
 - [S1300](S1300-a-page-passed-its-stripe.md): a page of a copy could go beyond its stripe.
+- [P1126](P1126-a-request-lost-part-of-its-body.md): a large request that went on to the next gateway lost part of its body.
 
 ### A test or its tools rested on timing
 

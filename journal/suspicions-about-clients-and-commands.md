@@ -21,6 +21,7 @@ Models that tested the product, and had written none of it, left these with no s
 | The install loop is run again, and undoes edits | [L803](L803-install-loop-run-again.md) |
 | A disk from before two rollouts, and a build that can't run | [their page](old-disks-across-rollouts.md) |
 | A gateway that is not fenced refuses `--withdraw` | `rolloutStep` lets that through |
+| In TypeScript, `text` drops a byte order mark, and half of a character in a method throws `URIError` | `oddText` of `TestTheTypeScriptClientAgainstAModel` |
 | A plan in JSON ignores a misspelt `source` | `TestAPlanInJSONRefusesAMisspeltSource` |
 
 ## Ruled out

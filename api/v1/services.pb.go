@@ -952,6 +952,7 @@ type Exported struct {
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`                    // see ExportEnd
 	DataOnly      bool                   `protobuf:"varint,3,opt,name=data_only,json=dataOnly,proto3" json:"data_only,omitempty"` // delete it even if it has work under way
+	Module        []byte                 `protobuf:"bytes,4,opt,name=module,proto3" json:"module,omitempty"`                      // the hash in ExportHead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1006,13 @@ func (x *Exported) GetDataOnly() bool {
 		return x.DataOnly
 	}
 	return false
+}
+
+func (x *Exported) GetModule() []byte {
+	if x != nil {
+		return x.Module
+	}
+	return nil
 }
 
 type DeleteResponse struct {
@@ -1746,11 +1754,12 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x0fmigrated_before\x18\xa5\x03 \x01(\bR\x0emigratedBefore\"\\\n" +
 	"\rDeleteRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x121\n" +
-	"\bexported\x18\x02 \x01(\v2\x15.meridian.v1.ExportedR\bexported\"Y\n" +
+	"\bexported\x18\x02 \x01(\v2\x15.meridian.v1.ExportedR\bexported\"q\n" +
 	"\bExported\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1b\n" +
-	"\tdata_only\x18\x03 \x01(\bR\bdataOnly\"*\n" +
+	"\tdata_only\x18\x03 \x01(\bR\bdataOnly\x12\x16\n" +
+	"\x06module\x18\x04 \x01(\fR\x06module\"*\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xee\x01\n" +
 	"\x13ListServicesRequest\x12\x16\n" +

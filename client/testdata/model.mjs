@@ -120,6 +120,12 @@ await {
     want(await finish(connect().text("s", "m", "1")), "1");
   },
 
+  // A reply begins with a byte order mark, and a method is half of a character.
+  async oddText() {
+    globalThis.fetch = async () => respond({ reply: "\ufeff1" });
+    want([await finish(connect().text("s", "m")), await finish(connect().text("s", "\ud800"))], "\ufeff1,refusal malformed");
+  },
+
   // A reply takes 20 s to come.
   async slowReply() {
     const service = new Service();

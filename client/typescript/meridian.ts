@@ -112,7 +112,7 @@ export class Client {
 
   /** Is `call` for a reply in UTF-8. */
   async text(address: string, method: string, body?: string | Uint8Array): Promise<string> {
-    return new TextDecoder().decode(await this.call(address, method, body));
+    return new TextDecoder("utf-8", { ignoreBOM: true }).decode(await this.call(address, method, body));
   }
 
   private flowTo(address: string): Flow {
@@ -127,7 +127,7 @@ export class Client {
   }
 
   private async send(flow: Flow, names: string[], body: Body): Promise<Uint8Array> {
-    if (names.some((name) => /^\.{0,2}$/.test(name))) throw new CallError("refusal", "malformed", "A URL can't hold this address or method.");
+    if (names.some((name) => /^\.{0,2}$|\p{Surrogate}/u.test(name))) throw new CallError("refusal", "malformed", "A URL can't hold this address or method.");
     const path = (flow.path = names.map(encodeURIComponent).join("/")), wait = waitOf(this.options.timeoutMs ?? 30_000);
     if (flow.inDoubt) await this.endDoubt(flow, wait);
     else if (Date.now() - flow.usedAt > idleMs) this.restart(flow);

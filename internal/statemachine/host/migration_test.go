@@ -54,6 +54,7 @@ func TestAnExportedServiceIsDeletedOnlyIfTheExportHasAllOfIt(t *testing.T) {
 	exported := digest()
 	g.expect(g.client(2, g.now, "set"), "2 replied 1")
 	g.expect(deletes(&apiv1.Exported{Digest: exported, DataOnly: true}), "false")
+	g.expect(deletes(&apiv1.Exported{Digest: digest(), Module: []byte("an older one")}), "false")
 	g.client(3, g.now, "arm")
 	g.expect(deletes(&apiv1.Exported{Digest: digest()}), "false")
 	g.expect(deletes(&apiv1.Exported{Digest: digest(), DataOnly: true}), "true")

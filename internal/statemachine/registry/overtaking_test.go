@@ -166,3 +166,16 @@ func TestATenantCannotKeepAnOperatorFromClosingOrDeletingItsService(t *testing.T
 	h.want("", `as_of:4 set_audience{address:"acme:a"}`, "")
 	h.want("", `as_of:4 delete{address:"acme:a"}`, "")
 }
+
+// P1145.
+func TestAnOrderThatFinishesAStagedMoveLeavesItPaused(t *testing.T) {
+	h, stage := newHarness(t, true), moveOf(3, 0)
+	h.found(4, 3)
+	stage.GetOrder().Request.Stage = true
+	for _, c := range []*request.Command{stage, {Kind: &request.Command_Steer{Steer: &apiv1.SteerRequest{Order: 1, Paused: new(true)}}}, moveOf(3, 0)} {
+		must(0, h.do(c, nil))(t)
+	}
+	if m := h.listMoves(new(apiv1.ListMovesRequest)).Moves[0]; m.Staged || !m.Paused {
+		t.Errorf("the move is %v", m)
+	}
+}

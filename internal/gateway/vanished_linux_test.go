@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"meridian/internal/identity/token"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/testing/slow"
+)
+
+// S1125. A filter on the client's socket drops all that comes, as if its machine were gone.
+func TestThePipelineOfAClientThatHasVanishedIsClosed(t *testing.T) {
+	slow.Only(t)
+	t.Parallel()
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Operate})
+	conn, err := net.Dial("tcp", strings.TrimPrefix(gateway.url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: g\r\nAuthorization: Bearer %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", pipeline.Path, secret, pipeline.Protocol)
+	await := func(open int) {
+		eventually(t, fmt.Sprint(open, " pipelines are open"), func() bool {
+			_, metrics := gateway.do(http.MethodGet, "/metrics", secret, "")
+			return strings.Contains(metrics, fmt.Sprintf("_pipelines %d\n", open))
+		})
+	}
+	await(1)
+	raw, _ := conn.(*net.TCPConn).SyscallConn()
+	raw.Control(func(fd uintptr) {
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}})
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	await(0)
+}
