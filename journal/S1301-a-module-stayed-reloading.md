@@ -5,6 +5,6 @@
 
 **The cause.** A leader says once that a module is compiled, and forgets that when the group no longer asks. If one entry took that word, unloaded the module for another, and asked for it again, the leader saw no change. Its services would wait, and so would all modules that take turns.
 
-**The fix** ([`replica/modules.go`](../internal/replica/modules.go)). If the group still asks after `CopyGrace`, the leader says it again. So that case costs 10 s.
+**The fix** ([`replica/modules.go`](../internal/replica/modules.go)). If the group still asks after `CompiledAgain`, the leader says it again. So that case costs 10 s.
 
 **The test.** `TestALeaderSaysAgainThatAModuleIsCompiledIfTheGroupStillWaitsForIt`, in `replica`.

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
@@ -241,7 +240,7 @@ func (f *observations) reviewModules(before map[task]agreement) {
 		}
 		has := func(s *control.ReplicaStatus) bool { return lists(s.Compiled, hash[:]) }
 		c := task{module: string(hash[:])}
-		if a := before[c]; a.logged && f.r.world.Elapsed()-a.loggedAt > max(f.r.limits.CopyGrace.Get(), time.Second) {
+		if a := before[c]; a.logged && f.r.limits.CompiledAgain.Exceeded(f.r.world.Elapsed()-a.loggedAt) {
 			delete(before, c) // the group may have taken our word, and asked for the module again before its tasks showed that
 		}
 		if ok, _ := f.agree(before, c, &f.r.limits.CopyGrace, has); ok {

@@ -196,6 +196,8 @@ type Replica struct {
 	LeaderGrace Duration `default:"2s" draw:"100ms.."`
 	// CopyGrace is how long it waits for those that the group can't.
 	CopyGrace Duration `default:"10s" draw:"1us.."`
+	// CompiledAgain is after how long a leader repeats that a module is compiled, if the group still waits for it.
+	CompiledAgain Duration `default:"10s" draw:"100ms.."`
 	// ApplyGrace is how long a majority that has applied an index does.
 	ApplyGrace Duration `default:"500ms" draw:"1us.."`
 	// ChaseWindow is the time within which a replica that needs a second state from a peer counts as chasing its
