@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -37,9 +38,19 @@ func reason(err error) string {
 	return err.Error()
 }
 
+// untrusted reports whether a gateway's certificate was refused, so that nothing was sent to it.
 func untrusted(err error) bool {
-	_, is := errors.AsType[x509.UnknownAuthorityError](err)
+	_, is := errors.AsType[*tls.CertificateVerificationError](err)
 	return is
+}
+
+func certificateAdvice(err error) string {
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+		return "Check this machine's clock. If that is right, give the gateway, or its proxy, a certificate that is valid now."
+	} else if _, ok := errors.AsType[x509.HostnameError](err); ok {
+		return "The gateway's certificate must name the host in --endpoint."
+	}
+	return "Give the grid's authority with --ca, or MERIDIAN_CA."
 }
 
 func refusedByProxy(err error) bool {
@@ -51,7 +62,7 @@ func refusedByProxy(err error) bool {
 func (r *remote) explain(err error) error {
 	text := apiError{err}
 	if untrusted(err) {
-		return advise(text, "Give the grid's authority with --ca, or MERIDIAN_CA.")
+		return advise(text, "%s", certificateAdvice(err))
 	}
 	if unreachable(err) {
 		return r.noGateway(text)

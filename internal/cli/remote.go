@@ -146,7 +146,7 @@ func askOnce[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], req
 	if err == nil {
 		response, err = call(ctx, connect.NewRequest(request))
 	}
-	if !unreachable(err) {
+	if !unreachable(err) && !untrusted(err) {
 		r.reached.Store(true)
 	}
 	if err != nil {
@@ -188,6 +188,8 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 			return nil, advise(apiError{err}, "An earlier attempt had no answer, so the request may have taken effect: %s", reason(waiting))
 		case ctx.Err() != nil || !r.reached.Load() || !mayHaveHappened(err):
 			return nil, r.explain(err)
+		case waiting != nil && untrusted(err): // this copy was not sent, which says nothing of an earlier one
+			err = waiting
 		case waiting == nil || waiting.Error() != err.Error():
 			r.note("Waiting: %s", reason(err))
 		}

@@ -24,6 +24,10 @@ const (
 	minDirectoryGap  = 100 * time.Millisecond
 	maxDirectoryGap  = 2 * time.Second
 	directoryTimeout = time.Second
+	// maxNews is how many gateways' notices may wait. The registry tells of any others.
+	maxNews = 64
+	// maxNewsBytes spares larger questions from being decoded twice.
+	maxNewsBytes = 2 << 10
 )
 
 // A follower keeps a directory up with the registry's. Nothing waits for it: it matters only for a group
@@ -34,15 +38,19 @@ type follower struct {
 	replicas  int
 	id        uint64 // of all its questions; an answer that comes late is as good as any
 	answers   chan []byte
-	retired   func([]*apiv1.Group) // told of the groups whose retirement is said to have begun
+	news      chan []topology.Member // from gateways
+	retired   func([]*apiv1.Group)   // told of the groups whose retirement is said to have begun
 }
 
 func newFollower(d *directory, network process.Network, replicas int) *follower {
-	return &follower{directory: d, network: network, replicas: replicas, id: rand.Uint64(), answers: make(chan []byte, 1)}
+	return &follower{directory: d, network: network, replicas: replicas, id: rand.Uint64(), answers: make(chan []byte, 1), news: make(chan []topology.Member, maxNews)}
 }
 
 // take reports whether a frame was for the follower.
 func (f *follower) take(from grid.NodeID, frame []byte) bool {
+	if from.Group == grid.Gateways && grid.FrameKind(frame[0]) == grid.FrameAsk && len(frame) <= maxNewsBytes {
+		f.overhear(frame)
+	}
 	if from.Group != grid.Registry || grid.FrameKind(frame[0]) != grid.FrameResponse {
 		return false
 	}
@@ -57,6 +65,26 @@ func (f *follower) take(from grid.NodeID, frame []byte) bool {
 	return true
 }
 
+// overhear takes the replacement that a gateway's question may bring.
+func (f *follower) overhear(frame []byte) {
+	var q control.Question
+	var listed apiv1.DirectoryResponse
+	_, body, err := grid.DecodeExchange(frame[1:])
+	if err != nil || proto.Unmarshal(body, &q) != nil || len(q.Replaced) == 0 || proto.Unmarshal(q.Replaced, &listed) != nil {
+		return
+	}
+	select {
+	case f.news <- possibleMembers(&listed):
+	default:
+	}
+}
+
+func (f *follower) hear(members []topology.Member) {
+	if err := f.directory.Hear(members...); err != nil {
+		f.directory.log.Error("can't take all of the registry's directory", "error", err)
+	}
+}
+
 func (f *follower) run(ctx context.Context) {
 	source, gap := rand.IntN(f.replicas), minDirectoryGap
 	f.directory.doubt() // ask at once: the group may have been retired while this node was down
@@ -65,6 +93,8 @@ func (f *follower) run(ctx context.Context) {
 		select {
 		case <-f.directory.doubts:
 			doubted = true
+		case members := <-f.news:
+			f.hear(members)
 		case <-time.After(directoryInterval/2 + rand.N(directoryInterval)):
 		case <-ctx.Done():
 			return
@@ -90,9 +120,7 @@ func (f *follower) ask(ctx context.Context, replica uint16) bool {
 	case answer := <-f.answers:
 		members, retired, ok := decodeDirectory(answer)
 		f.retired(retired)
-		if err := f.directory.Hear(members...); err != nil {
-			f.directory.log.Error("can't take all of the registry's directory", "error", err)
-		}
+		f.hear(members)
 		return ok
 	case <-time.After(directoryTimeout):
 	case <-ctx.Done():
@@ -115,5 +143,9 @@ func decodeDirectory(answer []byte) (members []topology.Member, retired []*apiv1
 			retired = append(retired, g)
 		}
 	}
-	return slices.DeleteFunc(provision.Listed(listed), func(m topology.Member) bool { return !m.Possible() }), retired, true
+	return possibleMembers(listed), retired, true
+}
+
+func possibleMembers(listed *apiv1.DirectoryResponse) []topology.Member {
+	return slices.DeleteFunc(provision.Listed(listed), func(m topology.Member) bool { return !m.Possible() })
 }

@@ -109,13 +109,12 @@ func (s *Server) SetReplica(ctx context.Context, r *connect.Request[apiv1.SetRep
 	return respond(response.Msg, s.spread(ctx, r.Msg.Replica, listed))
 }
 
-// spread ends a node's old machine without waiting for each node to ask the registry. A replica's is told as this gateway hangs up on it.
-// A gateway's has an operator's key, so all nodes must know. They take a gateway's word about gateways, and it tells them ahead of any
-// frame. So one that answers a question has heard.
+// spread ends a node's old machine without waiting for each node to ask the registry. Its key may have been stolen, so all nodes
+// must know. A gateway tells them of gateways ahead of any frame, and of a replica in its question. So one that answers has been told.
 func (s *Server) spread(ctx context.Context, replica *apiv1.Replica, listed *apiv1.DirectoryResponse) error {
 	// The directory has the addresses of the groups that were added.
 	err := s.learn(&apiv1.DirectoryResponse{Replicas: append(slices.Clone(listed.Replicas), replica)})
-	if err != nil || replica.GetGroup() != grid.Gateways.String() {
+	if err != nil {
 		return err
 	}
 	nodes := s.replicasOf(grid.Registry)
@@ -125,14 +124,16 @@ func (s *Server) spread(ctx context.Context, replica *apiv1.Replica, listed *api
 		}
 	}
 	for index := range s.gateways(listed) { // one that has not heard would relay for it
-		if node := (grid.NodeID{Group: grid.Gateways, Index: uint16(index)}); node != s.cfg.Router.Self() && uint32(index) != replica.Index {
+		if node := (grid.NodeID{Group: grid.Gateways, Index: uint16(index)}); node != s.cfg.Router.Self() {
 			nodes = append(nodes, node)
 		}
 	}
+	nodes = slices.DeleteFunc(nodes, func(n grid.NodeID) bool { return n.Group.String() == replica.Group && uint32(n.Index) == replica.Index })
+	replaced := control.Append(nil, &apiv1.DirectoryResponse{Replicas: []*apiv1.Replica{replica}})
 	inParallel(nodes, func(node grid.NodeID) error {
-		question := healthQuestion
+		question := &control.Question{Kind: healthQuestion.Kind, Replaced: replaced}
 		if node.Group == grid.Gateways {
-			question = retiredQuestion // which gateways answer
+			question.Kind = retiredQuestion.Kind // which gateways answer
 		}
 		_, err := s.askNode(ctx, node, question, glanceTimeout)
 		return err

@@ -21,6 +21,16 @@ type Pool struct {
 	Reserve int // that each holder may always have, however many there are
 	Holders int // those that hold nothing included; 0 if they have no equal parts
 	Used    int // by all of them
+	Tenants int // that have those holders, or 0: see For
+}
+
+// For returns the pool for one of a tenant's so many holders. Its equal part is no less than if the tenants had equal parts, so no
+// tenant can shrink another's by adding holders. All such parts together are less than twice Size.
+func (p Pool) For(holders int) Pool {
+	if parts := p.Tenants * holders; parts > 0 {
+		p.Holders = min(p.Holders, parts)
+	}
+	return p
 }
 
 const (
@@ -48,9 +58,9 @@ func (p Pool) Admits(held, more int) bool {
 	return held+more <= p.Reserve || held < p.Share() || held+more <= p.EqualPart()
 }
 
-// Shrunk returns the pool with a smaller size, in which the reserves fit too.
+// Shrunk returns the pool with a smaller size, in which the reserves and the equal parts fit too.
 func (p Pool) Shrunk(size int) Pool {
-	p.Size, p.Reserve = size, min(p.Reserve, size/max(p.Holders, leastParts))
+	p.Size, p.Reserve, p.Tenants = size, min(p.Reserve, size/max(p.Holders, leastParts)), 0
 	return p
 }
 

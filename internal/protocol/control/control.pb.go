@@ -4429,7 +4429,8 @@ type Question struct {
 	Confirmed bool `protobuf:"varint,20,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// Answer only once each of the replica's disks has finished a write that began after the question.
 	ProveDisks    bool   `protobuf:"varint,110,opt,name=prove_disks,json=proveDisks,proto3" json:"prove_disks,omitempty"`
-	Asker         *Asker `protobuf:"bytes,71,opt,name=asker,proto3" json:"asker,omitempty"` // set by a gateway's API
+	Asker         *Asker `protobuf:"bytes,71,opt,name=asker,proto3" json:"asker,omitempty"`        // set by a gateway's API
+	Replaced      []byte `protobuf:"bytes,370,opt,name=replaced,proto3" json:"replaced,omitempty"` // a v1.DirectoryResponse with a signed replacement, which the node that is asked takes in
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4605,6 +4606,13 @@ func (x *Question) GetProveDisks() bool {
 func (x *Question) GetAsker() *Asker {
 	if x != nil {
 		return x.Asker
+	}
+	return nil
+}
+
+func (x *Question) GetReplaced() []byte {
+	if x != nil {
+		return x.Replaced
 	}
 	return nil
 }
@@ -7678,7 +7686,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xaa\x06\n" +
+	"fallBehind\"\xc7\x06\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -7697,7 +7705,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12\x1f\n" +
 	"\vprove_disks\x18n \x01(\bR\n" +
 	"proveDisks\x12-\n" +
-	"\x05asker\x18G \x01(\v2\x17.meridian.control.AskerR\x05askerB\x06\n" +
+	"\x05asker\x18G \x01(\v2\x17.meridian.control.AskerR\x05asker\x12\x1b\n" +
+	"\breplaced\x18\xf2\x02 \x01(\fR\breplacedB\x06\n" +
 	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"X\n" +
 	"\x05Asker\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x0e\n" +

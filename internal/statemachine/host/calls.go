@@ -90,7 +90,7 @@ func (w *shard) conclude(s *service, to *tickets.Asker, status grid.Status, body
 func (w *shard) sendOutcome(s *service, to grid.ServiceID, number uint64, status grid.Status, body []byte) {
 	w.send(&grid.Message{
 		Kind: grid.KindOutcome, To: to, From: s.id, Number: number, Status: status, Body: body,
-		Backlog: s.backlog(s.nearlyFull(w.host.round.waiting), w.beyond),
+		Backlog: s.backlog(s.nearlyFull(s.partOf(w.host.round.waiting)), w.beyond),
 	})
 }
 

@@ -34,8 +34,11 @@ func (h *Host) pool(size *limits.Bytes, used int) admission.Pool {
 	if most := &h.limits.ReservedServices; most.Exceeded(h.living) {
 		reserve = max(budgets.SessionBytes, reserve*most.Get()/h.living)
 	}
-	return admission.Pool{Size: size.Get(), Reserve: reserve, Holders: h.living, Used: used}
+	return admission.Pool{Size: size.Get(), Reserve: reserve, Holders: h.living, Used: used, Tenants: h.tenants.living}
 }
+
+// partOf returns a pool as it is for this service.
+func (s *service) partOf(pool admission.Pool) admission.Pool { return pool.For(s.tenant.living) }
 
 // waitingPool is waitingMemory, or less on full disks: every checkpoint holds all that waits.
 func (h *Host) waitingPool() admission.Pool { return h.withinDisks(h.waitingMemory()) }
@@ -124,7 +127,7 @@ func (h *Host) reasonShed(s *service) []byte {
 // mayHold reports whether a client's call may wait for one with a lower number. Such calls get half of the service's
 // share. If they could fill it, the calls that they wait for would be refused for as long as they themselves were resent.
 func (w *shard) mayHold(s *service, message []byte) bool {
-	return w.host.round.waiting.Admits(2*(s.mail.HeldBytes()+mailbox.HoldBytes+mailbox.Charge(message)), 0)
+	return s.partOf(w.host.round.waiting).Admits(2*(s.mail.HeldBytes()+mailbox.HoldBytes+mailbox.Charge(message)), 0)
 }
 
 // countStranded is called in each entry (see budgets.Account.Stranded).

@@ -29,7 +29,7 @@ func endsCall(kind grid.Kind) bool { return kind == grid.KindOutcome || kind == 
 
 // roomForOutcome reports whether a service's mailbox may take one. Those may use twice its share.
 func (h *Host) roomForOutcome(s *service, charge int) bool {
-	pool := h.waitingMemory()
+	pool := s.partOf(h.waitingMemory())
 	return pool.Admits(s.mail.ActiveBytes()/2, charge) || pool.Lends()
 }
 

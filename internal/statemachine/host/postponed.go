@@ -66,7 +66,7 @@ func (h *Host) waitsLongForRoom() bool {
 // replies that a line waits behind count against what joins it, for every checkpoint holds both.
 func (s *service) fit(message []byte) []byte {
 	h := s.shard.host
-	held, pool := s.mail.Bytes(), h.waitingPool()
+	held, pool := s.mail.Bytes(), s.partOf(h.waitingPool())
 	if isClientCall(message) {
 		held = s.mail.ActiveBytes()
 	} else if l := s.lineFor(message); l != nil {

@@ -62,7 +62,7 @@ func (h *Host) deliver(message []byte, accepted bool) {
 			return
 		case kind.HasBacklog():
 			h.noteBacklog(from, grid.ReadBacklog(&fields))
-		case kind == grid.KindCall && !small && s.nearlyFull(h.waitingPool()):
+		case kind == grid.KindCall && !small && s.nearlyFull(s.partOf(h.waitingPool())):
 			h.desk().send(&grid.Message{Kind: grid.KindBacklog, To: from, From: to, Backlog: s.backlog(true, grid.Beyond{})})
 		}
 	} else if !accepted && !h.admitsClient(r, message, rest) {

@@ -60,7 +60,9 @@ func (h *Host) onRow(change *control.Row) {
 // countLiving counts a service in or out of those that divide the group's memory, if it is one of them.
 func (h *Host) countLiving(id grid.ServiceID, sign int) {
 	if h.knows(id) && h.rows[id].service != nil && !h.rows[id].Deleted {
-		h.living += sign
+		t := h.rows[id].access.tenant
+		h.tenants.living += min(t.living+sign, 1) - min(t.living, 1)
+		h.living, t.living = h.living+sign, t.living+sign
 	}
 }
 

@@ -25,6 +25,7 @@ type tenant struct {
 	identity []byte // what handlers are told of a caller that is one of its services
 	private  access // that of all its services which have never been open
 	rows     int
+	living   int // of its services: see Host.living
 	quota    quota
 	served   int64                            // see shares.go
 	waiting  struct{ services, messages int } // when the round began
@@ -49,6 +50,7 @@ type tenantState struct {
 // tenants are all that a group has heard of.
 type tenants struct {
 	sorted []*tenant // by name
+	living int       // those with a living service here
 	floor  int64     // see shares.go
 	active []*tenant // scratch for planRound
 
@@ -98,7 +100,7 @@ func (a *access) admitsService(of *tenant) bool {
 
 // join puts a service in its tenant's share of its shard. An arriving one may have no row before it is taken over.
 func (s *service) join(r *row) {
-	s.tenant = r.access.tenant
+	s.tenant, s.account.Siblings = r.access.tenant, &r.access.tenant.living
 	s.share = &s.tenant.shares[s.space.Part()]
 	s.mail.CountIn(&s.shard.mail, &s.share.messages)
 	s.retries.CountIn(&s.share.kept)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,9 +23,14 @@ import (
 // floodConnections is nearly all that a tenant may have open at a gateway.
 const floodConnections = 1000
 
-// flood repeats a request until stop is called, and returns once each connection has sent one.
-func (p party) flood(u user, procedure, body string) (stop func()) {
-	url, kind := u.manifest().Gateways[0]+"/meridian.v1.Grid/"+procedure, "application/json"
+// flood repeats a request until stop is called, and returns once each connection has sent one. A procedure may also be a path.
+// Stop counts the answers by their status.
+func (p party) flood(u user, procedure, body string) (stop func() map[int]int) {
+	path := procedure
+	if path[0] != '/' {
+		path = "/meridian.v1.Grid/" + procedure
+	}
+	url, kind := u.manifest().Gateways[0]+path, "application/json"
 	if procedure == "Export" { // a stream's messages have an envelope
 		kind, body = "application/connect+json", string([]byte{0, 0, 0, 0, byte(len(body))})+body
 	}
@@ -32,24 +38,30 @@ func (p party) flood(u user, procedure, body string) (stop func()) {
 	transport := &http.Transport{MaxIdleConnsPerHost: floodConnections}
 	var senders sync.WaitGroup
 	var sent atomic.Int64
+	var mu sync.Mutex
+	statuses := map[int]int{}
 	for range floodConnections {
 		senders.Go(func() {
 			for ctx.Err() == nil {
-				request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+				fresh := strings.ReplaceAll(body, "SERIAL", fmt.Sprint(sent.Add(1)))
+				request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(fresh))
 				request.Header = http.Header{"Authorization": {"Bearer " + p.token}, "Content-Type": {kind}}
-				sent.Add(1)
 				if response, err := transport.RoundTrip(request); err == nil {
 					io.Copy(io.Discard, response.Body)
 					response.Body.Close()
+					mu.Lock()
+					statuses[response.StatusCode]++
+					mu.Unlock()
 				}
 			}
 		})
 	}
 	u.waitUntil("the flood has begun", func() bool { return sent.Load() > floodConnections })
-	return func() {
+	return func() map[int]int {
 		cancel()
 		senders.Wait()
 		transport.CloseIdleConnections()
+		return statuses
 	}
 }
 
@@ -75,13 +87,18 @@ func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
 
 	// These cost more than the doors do.
 	bodies := map[string]string{
-		"Top": `{"by":"BY_REFUSED"}`, "ListServices": `{"limit":50000}`, "Export": `{"address":"ADDRESS"}`, "Delete": `{"address":"acme:1"}`,
+		"Top": `{"by":"BY_REFUSED"}`, "ListServices": `{"limit":50000}`, "Export": `{"address":"ADDRESS"}`, "Delete": `{"address":"acme:new-SERIAL"}`,
+		"Deploy": `{"module":{"hash":"HASH"},"services":[{"address":"acme:new-SERIAL"}]}`,
 		"IssueToken": `{"subject":"visitor","role":"call"}`, "SetTenant": `{"name":"acme"}`, "ListMoves": `{"changedSince":"1","order":"1","wait":"30s"}`,
 	}
 	fill := strings.NewReplacer("ADDRESS", acme.address, "HASH", base64.StdEncoding.EncodeToString(sum))
 	methods := apiv1.File_api_v1_grid_proto.Services().Get(0).Methods()
+	overtaken := []string{"Upgrade", "SetAudience"} // by their own later copies, which gives 400 too
+	names := []string{"/metrics", "/v1/call/acme:0/who"}
 	for i := range methods.Len() {
-		name := string(methods.Get(i).Name())
+		names = append(names, string(methods.Get(i).Name()))
+	}
+	for i, name := range names {
 		u.step(name, func(u user) {
 			leaked := party{token: u.run("%s", zeta.line("token create clerk"))}
 			body := "{}"
@@ -90,7 +107,14 @@ func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
 					body = known
 				}
 			}
-			defer acme.flood(u, name, fill.Replace(body))()
+			stop := acme.flood(u, name, fill.Replace(body))
+			defer func() {
+				statuses := stop()
+				u.Logf("the answers, by status: %v", statuses)
+				if statuses[401]+statuses[405]+statuses[415] > 0 || statuses[400] > 0 && statuses[200] == 0 && !slices.Contains(overtaken, name) {
+					u.Errorf("the flood's requests are malformed, and so cost nothing")
+				}
+			}()
 			began := time.Now()
 			for range 10 {
 				u.contains(zeta.request(u, "/v1/call/zeta:vault/who", ""), "200 ")

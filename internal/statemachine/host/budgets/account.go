@@ -33,6 +33,8 @@ const (
 type Account struct {
 	*Ledger
 	total, settled int
+	// Siblings counts the services of its tenant in the group. It is nil until the service has joined those.
+	Siblings *int
 	// StrandedBytes is the charge for its calls to groups that didn't answer, when those were last counted.
 	StrandedBytes int
 	held          [kinds]int
@@ -84,6 +86,8 @@ func (a *Account) AllowsStranded(ofKind, part, more int) bool {
 
 func (a *Account) fitsIn(pool *admission.Pool, ofKind, held, more int) bool {
 	if ofKind+more <= pool.Reserve || held < pool.Share() || held+more <= pool.EqualPart() {
+		return true
+	} else if a.Siblings != nil && held+more <= pool.For(*a.Siblings).EqualPart() {
 		return true
 	}
 	a.Limits.RecordBytes.Use()

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
@@ -29,6 +30,7 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/replica/formats"
 	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/testing/knownbug"
 )
 
 // directoryAge is the time within which every node has asked the registry for its directory.
@@ -281,24 +283,65 @@ func TestAReplacedGatewaysKeyEndsWithTheCommand(t *testing.T) {
 	plan, err := provision.Open(s.grid.Dir())
 	s.must(err)
 	s.must(plan.AnnounceReplacement(t.Context(), c.Grid(), next, 0, false))
-
-	// The wait is for their disks. Left to themselves, nodes first ask the registry 30 s after their start, and then as seldom.
-	began := time.Now()
-	for _, n := range s.grid.Nodes() {
-		for n.ID != old {
-			var peers map[topology.Name]topology.Member
-			err := topology.ReadSealed(filepath.Join(s.grid.Dir(), "nodes", topology.FolderName(n.ID), topology.PeersFile), &peers)
-			if got := peers[next.Node]; got.Generation == next.Generation && got.Address == next.Address {
-				break
-			} else if time.Since(began) > 20*time.Second {
-				t.Fatalf("node %v still takes the old key (%v)", n.ID, err)
-			}
-			time.Sleep(20 * time.Millisecond)
-		}
-	}
+	s.expectAllToKnow(next)
 
 	// A gateway that is asked to replace itself answers before it ends.
 	next.Node.Index = 0
 	s.must(plan.AnnounceReplacement(t.Context(), c.Grid(), next, 0, false))
 	s.await("it has ended", func() bool { return !s.grid.Node(next.ID()).Running() })
+}
+
+// K62. The new machine is never started. The other group has no service, and so nothing to do with the old one.
+func TestAReplacedReplicasKeyEndsWithTheCommand(t *testing.T) {
+	s := &site{T: t, grid: gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 3, Gateways: 2})}
+	c, err := client.Dial(t.Context(), client.Config{Gateways: s.grid.Gateways()[:1], Token: s.grid.Token(), Timeout: time.Minute})
+	s.must(err)
+	defer c.Close()
+	time.Sleep(5 * time.Second) // a node that has just started asks the registry often, which would hide the bug
+	unanswered, err := net.Listen("tcp", "127.0.0.1:0")
+	s.must(err)
+	defer unanswered.Close()
+	next := topology.Member{Node: topology.Name{Group: 0, Index: 2}, Address: unanswered.Addr().String(), Generation: 2}
+	plan, err := provision.Open(s.grid.Dir())
+	s.must(err)
+	s.must(plan.AnnounceReplacement(t.Context(), c.Grid(), next, 0, false))
+	s.expectAllToKnow(next)
+}
+
+// The thief poses as a gateway's relay.
+func TestARegistryReplicasKeyCannotDeleteAService(t *testing.T) {
+	if knownbug.Open(t, "K51", `the thief has deleted the service`) {
+		return
+	}
+	s := open(t)
+	stolen := s.grid.Node(grid.NodeID{Group: grid.Registry})
+	s.must(stolen.Kill())
+	thief := s.steal(s.credentials(stolen.ID), false)
+	command := &request.Command{Operator: true, Kind: &request.Command_Delete{Delete: &apiv1.DeleteRequest{Address: "calm"}}}
+	submit := grid.AppendExchange(nil, grid.FrameSubmit, 1, command.Encode())
+	for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(50 * time.Millisecond) {
+		for _, m := range thief.grid.Group(grid.Registry)[1:] {
+			thief.Send(m.ID(), grid.Urgent, grid.Relay{From: grid.NodeID{Group: grid.Gateways, Index: 1}, To: m.ID(), Inner: submit}.Frame())
+		}
+		if _, err := s.api.Where(t.Context(), connectRequest(&apiv1.WhereRequest{Address: "calm"})); connect.CodeOf(err) == connect.CodeNotFound {
+			t.Fatal("the thief has deleted the service")
+		}
+	}
+}
+
+func (s *site) expectAllToKnow(next topology.Member) {
+	// The wait is for their disks. Left to themselves, nodes first ask the registry 30 s after their start, and then as seldom.
+	began := time.Now()
+	for _, n := range s.grid.Nodes() {
+		for n.ID != next.ID() {
+			var peers map[topology.Name]topology.Member
+			err := topology.ReadSealed(filepath.Join(s.grid.Dir(), "nodes", topology.FolderName(n.ID), topology.PeersFile), &peers)
+			if got := peers[next.Node]; got.Generation == next.Generation && got.Address == next.Address {
+				break
+			} else if time.Since(began) > 20*time.Second {
+				s.Fatalf("node %v still takes the old key (%v)", n.ID, err)
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
 }
