@@ -19,11 +19,14 @@ It is more than security.md granted such a key, which was its own group's traffi
 | if the registry is silent, take a higher epoch from two groups that agree | It finds an owner that keeps quiet. But the key need only name the true epoch or a higher one for itself, once, and it keeps the calls |
 | the same, but take a lower epoch too | It undoes those lies. But the key and one group that is behind then drew back a gateway that already knew of the move. That is worse than the bug |
 
+A fourth was played against the scripted grid: the destination tells every gateway of the takeover, which starts a lookup. The next call then went to the new owner at once.
+But if the key had first named the epoch 1000 for itself, it still got that call. [Deeds](H30-a-replicas-key-speaks-for-any-service.md) don't help: one proves that a group has had a service, and not that it still has.
+
 **Why no gateway can close it alone.** Take two runs. In one nothing moves, and the registry goes down. In the other the service moves, the registry goes down, all news of the move is late, and the key says just what its group said in the first.
 The gateway hears the same in both, and must send the call in the first. Asking the key's peers doesn't help, since one replica [can corrupt its group](../docs/security.md#what-is-not-defended).
 So either each call first waits for another group's word, or no move commits until every gateway has promised to hold that service's calls, or has let its lease lapse. The latter would work, and is a new protocol:
 a gateway that is down would delay moves by 11 s, every freeze would wait for the slowest gateway, and the groups, which renew leases without the registry, would have to carry those promises. It was not built.
-The same key could still [forge calls to that service](H30-a-replicas-key-speaks-for-any-service.md) from any other.
+The same key could still [forge calls to that service](H1260-a-former-owner-is-believed-for-good.md) from any other.
 
 **The tests.** `TestAFormerOwnersKeyCannotKeepAServicesCalls` and `TestAMoveThatOvertakesTheRegistrysAnswerIsNoLie`, in `internal/gateway/router`. In the simulation only the gateways of wide seeds check.
 

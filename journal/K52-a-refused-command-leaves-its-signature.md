@@ -11,6 +11,6 @@
 A lifetime was rejected. Nodes must believe these signatures for ever, as when a machine returns after a month, and so they would believe an unused one too.
 
 **What it costs.** The checks run twice, which adds 5 s to `retire --dead` and `revive`. A signature is still left if the grid changes between the two requests, or if the gateway lies.
-Such a gateway could as well have skipped its checks.
+Such a gateway could as well have skipped its checks. That is [H1261](H1261-a-signature-never-lapses.md).
 
 **The test.** `TestARefusedCommandShowsNoSignature` in `e2e`.

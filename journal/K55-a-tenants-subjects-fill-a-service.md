@@ -11,6 +11,18 @@ Putting the tenant in the session's id was rejected: a resend across the rollout
 
 **What it costs.** Up to 5 bytes for each session. Where one tenant has all the callers, its lesser subjects have half the further room that they had.
 
-**What is left.** A group's memory for waiting calls is still shared by service, and its log in order of arrival. Only quotas bound a tenant's part of those.
-
 **The test.** `TestATenantsManySubjectsLeaveRoomInAServiceForAnotherTenant` in `host`.
+
+## Its services took the group's memory
+
+**How it showed.** A tenant's 2,000 services filled the memory for waiting calls. Of another tenant's 20 calls, 19 were refused.
+
+**The cause.** What a service may have, whatever the others hold, was an equal part among all services.
+
+**The fix.** That part is no less than if the tenants had equal parts, for waiting calls and for records (`admission.Pool.For`). Capping the large tenant was rejected: its quiet services would be refused for its busy ones.
+
+**What it costs.** With several tenants, a pool can reach its limit of three times its size without services being added one by one.
+
+**What is left.** On full disks the parts go by service, as before. The log takes calls in order of arrival.
+
+**The test.** `TestATenantsManyServicesLeaveAnotherItsPartOfTheMemory` in `host`.

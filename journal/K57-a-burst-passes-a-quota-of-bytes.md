@@ -14,3 +14,17 @@ Dividing what is left among the shards was rejected: a write that fits would be 
 **What it costs.** A tight tenant's handlers use one core of each replica. Other tenants' rounds are spread as before.
 
 **The tests.** `TestABurstInOneGroupFillsAQuotaOfBytesAndDoesNotPassIt` and `TestATenantNearItsQuotaOfBytesKeepsItsShareOfTime` in `host`.
+
+## In several groups: open
+
+**How it shows.** Three groups each get a call that stores 600 KiB, at one moment, and the quota is 1 MiB. All three store them. While the registry is down no burst is needed.
+
+**The cause.** Each group goes by what it last heard of the others.
+
+**Tried.** A group could add only its equal part of what was left, until it had reported that. The burst then stayed within the quota. But writes that fit were rejected:
+with two groups a burst in one stored 99 KiB of 200, and a write of 150 KiB never succeeded. Such a reject is a wrong answer, so that was undone.
+
+A group that hears nobody can't tell whether the others have used what was left. So while the registry is down it must either risk the quota or hold up a call that fits, and calls are promised to flow then.
+With the registry up, a handler could wait while the other groups give back their parts. That is a new protocol, and was not built.
+
+**The test.** `TestABurstInSeveralGroupsDoesNotPassAQuotaOfBytes` in `sim`, which is expected to fail.

@@ -475,6 +475,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [K6](K6-a-delayed-request-undoes-a-later-one.md): a program's delayed request can undo its later one.
 - [K7](K7-two-machines-of-one-generation.md): two machines could run as one replica.
 - [K52](K52-a-refused-command-leaves-its-signature.md): a refused command leaves its signature behind.
+- [P916](P916-a-certificate-that-is-not-yet-valid.md): a certificate that was not yet valid looked like a silent grid.
 - [K81](K81-retire-is-refused-after-drain.md): `retire` is refused after `drain` has called it safe.
 - [console-clicks-that-strayed](console-clicks-that-strayed.md): in the console, a click hit something else.
 - [console-ordered-more-than-it-showed](console-ordered-more-than-it-showed.md): the console ordered what its dialog didn't show.
@@ -551,6 +552,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [K55](K55-a-tenants-subjects-fill-a-service.md): one tenant's subjects fill an open service.
 - [K57](K57-a-burst-passes-a-quota-of-bytes.md): a burst passes a quota of bytes.
 - [P1124](P1124-a-burst-of-new-connections.md): after a short stall, a gateway closed new clients' connections under calls that then ran.
+- [K60](K60-long-handlers-hold-up-their-neighbours.md): handlers that nobody knew to be long hold up their neighbours.
+- [H1263](H1263-a-tenant-grows-the-tables-history.md): a tenant can grow the table's history without end.
 
 ### A token or a key was trusted with too much, or for too long
 
@@ -568,6 +571,9 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [H13](H13-ended-tokens-come-back.md): ended tokens came back, ending them locked the operator out, and the first one outlived its revocation.
 - [H15](H15-a-new-gateway-lets-revoked-tokens-in.md): a new gateway let revoked tokens in.
 - [H82](H82-a-replaced-gateways-key-lived-on.md): a replaced gateway's key was an operator's for up to 90 s more.
+- [K62](K62-a-replaced-replicas-key-lived-on.md): a replaced replica's key worked for as long.
+- [K51](K51-a-registry-replicas-key-is-an-operator.md): the key of a gateway, or of a registry's replica, is an operator.
+- [H1261](H1261-a-signature-never-lapses.md): a signature that was sent in vain never lapses.
 
 ### An error or a report said more than was known
 

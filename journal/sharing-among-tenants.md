@@ -24,6 +24,16 @@ None of these was measured. The scripts of H800 and H801, and the test below, we
 | | places to compile, to explain and to tally usage | the account that holds fewest goes first: `admin/turns.go` |
 | | two places to decode large requests | **in order of arrival.** Each is bounded by 400,000 values, and waiters by their tenant's memory |
 | | notes that wait for the registry | **1,024 for all.** An export or import makes one only just after the registry has answered |
+| | lookups of addresses | **in order of arrival,** in batches. Each waiting call counts in its tenant's memory |
+| | a service's queue and window, and the verdicts of overload | by service, and by tenant and group: `router/admitter.go` |
+| | large calls on their way to a group | **one bound for each group** |
+| group | the leader's queue of calls for the log | **one bound for all** |
+| | time for handlers | by tenant, then by service: `host/shares.go` |
+| | memory for waiting messages and for records | the largest service is refused first, and each tenant has [its part](K55-a-tenants-subjects-fill-a-service.md#its-services-took-the-groups-memory) |
+| | a service's sessions and outcomes | by subject and by tenant |
+| | unanswered calls, and the streams to other groups | **by service** |
+| | messages that wait for a row or a proof | with the waiting messages, and on the disk beyond that |
+| | disk space | **only by a quota of bytes** |
 | replica | the machine lane, for questions | accounts take turns and have a quarter of the time; copies and expired questions are dropped: `replica/questions.go` |
 | | questions that wait for an entry, answers that wait to be verified, and commands that wait for the log | **16 MiB each, for all.** Only the gateways' turns bound a tenant's part |
 | | images for exports | the account that reads most gives one up: `transfer/images.go` |
@@ -32,10 +42,11 @@ None of these was measured. The scripts of H800 and H801, and the test below, we
 | | answers for requests and for keys, and the audit trail | `record.Ring` |
 | | addresses, tokens, modules in use, a group's budget for modules | a part of what is left, as before |
 | | modules that no service uses | the sender that has most loses its oldest: `registry/spare_modules.go` |
-| | the history of the table | **no bound** but the disks' credit. Each `open` or `upgrade` adds a row |
+| | the history of the table | **no bound** but the disks' credit. Each `open` or `upgrade` adds a row ([H1263](H1263-a-tenant-grows-the-tables-history.md)) |
 
 The rows in bold have no share by tenant yet.
 
 **What it costs.** A tenant's seventeenth request waits for an earlier one. While tenants ask without pause, their answers take four times as long. Operators are not limited.
 
 **The test.** `TestOthersGoOnWhileATenantFloodsEachProcedure` in `e2e` takes the procedures from the API's own description, so a new one is flooded too.
+It also floods `/metrics` and plain calls, and fails if a flood's requests are malformed. At first its deploys and deletions were all refused but one, so each now has an address of its own. Its imports and revocations are still refused, after their lookups.

@@ -19,13 +19,13 @@ A model that had written none of the code listed these by reading a3ed2929 and i
 ## Ruled out, by reading
 
 - **After `close`, a cut-off group's services can still call** (K58). The command then fails, and names that group. Nothing has been confirmed, and the manual says that it returns when every group knows.
-  Checking in the callee's group would not close the gap, since that group can be the one that is cut off.
+  Checking in the callee's group would not close the gap, since that group can be the one that is cut off. `TestACloseIsNotConfirmedWhileAnotherGroupIsCutOff` holds this.
 - **"No room for another unanswered call" names the wrong cause** (K14). In a3ed2929 both SDKs already go on: "or no word from the registry on a new address". `status` says which it is.
 - **`retire --dead` always picks the first open group,** as `drain` did in [S827](S827-drain-never-ends.md). That heir copies nothing, so there is no move to abort.
 - **A deploy is refused after a minute behind a large order's modules.** Since [P800](P800-moves-aborted-while-modules-wait.md) that minute counts from the group's last compiled module.
 
-## Left
+## True, and not changed
 
-- `ListMoves` tells an order of other tenants from an unused number. Like the gaps in numbers, that shows only that others do something.
-- A move's size takes in the bytes that were sent again, and counts so toward what may be staged. No refusal has been seen.
-- A quota of bytes can be passed in a burst, and once for each group while the registry is down (K57). Ending that needs allowances that the registry gives each group beforehand.
+- `ListMoves` tells an order of other tenants from an unused number. That shows how many orders there have been, as the gaps in a tenant's own numbers do, and the manual says so.
+- A move's size rises to what its copy has fetched, and counts so toward what may be staged. The seal puts it right. No refusal has been seen.
+- A quota of bytes can be passed in several groups at once: see [K57](K57-a-burst-passes-a-quota-of-bytes.md).

@@ -339,8 +339,8 @@ func replaceCommand() *cobra.Command {
 machine for good, should it come back, and the new one catches up from its group.
 
 It refuses unless the other replicas of the group are a majority of it, and ready: the old
-machine is ended even if the new one never starts. A gateway's key ends at once, at the nodes
-that can be reached. A replica's ends when its peers meet the new one, or next ask the registry,
+machine is ended even if the new one never starts. Its key ends within seconds, at the nodes
+that can be reached. At the others it ends when they meet the new one, or next ask the registry,
 which they do every 30 to 90 s. Whatever --dir holds of the old one is kept in set-aside/ there.
 
 On a local grid it returns when the replacement is ready. For a provisioned grid it writes

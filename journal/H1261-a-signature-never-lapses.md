@@ -1,0 +1,12 @@
+# H1261: a signature that was sent in vain never lapses
+
+**Found by** the developer who fixed [K52](K52-a-refused-command-leaves-its-signature.md), as what is left of it.
+
+**How it shows.** The grid changes between the two requests of `retire`, so the signed one is refused. A year later the same signature retires the group. Only a gateway or a replica of the registry has seen it.
+
+**The cause.** A machine that returns after a month must believe a signature from any peer, and can't tell whether the registry took it.
+
+**Open.** Two fixes were weighed, and neither was built. The registry could remember the signatures that it has refused, or want a second one with a lifetime.
+Either would pass the test. But whoever has seen the signature holds a node's key, and can show it straight to other nodes, which can't ask the registry while that is down. That key can also [delete every service](K51-a-registry-replicas-key-is-an-operator.md).
+
+**The test.** `TestASignatureThatWasRefusedCannotBeUsedAYearLater` in `registry`, which is expected to fail.
