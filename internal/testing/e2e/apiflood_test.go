@@ -88,7 +88,7 @@ func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
 	// These cost more than the doors do.
 	bodies := map[string]string{
 		"Top": `{"by":"BY_REFUSED"}`, "ListServices": `{"limit":50000}`, "Export": `{"address":"ADDRESS"}`, "Delete": `{"address":"acme:new-SERIAL"}`,
-		"Deploy": `{"module":{"hash":"HASH"},"services":[{"address":"acme:new-SERIAL"}]}`,
+		"Deploy":     `{"module":{"hash":"HASH"},"services":[{"address":"acme:new-SERIAL"}]}`,
 		"IssueToken": `{"subject":"visitor","role":"call"}`, "SetTenant": `{"name":"acme"}`, "ListMoves": `{"changedSince":"1","order":"1","wait":"30s"}`,
 	}
 	fill := strings.NewReplacer("ADDRESS", acme.address, "HASH", base64.StdEncoding.EncodeToString(sum))
