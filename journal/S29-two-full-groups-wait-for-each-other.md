@@ -24,19 +24,34 @@ the store had 11 KiB, and was still charged for 462. But on a trial disk that di
 just above clients' calls (`SmallOutcome`), and between two groups that wait for each other that of a call (`courier.needOf`). On the trial disk all 79 then drain. On the simulation's own, 69 do, where 55 did; in the one of the rest that was looked into, tables that are gone had taken the groups under an eighth of their reserves.
 The test is `TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther`. Three stories that need a small reply to stay in its stream now fill their disks further. It costs up to three sixteenths of the reserve for outcomes whose handlers can't write, and no format changes.
 
-**Open: larger outcomes** still wait toward a group with under half of its reserve (`TestTwoFullGroupsTakeTheLargeOutcomesThatEachHasForTheOther`). Giving them the rank of a call while the group's own stream to that peer stands was built and run.
-Once one group had taken its share, the other had nothing waiting and went on refusing, so the test still failed. And with 1,000 calls on each side the outcomes, whose handlers can't write, were kept, left 80 and 136 KiB of reserves of 1 MiB, and a client's call had no answer,
-where it has one now. It was not kept. No fix is left to try: an outcome may not be dropped or changed, so it must lie on one group's disks until its handler can write, and whichever rank it has, a group below that must leave it where it is.
+**Larger outcomes.** Giving them the rank of a call while the group's own stream stands was built, and not kept. Once one group had taken its share, the other went on refusing, and the kept outcomes shut clients out.
 
 **Attacked.** It held. In 150 seeds of `TestLeadersThatShedCallsMayFail` (`sim`) replicas were cut off and groups lost their power while slices were being shed, 1,722 in all. The audit found nothing. Without the shedding its story fails.
 
 **The rank of small outcomes, attacked.** Broken, and partly mended. A slice was weighed by its bytes, but an outcome whose handler can't write is kept in a record of about five times its size. So 1,500 rejects took a group
-from 448 KiB of a reserve of 1 MiB to 68, and a neighbour's client had no answer, where it had had one. Such a slice now counts four times, also among those that were taken lately (`keptWeight`), except between groups that wait for each other.
+from 448 KiB of a reserve of 1 MiB to 68, and a neighbour's client had no answer, where it had had one. Such a slice was then made to count four times, also among those that were taken lately, except between groups that wait for each other.
 The test is `TestSmallOutcomesLeaveAFullGroupSpaceForItsClients`. Of 40 sizes from 10 to 400 the same 32 drain as before.
 Of 16 other floods, 7 shut clients out before, and 1 does now.
 
-**Open: a flood can still do that,** most of all to a group with over half of its reserve, which has always weighed outcomes by their bytes (`TestSmallOutcomesLeaveThatSpaceToAGroupWithMostOfItsReserve`: from 704 KiB to 96).
-Giving them the weight there too was built and run, and not kept: 10 of 40 floods still shut clients out, that one among them. A weight of five left one more pair of groups waiting for each other. Some of the cost may be that of
-the simulation's disks, which never get a table's space back. It was not tried on real ones.
+## What sweeps then showed
+
+Of 79 sizes from 10 to 400 calls, 19 still stopped, and 14 on disks that get old tables' space back. So did 270 calls with 3 seeds of 24. Printing each leader's figures at the end showed that most had the space.
+
+| cause | fix |
+|---|---|
+| One small outcome made all of its slice count four times, calls' bodies included | Each message is weighed by itself (`host.Weigh`). A kept outcome counts six times, on any disk: with four, 2 more of 40 floods shut clients out |
+| Calls were shed only while over an eighth of a reserve waited the other way. A group that had drained went on refusing the peer that hadn't | Any slice that has waited for 5 s is taken in a form that fits ([`slicespace.go`](../internal/replica/slicespace.go)). Its outcomes, of any size, then only leave clients their space |
+| A checkpoint was cut with a stream that couldn't fit, because the cache was dirty or the disk's figure old | That cut waits too, up to half of the cache, and the disk is measured first |
+| A cut that didn't fit kept messages which had long been delivered | The replica runs its log again, and cuts anew (`cutAgain`). A better estimate before the cut was tried first, and left 4 of 201 sizes stopped |
+| An idle group kept a written stream that had drained | It writes a checkpoint |
+| Each vain retry of a kept outcome wrote its record again, six times in the first minute | It waits for space, new code or a move, or else an hour |
+
+All sizes now drain, and so do those seeds. Of 40 floods 1 shuts clients out, in a group whose own next checkpoint takes it below their rank.
+
+**The tests.** `sim`: `TestTwoFullGroupsDrainWhateverEachHasForTheOther`, `TestTwoFullGroupsTakeTheirLastOutcomesWithAnySeed`, `TestTwoFullGroupsTakeTheLargeOutcomesThatEachHasForTheOther` and `TestSmallOutcomesLeaveThatSpaceToAGroupWithMostOfItsReserve`.
+
+**What it costs.** Large calls to a very full group are rejected after 5 s, where they waited for space. Kept outcomes may take a group down to five sixteenths of its reserve. The last row changes what entries do.
+
+**What no rule can mend.** An outcome may not be dropped. A group that has no space for it leaves it in its stream, with all that is behind it, as the [runbook](../docs/runbook.md#full-disks) says.
 
 **Found by** a developer, in the way that is told above.

@@ -42,6 +42,7 @@ type checkpoints struct {
 
 	writingBytes  int64 // about
 	writingPieces int64 // of those, in long streams
+	cutStreams    int64 // the bytes in all streams, at the last cut
 	claimed       int64 // see claimSpace
 	starved       bool  // the one being written was refused disk space
 
@@ -160,7 +161,7 @@ func (a *applier) maybeCheckpoint() {
 	case index < a.rerun.target.index:
 	case index == a.rerun.target.index || a.machine.Halted() != nil:
 		a.cut()
-	case a.imageDue || dirty > a.dirtyLimit()*3/2:
+	case a.imageDue || dirty > a.dirtyLimit()*3/2 && (dirty > a.r.cfg.CacheBytes/2 || !a.crowded()):
 		a.cut()
 	case a.replaying() && !wanted:
 		// Calls are waiting for the replay, and every replica of the group is replaying at once.
@@ -180,6 +181,9 @@ func (a *applier) reviewStreams() {
 	if once <= 2*a.dirtyLimit() || !a.r.space.Usage().Allows(diskspace.Growth) {
 		a.streamsShortAt = now
 	} else if a.host != nil && int64(once) <= a.r.space.Usage().Reserve/2 || a.r.cfg.Limits.Host.Stalled.Reached(now-a.streamsShortAt) {
+		if a.needed <= a.saved {
+			a.r.space.Measure() // for crowded, in case the disk has just filled
+		}
 		a.needed = max(a.needed, a.machine.Index())
 	}
 }
@@ -205,6 +209,7 @@ func (a *applier) cut() {
 	}
 	_, pieces := m.UnsavedStreams()
 	a.writingBytes, a.writingPieces = int64(a.r.store.Dirty()+pieces), int64(pieces)
+	a.cutStreams = int64(m.StreamBytes())
 	checkpoint := m.Cut()
 	a.hasTurn, a.tidying, a.writing, a.sharing, a.imageDue = false, false, true, a.imageDue, false
 	a.schedule()

@@ -44,6 +44,10 @@ func (r *Replica) measureDisk() {
 		if a.host != nil {
 			stored = a.host.StoredBytes()
 		}
+		recutAt := uint64(0)
+		if a.starved && a.drainedSinceCut() {
+			recutAt = a.machine.Index()
+		}
 		r.task.Do(func() {
 			r.store.FreeLeftovers()
 			next, borrowed, pinned := r.store.CompactionSpace()
@@ -63,6 +67,7 @@ func (r *Replica) measureDisk() {
 			r.control.Do(func() {
 				r.disk.measuring, r.disk.credit, r.disk.starved, r.disk.storedBytes = false, credit, starved, stored
 				r.disk.waiting, r.disk.streams, r.disk.taken = waiting, streams, [2]int64{0, r.disk.taken[0]}
+				r.cutAgain(recutAt)
 				r.onDiskMeasured(usage)
 			})
 		})
@@ -76,7 +81,7 @@ func (a *applier) countWrites() (written, unsaved int64, known bool) {
 		return 0, 0, false
 	}
 	if a.r.space.Usage().Low() {
-		if a.r.store.ReleaseTables(); a.r.store.Dropping() {
+		if a.r.store.ReleaseTables(); a.r.store.Dropping() || a.drainedSinceCut() && a.waitingBytes() < a.r.space.Usage().Batch()/2 {
 			a.needed = max(a.needed, a.machine.Index())
 			a.maybeCheckpoint()
 		}
@@ -87,6 +92,20 @@ func (a *applier) countWrites() (written, unsaved int64, known bool) {
 		a.streamsShortAt = a.r.world.Elapsed()
 	}
 	return a.totalWritten(), int64(a.r.store.Dirty()) + a.writingBytes, true
+}
+
+// drainedSinceCut reports whether the last checkpoint holds many messages that their groups have since taken.
+func (a *applier) drainedSinceCut() bool {
+	return a.machine != nil && a.cutStreams-int64(a.machine.StreamBytes()) > a.r.space.Usage().Batch()/2
+}
+
+// cutAgain gives up a checkpoint that doesn't fit, for a smaller one as of an index or later. A cut can't shrink, so the
+// log is run again without it.
+func (r *Replica) cutAgain(index uint64) {
+	if index != 0 && index <= r.state.verification.verified.index && r.fit() && !r.spaceAdvice().GetFallBehind() {
+		r.cfg.Event("checkpoint cut again")
+		r.recovery.rerun("its checkpoint has no space for messages that have been delivered since")
+	}
 }
 
 // claimSpace keeps other programs from the space of a long backlog, until that is written. Its calls can't be shed, since

@@ -8,10 +8,8 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/replica/carriers"
 	"meridian/internal/replica/pacing"
-	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/stream"
-	"meridian/internal/storage/diskspace"
 	"meridian/internal/tracing/timeline"
 )
 
@@ -70,15 +68,14 @@ type link struct {
 	pass     uint64        // counts the times that we have gone back to send slices again
 	start    pacing.SlowStart
 
-	queued      uint64 // the peer's slices that are in our log, or about to be
-	received    uint64 // and applied
-	told        uint64 // what we last acknowledged
-	untold      int    // bytes that have been queued since we last acknowledged all that was
-	peerPass    uint64 // of its last frame
-	missed      bool   // some of its slices were lost or had no room, and we have yet to ask for them
-	refused     need   // of its next slice, if the disks had no space for that
-	triedFitted bool   // nor for it without its calls' bodies
+	queued   uint64 // the peer's slices that are in our log, or about to be
+	received uint64 // and applied
+	told     uint64 // what we last acknowledged
+	untold   int    // bytes that have been queued since we last acknowledged all that was
+	peerPass uint64 // of its last frame
+	missed   bool   // some of its slices were lost or had no room, and we have yet to ask for them
 
+	refusal
 	ahead
 
 	dirty, unlogged, urgent bool
@@ -314,8 +311,8 @@ func (c *streamSender) takeSlices(k *link, h stream.Header, r *wire.Reader) {
 		if r.Err() != nil || number <= k.queued {
 			continue
 		}
-		switch data, shed := c.fitted(k, data); {
-		case !shed && c.refuses(k, data):
+		switch data, fits := c.fit(k, data); {
+		case !fits:
 			c.r.cfg.Event("no disk space for a slice")
 		case c.l.add(len(data), func(in machine.Inputs) machine.Inputs { return in.Slice(k.group, number, data) }):
 			k.queued, k.missed, k.untold = number, false, k.untold+len(data)
@@ -327,66 +324,6 @@ func (c *streamSender) takeSlices(k *link, h stream.Header, r *wire.Reader) {
 			k.missed, c.missing = true, true
 		}
 	}
-}
-
-// mutual reports whether much of our own waits for a peer that takes nothing. It may be as full, and be waiting for us.
-func (c *streamSender) mutual(k *link) bool {
-	batch, bytes := c.r.space.Usage().Batch(), int64(k.waiting)
-	for i := 0; i < len(k.slices) && bytes <= batch; i++ {
-		bytes += int64(len(k.slices[i].Data))
-	}
-	return bytes > batch && c.r.cfg.Limits.Host.Stalled.Reached(c.r.world.Elapsed()-k.ackedAt)
-}
-
-// needOf returns what a slice asks of the disks. A few small outcomes must not keep two groups waiting for each other.
-func (c *streamSender) needOf(k *link, slice []byte) need {
-	switch rank := host.RankOf(slice); {
-	case rank != diskspace.SmallOutcome:
-		return need{rank, len(slice)}
-	case c.mutual(k):
-		return need{diskspace.Message, len(slice)}
-	default:
-		return need{rank, keptWeight * len(slice)}
-	}
-}
-
-// keptWeight is about how many times its size a small outcome takes when it is kept, because its handler can't write.
-const keptWeight = 4
-
-// mayTake reports whether the slice that was last refused, if any, is worth asking for again.
-func (c *streamSender) mayTake(k *link) bool {
-	return c.l.hasSpaceFor(k.refused) || c.mutual(k) && !k.triedFitted
-}
-
-// fitted returns a slice without its calls' bodies, if those are nearly all of it and have no space. Otherwise two groups whose
-// own streams have taken their reserves would wait for each other. The calls are rejected.
-func (c *streamSender) fitted(k *link, slice []byte) (data []byte, shed bool) {
-	if c.l.hasSpaceFor(need{diskspace.Message, len(slice)}) || !c.mutual(k) {
-		return slice, false
-	}
-	if less := host.Shed(slice); len(less) < len(slice)/8 && c.l.hasSpaceBeside(c.needOf(k, less), 0) {
-		k.refused = need{}
-		return less, true
-	}
-	return slice, false
-}
-
-// refuses reports whether a slice must stay in its stream, which is the last thing that a group with full disks does before
-// it would stop. All that is behind the slice waits too. It is asked for again at one of the peer's polls.
-func (c *streamSender) refuses(k *link, slice []byte) bool {
-	if k.refused = (need{}); c.l.hasSpaceFor(need{diskspace.Outcome, len(slice)}) {
-		return false
-	}
-	if n := c.needOf(k, slice); !c.l.hasSpaceFor(n) {
-		k.refused, k.triedFitted = n, c.mutual(k)
-	} else {
-		c.r.disk.taken[0] += int64(n.bytes - len(slice))
-	}
-	return k.refused != need{}
-}
-
-func (c *streamSender) refusing() bool {
-	return slices.ContainsFunc(c.all, func(k *link) bool { return k.refused != need{} })
 }
 
 // askForMissed asks for the slices that were missed, as soon as they can be taken.

@@ -34,7 +34,7 @@ var fixed = map[string]string{
 		budgets.OutcomeWork budgets.RecordWork budgets.ReviewWork budgets.ReadByteWork budgets.UndoByteWork budgets.WriteByteWork host.tolerance host.fullWeight
 		host.gapsBefore host.gapsAfter host.maxTrials host.maxHops host.hopsPerGap calls.LeastToAsk host.momentsPerGap sessions.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders stream.leastRoundBytes router.maxRenumbered
 		schedule.hotLoad schedule.muchBetter moves.nearlyCopied registry.addressShare registry.migrationShare registry.moduleShare placement.BudgetShare transfer.caching replica.entryOverheadBytes replica.ackDelay replica.replaySteps replica.gainPart replica.slowdownStep replica.easingIntervals replica.slowdownMemory replica.overloadedIntervals
-		replica.provenFor replica.provenPatience replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures replica.keptWeight replica.slowestLogShare`,
+		replica.provenFor replica.provenPatience replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures host.KeptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `mailbox.MessageBytes mailbox.HoldBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes
 		budgets.TimerBytes budgets.CallBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.outrun transfer.rateStep transfer.urgentRate transfer.catchUpBytesPerSecond replica.guessedSpeed`,

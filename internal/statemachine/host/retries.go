@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -55,6 +56,9 @@ func (w *shard) retryLater(s *service, id timers.RetryID, r timers.Retry, e *exe
 	}
 	if !e.Verdict.Undone() {
 		r.Failure = r.Failure.Again(e.Err, s.calendar, s.chances, w.limits)
+	}
+	if errors.Is(e.Err, errReadOnly) && !w.host.round.Disk.Allows(diskspace.Write) {
+		r.Failure = r.Failure.AwaitingChance(s.calendar, w.limits) // see hastenIfFreed. Each try would write its record again
 	}
 	s.retries.Set(id, r)
 	w.ledger.Charge(budgets.RecordWork, 0)

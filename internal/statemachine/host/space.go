@@ -98,8 +98,12 @@ func (h *Host) WaitingBytes() int64 {
 	return bytes
 }
 
-// RankOf returns the rank at which a slice from another group may enter the log. After that nothing in it can be refused.
-func RankOf(slice []byte) (rank diskspace.Rank) {
+// KeptWeight is about how many times its size a small outcome takes when it is kept, because its handler can't write.
+const KeptWeight = 6
+
+// Weigh returns the rank at which a slice from another group may enter the log, and the space that it may come to take.
+// After that nothing in it can be refused.
+func Weigh(slice []byte) (rank diskspace.Rank, bytes int) {
 	for r := wire.Read(slice); r.More(); {
 		switch message := r.Bytes(); {
 		case len(message) == 0 || grid.Kind(message[0]) == grid.KindControl:
@@ -107,12 +111,12 @@ func RankOf(slice []byte) (rank diskspace.Rank) {
 		case grid.Kind(message[0]) != grid.KindOutcome:
 			rank = max(rank, diskspace.Message)
 		case len(message) > keptReplyBytes:
-			return diskspace.Outcome
+			rank = diskspace.Outcome
 		default:
-			rank = diskspace.SmallOutcome
+			rank, bytes = max(rank, diskspace.SmallOutcome), bytes+(KeptWeight-1)*(len(message)+1)
 		}
 	}
-	return rank
+	return rank, bytes + len(slice)
 }
 
 // Shed returns a slice whose calls have lost their bodies for lack of disk space, as in Host.fit.

@@ -36,7 +36,8 @@ const (
 	CatchUp Rank = 8
 	// LargeReply is a large reply to a client, which is saved in case the call is sent again.
 	LargeReply Rank = 8
-	// Outcome is an outcome from another group, which is kept until its handler has run. It waits in its stream.
+	// Outcome is an outcome from another group, which is kept until its handler has run. It waits in its stream, and after
+	// a while ranks as a SmallOutcome.
 	Outcome Rank = 8
 	// LogBacklog is more log than one checkpoint should have to cover. Entries then wait for the checkpoint.
 	LogBacklog Rank = 8

@@ -20,25 +20,28 @@ func (s *simulation) lockstep() func(uint64) uint64 {
 }
 
 // compactLate keeps compacting the disks that need it, for the rest of the run.
-func (s *simulation) compactLate() {
+func (s *simulation) compactLate() { s.compactBelow(diskspace.ClientCall) }
+
+// compactBelow does that for the disks that refuse a rank.
+func (s *simulation) compactBelow(rank diskspace.Rank) {
 	if s.diskShort {
 		for _, m := range s.members() {
-			m.compact()
+			m.compact(rank)
 		}
 	}
-	s.After(100*time.Millisecond, s.compactLate)
+	s.After(100*time.Millisecond, func() { s.compactBelow(rank) })
 }
 
-// compact frees what has been overwritten or deleted, once the disk refuses clients' calls. It doesn't if a real store
+// compact frees what has been overwritten or deleted, once the disk refuses the rank. It doesn't if a real store
 // would have had no space for a compaction even without all that.
-func (m *member) compact() {
+func (m *member) compact(rank diskspace.Rank) {
 	if !m.running() || m.stop.Load() != nil || m.everSpoiled || m.excused { // or this might find damage for the replica
 		return
 	}
 	now, tables := m.replica.Holdings(), m.disk.Uncompacted()
 	usage := diskspace.Usage{Available: m.disk.Available(), Reserve: now.Reserve}
 	spare := usage.Spare(diskspace.Compaction) + tables
-	if usage.Available >= usage.Only(diskspace.ClientCall) || spare < 0 {
+	if usage.Available >= usage.Only(rank) || spare < 0 {
 		return
 	}
 	if live, err := now.Store.LiveBytes(); err == nil && live < tables && 2*live <= spare {

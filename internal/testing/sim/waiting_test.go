@@ -10,9 +10,11 @@ import (
 
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/storage/diskspace"
 	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/simdisk"
 	"meridian/internal/testing/sim/testservice"
+	"meridian/internal/testing/slow"
 )
 
 // expectToCheckpointAndRead holds a group with full disks to its promise, and then gives it space.
@@ -53,30 +55,56 @@ func TestCallsThatWaitedBeforeTheDisksFilledDoNotStopTheirGroupForGood(t *testin
 }
 
 // fillBetween has so many calls of 10 KiB wait in each of two groups for the other, fills the disks of both, and mends the link.
+func (s *simulation) fillBetween(calls int) {
+	services, padding := s.deployOn(0, 1), strings.Repeat("x", 10<<10)
+	mends := []func(){s.cutLinks(0, 1), s.cutLinks(1, 0)}
+	for i, caller := range services {
+		s.outcomeOf(s.ask(caller, testservice.Task{Path: []string{services[1-i].address, padding}, Fan: calls}))
+	}
+	for _, g := range s.groups {
+		for _, m := range g.members {
+			m.fill(0, 32)
+		}
+	}
+	s.pass(10 * time.Second)
+	for _, mend := range mends {
+		mend()
+	}
+	s.pass(waitLimit)
+	s.expect(s.undrainedStreams() == "", "the two groups wait for each other: %s", s.undrainedStreams())
+	for _, g := range s.groups {
+		for _, m := range g.members {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	}
+}
+
 func fillBetween(t *testing.T, calls int) {
-	scenario(t, cramped(2, 3), func(s *simulation) {
-		services, padding := s.deployOn(0, 1), strings.Repeat("x", 10<<10)
-		mends := []func(){s.cutLinks(0, 1), s.cutLinks(1, 0)}
-		for i, caller := range services {
-			s.outcomeOf(s.ask(caller, testservice.Task{Path: []string{services[1-i].address, padding}, Fan: calls}))
-		}
-		for _, g := range s.groups {
-			for _, m := range g.members {
-				m.fill(0, 32)
-			}
-		}
-		s.pass(10 * time.Second)
-		for _, mend := range mends {
-			mend()
-		}
-		s.pass(waitLimit)
-		s.expect(s.undrainedStreams() == "", "the two groups wait for each other: %s", s.undrainedStreams())
-		for _, g := range s.groups {
-			for _, m := range g.members {
-				m.disk.SetFree(simdisk.Capacity)
-			}
-		}
-	})
+	scenario(t, cramped(2, 3), func(s *simulation) { s.fillBetween(calls) })
+}
+
+// S29. Each size has a seed of its own. These disks get the space of old tables back, as real ones do.
+func TestTwoFullGroupsDrainWhateverEachHasForTheOther(t *testing.T) {
+	slow.Only(t)
+	t.Parallel()
+	for calls := 10; calls <= 400; calls += 2 {
+		t.Run(fmt.Sprint(calls), func(t *testing.T) {
+			scenarioWithSeed(t, uint64(calls), cramped(2, 3), func(s *simulation) {
+				s.compactBelow(diskspace.Outcome)
+				s.fillBetween(calls)
+			})
+		})
+	}
+}
+
+func TestTwoFullGroupsTakeTheirLastOutcomesWithAnySeed(t *testing.T) {
+	slow.Only(t)
+	t.Parallel()
+	for seed := uint64(2); seed <= 25; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			scenarioWithSeed(t, seed, cramped(2, 3), func(s *simulation) { s.fillBetween(270) })
+		})
+	}
 }
 
 // What waits is under a third of the reserve.
@@ -282,9 +310,6 @@ func TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther(t *testing.T) {
 
 // Some of the replies are large, and their slices, in which there are also rejects, are lost until the disks have filled.
 func TestTwoFullGroupsTakeTheLargeOutcomesThatEachHasForTheOther(t *testing.T) {
-	if knownbug.Open(t, "S29", `the two groups wait for each other`) {
-		return
-	}
 	scenario(t, cramped(2, 3), func(s *simulation) {
 		services := s.deployOn(0, 1)
 		mends := []func(){s.cutLinks(0, 1), s.cutLinks(1, 0)}
@@ -318,10 +343,10 @@ func TestTwoFullGroupsTakeTheLargeOutcomesThatEachHasForTheOther(t *testing.T) {
 func TestSmallOutcomesLeaveAFullGroupSpaceForItsClients(t *testing.T) { keepSmallOutcomes(t, 14) }
 
 func TestSmallOutcomesLeaveThatSpaceToAGroupWithMostOfItsReserve(t *testing.T) {
-	if knownbug.Open(t, "S29", `no progress: .* no outcome`) {
-		return
+	t.Parallel()
+	for left := int64(16); left < 32; left += 3 {
+		t.Run(fmt.Sprint(left), func(t *testing.T) { keepSmallOutcomes(t, left) })
 	}
-	keepSmallOutcomes(t, 22)
 }
 
 // keepSmallOutcomes sends many rejects to a group that has so many 32nds of its reserve. Their handlers can't write, so each is kept in a record of several times its size.

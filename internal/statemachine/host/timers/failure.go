@@ -48,6 +48,12 @@ func (f *Failure) Again(err error, now grid.Time, chances uint64, l *limits.Host
 	return &Failure{tries, strings.Clone(reason[:min(len(reason), maxReasonBytes)]), chances, now.Add(l.LongestRetry.Clamp(wait))}
 }
 
+// AwaitingChance returns f for a failure that time is unlikely to mend. It is seldom due but for the service's next chance.
+func (f Failure) AwaitingChance(now grid.Time, l *limits.Host) *Failure {
+	f.retryAt = now.Add(60 * l.LongestRetry.Get())
+	return &f
+}
+
 func (f *Failure) charge() int {
 	if f == nil {
 		return 0
