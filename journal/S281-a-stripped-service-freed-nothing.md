@@ -1,6 +1,6 @@
 # S281: deleting a service on full disks could free nothing
 
-**Mended for data that was moved in, restored or written in bulk, and open for data that was written bit by bit.**
+**Open only for data that was written bit by bit, while other services wrote too.**
 
 **How it showed.** A service of 50 MiB had moved in, with 8 MB of copies of outcomes for a caller whose group was down. The disks filled until clients were told `busy`, and it was deleted. No byte came back, and the group went on refusing all calls. Nothing was lost.
 
@@ -21,11 +21,12 @@ Each only chooses where a table ends, and changes no pair and no format.
 It costs up to two more tables, and their syncs, for each stretch of over 1 MiB in a checkpoint, and two for each such stretch in a compaction. That was not timed.
 Checkpoints stop cutting while 64 tables wait for their first compaction, so the cuts alone never make a pile (`TestLongStretchesAloneMakeNoPile`). The simulation doesn't count those tables, so its checkpoints cut none.
 
-**What is left.** Data that came at less than 1 MiB a checkpoint still shares its tables, until there is enough of it to fill one of a compaction's, which have up to 32 MiB. So does what was written beyond those 64 tables, or while the service was being copied for a move, whose increment must be one table.
-That is still freed only by a compaction, or by the burial once the copies fit or have gone. `TestTheBytesOfADroppedRangeAreFreedThoughTheyWereWrittenBitByBit` is expected to fail.
+**Data that was written bit by bit,** at less than 1 MiB a checkpoint, shares its tables with the service's kept keys. Cutting can't mend that: a table for each service in each checkpoint would be thousands of files.
+So on a low disk the checkpoint that strips a service now writes what is left of it to one new table, which replaces all of its keys (`Store.rewrite`). That has a checkpoint's rank, and so a quarter of a reserve more than the burial had.
+It is left undone if it would take over half of what it may free, or of the space. `TestTheBytesOfADroppedRangeAreFreedThoughTheyWereWrittenBitByBit` fails without it.
 
-Cutting can't mend that: a table for each service in each checkpoint would be thousands of files. Two other ways were weighed, and not built. Letting a compaction go deeper into the reserve does nothing alone, since Pebble counts only what is left of a cut table, and so picks none for it.
-And whatever writes the kept keys anew needs room for the copies, which is just what a stripped service lacks.
+**What is left.** A table that also holds another service's pairs stays until a compaction. `TestTheBytesOfADroppedRangeAreFreedThoughANeighbourWroteBesideThem` is expected to fail.
+Pebble can replace a range of keys, but not one table, so the same step would have to write the whole neighbour again.
 
 **Attacked.** The intake's fix held. `TestACrashDuringAnIngestOfSeveralTablesIsHarmless` cuts the power before each sync of a move's intake and of a restore, about 95 in all, while they land several tables at a time. Each resumed copy was whole.
 On real processes, deleting two services of 40 MiB on full disks, with 27 MiB of the reserve left, freed 82 MiB.

@@ -8,8 +8,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"meridian/internal/platform/prefetch"
 	"meridian/internal/storage/diskspace"
 )
@@ -194,7 +192,7 @@ func (c *Checkpoint) write() error {
 		return err
 	}
 	// A compaction must not come upon damage in a dropped copy, so that is erased whatever its size.
-	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(dropped, c.droppedRanges()), s.reclaimPieces(c.piles))
+	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(dropped), c.reclaimRanges(), s.reclaimPieces(c.piles))
 }
 
 // spaces returns, in order, the dropped spaces that are given and the others that have changed, or whose records have.
@@ -253,16 +251,6 @@ func (c *Checkpoint) findDropped() (dropped []SpaceID, err error) {
 		}
 	}
 	return slices.Compact(dropped), it.Close()
-}
-
-// droppedRanges returns the keys of the dropped ranges.
-func (c *Checkpoint) droppedRanges() (ranges []pebble.KeyRange) {
-	for _, sp := range slices.Sorted(maps.Keys(c.rangeDrops)) {
-		for _, r := range c.rangeDrops[sp] {
-			ranges = append(ranges, r.in(sp))
-		}
-	}
-	return ranges
 }
 
 // A sortItem lets most comparisons be made without visiting the records.

@@ -39,18 +39,13 @@ func (l *leftovers) take() (sp SpaceID, ok bool) {
 }
 
 // reclaim gives back the room of what is dropped and large. If a crash prevents it, compactions do.
-func (s *Store) reclaim(spaces []SpaceID, ranges []pebble.KeyRange) error {
+func (s *Store) reclaim(spaces []SpaceID) error {
 	for _, sp := range spaces {
 		size, err := s.exciseFrom(exciseBytes, spaceRange(sp))
 		if err != nil {
 			return err
 		} else if size >= leastLeftoverBytes && size < exciseBytes {
 			s.leftovers.add(sp)
-		}
-	}
-	for _, r := range ranges {
-		if _, err := s.exciseFrom(exciseBytes, r); err != nil {
-			return err
 		}
 	}
 	return nil

@@ -2,9 +2,13 @@ package store
 
 import (
 	"bytes"
+	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"meridian/internal/storage/diskspace"
 )
 
 // A Range is the keys of a space from one up to but excluding another.
@@ -44,6 +48,49 @@ func (c *Checkpoint) writeRangeDrops(t *table, sp SpaceID) {
 	for _, r := range c.rangeDrops[sp] {
 		t.deleteRange(r.in(sp))
 	}
+}
+
+// reclaimRanges is Store.reclaim for the dropped ranges.
+func (c *Checkpoint) reclaimRanges() error {
+	s := c.store
+	for _, sp := range slices.Sorted(maps.Keys(c.rangeDrops)) {
+		var dropped int64
+		for _, r := range c.rangeDrops[sp] {
+			size, err := s.exciseFrom(exciseBytes, r.in(sp))
+			if err != nil {
+				return err
+			}
+			dropped += int64(size)
+		}
+		space := s.compactions.space
+		if space == nil || !space.Usage().Low() || dropped < longStretchBytes || tracks(c.tracked, sp) || s.copies.has(sp) {
+			continue
+		}
+		if err := s.rewrite(sp, min(dropped/2, space.Usage().Spare(diskspace.Checkpoint)/2)); err != nil && !errors.Is(err, ErrNoSpace) {
+			return err
+		}
+	}
+	return s.Err()
+}
+
+// rewrite gives what is left of a space one table of its own, unless that is over so many bytes. The tables in which it lay among
+// dropped keys can then go. A compaction would do the same, but needs space for all that overlaps them.
+func (s *Store) rewrite(sp SpaceID, maxBytes int64) error {
+	it, err := s.view()
+	if err != nil {
+		return err
+	}
+	t, keys := s.newTable(CategoryCheckpoint), spaceRange(sp)
+	defer t.discard()
+	it.SetBounds(keys.Start, keys.End)
+	more := it.First()
+	for ; more && t.err == nil && int64(t.bytes+len(it.Value())) <= maxBytes; more = it.Next() {
+		t.set(it.Key(), it.Value())
+	}
+	if err := it.Close(); err != nil || more {
+		return err
+	}
+	return s.ingest(keys, nil, t)
 }
 
 func anyHas(ranges []Range, key []byte) bool {

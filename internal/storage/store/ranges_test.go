@@ -140,10 +140,20 @@ func TestTheBytesOfADroppedRangeAreFreedFromACompactionsTables(t *testing.T) {
 	expectDataFreed(t, s, allow)
 }
 
+// S281.
 func TestTheBytesOfADroppedRangeAreFreedThoughTheyWereWrittenBitByBit(t *testing.T) {
+	dropWhatWasWrittenBitByBit(t, 1)
+}
+
+// Each table also holds a pair of another space.
+func TestTheBytesOfADroppedRangeAreFreedThoughANeighbourWroteBesideThem(t *testing.T) {
 	if knownbug.Open(t, "S281", `KiB were freed`) {
 		return
 	}
+	dropWhatWasWrittenBitByBit(t, 2)
+}
+
+func dropWhatWasWrittenBitByBit(t *testing.T, spaces SpaceID) {
 	s, allow := openRankedWith(t, Options{})
 	allow(diskspace.Checkpoint)
 	if !s.scheduler.takeIfFree() {
@@ -153,7 +163,9 @@ func TestTheBytesOfADroppedRangeAreFreedThoughTheyWereWrittenBitByBit(t *testing
 		s.Set(1, fmt.Appendf(nil, "d%03d", i), make([]byte, 1<<16))
 		if i%4 == 3 {
 			s.Set(1, []byte("a"), []byte("before"))
-			s.Set(1, []byte("e"), []byte("after"))
+			for sp := range spaces {
+				s.Set(sp+1, []byte("e"), []byte("after"))
+			}
 			allow(diskspace.Checkpoint)
 			checkpoint(t, s, 1)
 		}
