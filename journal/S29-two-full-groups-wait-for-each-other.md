@@ -41,7 +41,7 @@ Of 79 sizes from 10 to 400 calls, 19 still stopped, and 14 on disks that get old
 |---|---|
 | One small outcome made all of its slice count four times, calls' bodies included | Each message is weighed by itself (`host.Weigh`). A kept outcome counts six times, on any disk: with four, 2 more of 40 floods shut clients out |
 | Calls were shed only while over an eighth of a reserve waited the other way. A group that had drained went on refusing the peer that hadn't | Any slice that has waited for 5 s is taken in a form that fits ([`slicespace.go`](../internal/replica/slicespace.go)). Its outcomes, of any size, then only leave clients their space |
-| A checkpoint was cut with a stream that couldn't fit, because the cache was dirty or the disk's figure old | That cut waits too, up to half of the cache, and the disk is measured first |
+| A checkpoint was cut with a stream that couldn't fit, because the cache was dirty, the disk's figure old or a table's overhead left out | That cut waits too, up to half of the cache, and the disk is measured first |
 | A cut that didn't fit kept messages which had long been delivered | The replica runs its log again, and cuts anew (`cutAgain`). A better estimate before the cut was tried first, and left 4 of 201 sizes stopped |
 | An idle group kept a written stream that had drained | It writes a checkpoint |
 | Each vain retry of a kept outcome wrote its record again, six times in the first minute | It waits for space, new code or a move, or else an hour |

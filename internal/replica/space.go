@@ -116,7 +116,7 @@ func (a *applier) claimSpace() {
 	if a.machine != nil {
 		_, once := a.machine.UnsavedStreams()
 		if unwritten := int64(once) + a.writingPieces; unwritten > batch {
-			bytes = (unwritten/8*9/batch + 1) * batch // a table takes more than its pairs
+			bytes = (tableBytes(unwritten)/batch + 1) * batch
 		}
 	}
 	more := bytes > a.claimed
@@ -125,6 +125,9 @@ func (a *applier) claimSpace() {
 		a.r.control.Do(a.r.measureDisk) // the disk has filled, and the group must know before it sends more
 	}
 }
+
+// tableBytes returns what pairs of some size take in a table.
+func tableBytes(pairs int64) int64 { return pairs / 8 * 9 }
 
 // waitingBytes returns the size of the messages that wait, and that the next checkpoint has to write beside any last copy.
 func (a *applier) waitingBytes() (bytes int64) {
@@ -146,7 +149,7 @@ func (a *applier) crowded() bool {
 		return false
 	}
 	spare, waiting := usage.Spare(diskspace.Checkpoint)-int64(a.r.store.Dirty()), a.waitingBytes()
-	return waiting > usage.Batch() && spare > 0 && waiting > spare-usage.Batch()
+	return waiting > usage.Batch() && spare > 0 && tableBytes(waiting) > spare-usage.Batch()
 }
 
 func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
