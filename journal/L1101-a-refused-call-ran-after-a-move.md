@@ -6,7 +6,7 @@
 
 **The cause.** [L819's fix](L819-a-resend-after-close-is-told-unknown-address.md) took the owner to have every call that was let in. A source may still have some that it has yet to send.
 
-**The fix** ([`host/closed.go`](../internal/statemachine/host/closed.go)). The owner says that it is unsure until its source has sent the last copy.
+**The fix** ([`host/closed.go`](../internal/statemachine/host/closed.go)). The owner says that it is unsure until its source has sent the last copy. It says so too of a recent call that it may have forgotten, as after a revival.
 
 **What it costs.** While such a source is down, a stranger's call is told `unavailable`.
 

@@ -123,3 +123,13 @@ Once, outside the tests, `meridian call` and `curl` each waited 11 minutes for s
 - The leader could log for how long it was awake, by a fine ticker. Today its pauses of under 62 ms count in full. `TestPausesTooShortToBeSeenDoNotUseUpTheTimeForAReply` shows that, and is expected to fail. A fix would need it to pause a simulated process.
 - Each pause of a callee's group is seen, and still counts for 62 ms. A count of hops could end circles in place of that.
 - Groups that the service doesn't call could report their pauses of under 3 s.
+
+**None of those would end it.** They were weighed, and not built.
+
+1. Take a reply that needs a message from another group, and comes just inside the 2 minutes.
+2. Pause that group for a moment before it reads the message, between two ticks of whatever watches it. The reply now comes too late.
+3. Leave the pause out, and let the link take that moment longer. Every process then sees the same events at the same times.
+4. D20 wants the reply in the second run and "no reply" in the third. No rule can give both.
+
+Excusing a link's time too only moves the edge, or else never ends a forgotten reply. A finer watch lowers the 62 ms, at the price of a ticker in every leader. It would take as many more pauses to lose the same time.
+Today at least 1,000 pauses are needed to take one minute from a reply, and the service has a turn after each.

@@ -25,6 +25,8 @@ Nor can it refuse new sessions in place of forgetting: it can't tell a wrong tim
 A filter of forgotten names only takes more sessions to fill. A gateway can't lend an era to a client's identity, since it would lend a new one to the resend. And to forget the spans once clocks are right would run a resend twice,
 which `TestCallsWithErasAreServedWhenTheTrueTimeReachesForgottenStamps` forbids. So the safe answer stays: `expired` says only that the call may have run, and won't now.
 
+A client with eras could avoid the loss of its first refusal by fetching an era before its first call to each service. That was weighed, and not built. It would double the time of every such call in every grid, to turn a true "may have run" into a reply in this one case.
+
 **The tests.** In `internal/testing/sim`: `TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock`, and `TestAServiceThatIsShortOfRoomForgetsItsSessionsAfterAnOutage` for the other side;
 `TestAServiceThatIsShortOfRoomServesOnceClocksAreRightAgain`, `TestFreshCallsAreServedOnceClocksAreRightAgain` and `TestFreshCallsAreServedAfterAMoveOnceClocksAreRightAgain`. In `host`:
 `TestStampsFromTheFutureStopOnlyTheirOwnSessions` and `TestNoCallRunsAgainOnceItsMarkHasGone`. For the spans, `TestAServiceWhoseMarksOverflowedServesOnceClocksAreRightAgain` in `internal/testing/sim`, and those of `host/stamps_test.go`.

@@ -481,6 +481,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [console-ordered-more-than-it-showed](console-ordered-more-than-it-showed.md): the console ordered what its dialog didn't show.
 - [P1103](P1103-an-export-missed-an-upgrade.md): `delete --export` deleted a service that had been upgraded meanwhile.
 - [P1145](P1145-an-order-resumed-a-paused-move.md): a drain resumed a staged move that was paused.
+- [P1100](P1100-a-refused-deletion-dropped-a-copy.md): a refused `delete --export` dropped the service's staged copy.
 
 ### Work was not charged at its real cost
 

@@ -6,8 +6,10 @@
 
 **The fix** ([`replica/wall.go`](../internal/replica/wall.go)). They may take it forward by any amount if most replicas are far before the log's time, which no outage explains. **It costs** nothing while most replicas are right.
 
-**What is left.** Replicas that are behind by less than the outage look just like right ones beside gateways that are ahead. One slow gateway of two, with one slow replica, still keeps a group from making up its outages. `status` names the clocks.
+One slow gateway of two, with one slow replica, did the same. So a tie among gateways is broken in the same way: the half that is far before the log's time doesn't count.
 
-**The test.** `TestSlowReplicasDoNotHoldAGroupBackAfterAnOutage`, in `sim`.
+**Open: replicas that are behind by less than the outage.** The group sees just the same after a shorter outage, if those replicas are right and the other clocks are ahead. Then it must not follow, since a service's time can't go back. No rule can serve both, so it keeps the earlier time, and `status` names the clocks.
+
+**The tests,** in `sim`, are `TestSlowReplicasDoNotHoldAGroupBackAfterAnOutage` and `TestOneSlowReplicaAndOneSlowGatewayOfTwoDoNotHoldAGroupBack`. `TestReplicasThatAreBehindByLessThanTheOutageDoNotHoldAGroupBack` is expected to fail.
 
 **Found by** a model that attacked that fix and had written none of the code, on real processes.

@@ -68,6 +68,9 @@ func (m clockMedians) middle(kept time.Duration) time.Duration {
 
 // correction returns the time to take when the two medians disagree, if one that is near the kept time has enough witnesses.
 func (m clockMedians) correction(kept time.Duration, l *limits.Clock) (time.Duration, bool) {
+	if ahead := min(m.late, m.replicas); ahead > kept && l.MaxCorrection.Exceeded(kept-m.early) {
+		return ahead, true // the gateways are tied, and nothing explains the time of the earlier half
+	}
 	gateways := min(max(kept, m.early), m.late)
 	outage := gateways > kept && l.MaxCorrection.Exceeded(kept-m.replicas) // which explains the gateways' time, and nothing explains the replicas'
 	if l.MaxCorrection.Exceeded((gateways - kept).Abs()) && !outage {      // the gateways are far off, and the replicas may not be

@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/machine"
 )
 
@@ -45,6 +46,11 @@ func TestAClosedServiceGivesTheOutcomesOfEarlierCallsAndRunsNoNewOne(t *testing.
 	g.expect(fates(), "[FATE_RAN FATE_UNSURE FATE_WAITING]")
 	s.space = own
 	delete(g.host.heldCopies, 7)
+
+	before := s.Forgotten
+	s.Forgotten = sessions.StampsUpTo(stamp) // as if it had just been revived
+	g.expect(fates(), "[FATE_RAN FATE_UNSURE FATE_WAITING]")
+	s.Forgotten = before
 
 	g.passSeconds(20 * time.Minute) // the session is forgotten (L1102)
 	g.expect(fates()[0], "FATE_RAN")

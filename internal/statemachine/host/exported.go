@@ -1,6 +1,9 @@
 package host
 
-import apiv1 "meridian/api/v1"
+import (
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
+)
 
 // deleteExported deletes a service if an export has all of it, and otherwise says why not. No handler runs between the check
 // and the deletion, so no confirmed call is missing from the export. The service's row follows when the registry has heard.
@@ -13,6 +16,8 @@ func (h *Host) deleteExported(s *service, export *apiv1.Exported) (failure []byt
 		return []byte("it has been upgraded since the export")
 	case !export.DataOnly && s.hasWork():
 		return []byte("it has timers, calls or replies under way, which the export lacks")
+	case s.leaving != nil:
+		return []byte(control.HasStagedCopy)
 	default:
 		h.bury(s)
 	}

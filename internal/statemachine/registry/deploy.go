@@ -216,13 +216,14 @@ func (r *Registry) delete(c *request.Command, q *apiv1.DeleteRequest) (*apiv1.De
 	if err != nil {
 		return nil, nil, err
 	}
-	if r.moves.Unstage(s.Id, "the service was deleted"); conditional {
+	if conditional {
 		return nil, nil, errMigrateFirst
 	}
 	return r.markDeleted(c, s), []uint32{s.Owner}, nil
 }
 
 func (r *Registry) markDeleted(c *request.Command, s *record.Service) *apiv1.DeleteResponse {
+	r.moves.Unstage(s.Id, "the service was deleted")
 	r.audit(c, 0, "delete", "%s", s.Address)
 	r.state.Version++
 	s.Deleted, s.Pinned, r.untidied = true, false, append(r.untidied, s.Owner)

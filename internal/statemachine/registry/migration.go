@@ -118,6 +118,10 @@ func (r *Registry) onMigrated(from uint32, m *control.Migrated) {
 	}
 	failure, deletes := strings.ToValidUTF8(string(m.Failure), "?"), r.migrationOf(s).Migration.GetDelete() != nil
 	switch {
+	case failure == control.HasStagedCopy && deletes:
+		r.moves.Unstage(s.Id, "the service is being deleted")
+		again := &control.Migrate{Service: s.Id, Number: m.Number, DeleteIf: r.migrationOf(s).Migration.GetDelete().Exported}
+		r.tell(s.Owner, &control.Message{Kind: &control.Message_Migrate{Migrate: again}})
 	case m.Failure != nil && deletes:
 		r.refuseMigration(s, fmt.Sprintf("%q was not deleted: %s", s.Address, failure))
 	case m.Failure != nil:

@@ -10,6 +10,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	code "meridian/internal/protocol/outcome"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/simworld"
 	"meridian/internal/testing/sim/testservice"
 )
@@ -295,10 +296,28 @@ func TestOneSlowGatewayOfTwoDoesNotHoldAGroupBackAfterAnOutage(t *testing.T) {
 
 // S1003.
 func TestSlowReplicasDoNotHoldAGroupBackAfterAnOutage(t *testing.T) {
+	expectOnTimeAfterAnHoursOutage(t, twoDays, func(s *simulation) []*simworld.Hardware { return clocksOf(s.groups[0].members[:2]...) })
+}
+
+func TestOneSlowReplicaAndOneSlowGatewayOfTwoDoNotHoldAGroupBack(t *testing.T) {
+	expectOnTimeAfterAnHoursOutage(t, twoDays, func(s *simulation) []*simworld.Hardware {
+		return append(clocksOf(s.groups[0].members[0]), &s.gateways[0].hardware)
+	})
+}
+
+// The group sees the same after an outage of half an hour, if the other clocks are ahead.
+func TestReplicasThatAreBehindByLessThanTheOutageDoNotHoldAGroupBack(t *testing.T) {
+	if knownbug.Open(t, "S1003", `1 calls have no outcome`) {
+		return
+	}
+	expectOnTimeAfterAnHoursOutage(t, time.Hour/2, func(s *simulation) []*simworld.Hardware { return clocksOf(s.groups[0].members[:2]...) })
+}
+
+func expectOnTimeAfterAnHoursOutage(t *testing.T, behind time.Duration, slow func(*simulation) []*simworld.Hardware) {
 	scenario(t, calm(1, 3), func(s *simulation) {
 		c, g := s.deployOn(0)[0], s.groups[0]
 		restart := s.cutPower(g.members)
-		s.setClocks(-twoDays, &g.members[0].hardware, &g.members[1].hardware)
+		s.setClocks(-behind, slow(s)...)
 		s.Leap(time.Hour)
 		restart()
 		s.pass(believed)

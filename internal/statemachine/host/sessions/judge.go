@@ -84,7 +84,12 @@ func (t *Table) HasRun(id CallID, stamp grid.Time) bool {
 	if exists && id.Number <= s.Ran && stamp <= s.newestStamp {
 		return true
 	}
-	return stamp > 0 && t.tooOld(&grid.ClientCall{FirstSent: stamp}) && (t.head.Forgotten.has(stamp) || stamp <= t.readWatermark(id.Session))
+	return t.tooOld(&grid.ClientCall{FirstSent: stamp}) && t.MayHaveForgotten(id.Session, stamp)
+}
+
+// MayHaveForgotten is forgot for a call with a stamp, and charges nothing.
+func (t *Table) MayHaveForgotten(id ID, stamp grid.Time) bool {
+	return stamp > 0 && (t.head.Forgotten.has(stamp) || stamp <= t.head.Watermarks.newest && stamp <= t.readWatermark(id))
 }
 
 func (t *Table) acknowledge(c *grid.ClientCall) *Session {
