@@ -318,6 +318,7 @@ func expectOnTimeAfterAnHoursOutage(t *testing.T, behind time.Duration, slow fun
 		c, g := s.deployOn(0)[0], s.groups[0]
 		restart := s.cutPower(g.members)
 		s.setClocks(-behind, slow(s)...)
+		s.pass(believed)
 		s.Leap(time.Hour)
 		restart()
 		s.pass(believed)
