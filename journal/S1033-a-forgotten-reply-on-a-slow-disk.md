@@ -4,7 +4,7 @@
 
 **The cause** is [L18's last fix](L18-deferred-reply-runs-out-in-an-outage.md#pauses-of-the-services-own-group). Such entries look like pauses, which now count for nothing. Before, pauses could turn a reply into "no reply". That is a wrong answer, and this is a wait, so the fix stays.
 
-**Open.** The leader could log for how long it was awake. That is not built.
+**Open.** The leader could log for how long it was awake. That is not built, since it would bring L18 back. A leader is just as awake while its disk stalls, or most of its followers are paused.
 
 **The test,** which is expected to fail, is `TestAForgottenReplyEndsThoughEveryPulseIsLate`, in `host`.
 

@@ -22,6 +22,7 @@ Models that tested the product, and had written none of it, left these with no s
 | A disk from before two rollouts, and a build that can't run | [their page](old-disks-across-rollouts.md) |
 | A gateway that is not fenced refuses `--withdraw` | `rolloutStep` lets that through |
 | In TypeScript, `text` drops a byte order mark, and half of a character in a method throws `URIError` | `oddText` of `TestTheTypeScriptClientAgainstAModel` |
+| `export` fails at once if its token is at its rate | `TestAnExportWaitsForItsTokensRate` |
 | A plan in JSON ignores a misspelt `source` | `TestAPlanInJSONRefusesAMisspeltSource` |
 
 ## Ruled out
@@ -48,3 +49,8 @@ None of these loses a call or gives a wrong reply.
 - `busy` for a group that has lost its majority, and `bad_stamp` for a late era at a revived service.
 - Each seen once, and not traced: a rollout of over 100 s, a follower that caught up for 45 s, a bare majority that waited out a slow disk, and the lead offered to a follower that got no entries.
 - Pages that shared a token with Go pipelines got only `rate_limited`, 20 to 45 s after some faults. Two callers still did after the fix of [P946](P946-resends-used-up-a-rate.md). A pipeline that is slowed leaves none of the rate to others, and resends after quick refusals count toward it. That cause was not isolated.
+- Each seen once by a model that tested clients, and not traced:
+  - `status` called a healthy group down, through a gateway whose links to it had been cut.
+  - A pipeline on a slow link was closed every 30 s, since one deadline covers a whole batch. All replies came.
+  - A compressed `Call` that unpacks to over 2 MiB has no `Meridian-Kind`.
+  - A gateway that is stopped breaks its open calls after about 5 s.

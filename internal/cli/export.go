@@ -52,8 +52,12 @@ an export. A service that has any is refused, unless --data-only says to do with
 
 func (r *remote) exportTo(ctx context.Context, request *apiv1.ExportRequest, path string) (end *apiv1.ExportEnd, err error) {
 	err = writeWhole(path, func(w io.Writer) (err error) {
-		end, err = r.export(ctx, request, archive.NewWriter(w))
-		return err
+		for began := time.Now(); ; { // a token's limits refuse a request before any of its answer
+			end, err = r.export(ctx, request, archive.NewWriter(w))
+			if !overRate(err) || time.Since(began) > r.config.Timeout || pause(ctx, time.Second) != nil {
+				return err
+			}
+		}
 	})
 	return end, err
 }

@@ -9,7 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -59,5 +61,31 @@ func TestAnExportThatFailsAtOnceDoesNotSayThatItsTimeWasUp(t *testing.T) {
 	_, err := r.export(t.Context(), new(apiv1.ExportRequest), archive.NewWriter(io.Discard))
 	if text := fmt.Sprint(err); !strings.Contains(text, "catching up") || strings.Contains(text, "no answer within") || strings.Contains(text, "take effect") {
 		t.Errorf("the error is %s", text)
+	}
+}
+
+// limitedExport refuses the first request for its token's rate.
+type limitedExport struct {
+	apiv1connect.UnimplementedGridHandler
+	refused atomic.Bool
+}
+
+func (e *limitedExport) Export(_ context.Context, _ *connect.Request[apiv1.ExportRequest], out *connect.ServerStream[apiv1.ExportResponse]) error {
+	if e.refused.Swap(true) {
+		return out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_End{End: new(apiv1.ExportEnd)}})
+	}
+	err := connect.NewError(connect.CodeResourceExhausted, nil)
+	err.Meta().Set("Meridian-Code", "rate_limited")
+	return err
+}
+
+func TestAnExportWaitsForItsTokensRate(t *testing.T) {
+	_, handler := apiv1connect.NewGridHandler(new(limitedExport))
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	r := &remote{api: apiv1connect.NewGridClient(server.Client(), server.URL), errOut: io.Discard}
+	r.config.Timeout = time.Minute
+	if _, err := r.exportTo(t.Context(), new(apiv1.ExportRequest), filepath.Join(t.TempDir(), "a")); err != nil {
+		t.Error(err)
 	}
 }
