@@ -11,8 +11,8 @@ import (
 	"meridian/client"
 )
 
-// toil is the work of one call of a flood: about a millisecond.
-const toil = "500000"
+// toil is the work of one call of a flood: several milliseconds.
+const toil = "3000000"
 
 // overload offers two services more than they can run, directly and through two others, from the Go client and over HTTP. They
 // move meanwhile, and leaders and gateways fail, so that calls in doubt are resent to gateways which are refusing. The
