@@ -36,6 +36,8 @@ type tenant struct {
 	refused int // calls, in this interval
 	queues  []*groupQueue
 	avoid   grid.GroupSet // the groups that are overloaded
+
+	floodsUntil time.Duration // see noteOnwardWait
 }
 
 // A groupQueue is those of a tenant's calls that wait for one group.
@@ -48,6 +50,7 @@ type groupQueue struct {
 	refusal    Outcome          // of a call that leads to it
 	sample     admission.Sample // Waiting is always up to date; the rest is of the interval so far
 	refusedAt  time.Duration    // the end of the last interval that had a refusal, or 0
+	drainedAt  time.Duration    // when the calls that the last handler has sent there should have begun
 	watched    bool
 }
 
@@ -164,6 +167,39 @@ func (a *admitter) warn(now time.Duration, name string) {
 	}
 }
 
+// flooding returns the tenants that overload some group.
+func (a *admitter) flooding() (names []string) {
+	for _, q := range a.watched {
+		if q.overloaded() && !slices.Contains(names, q.tenant.name) {
+			names = append(names, q.tenant.name)
+		}
+	}
+	return names
+}
+
+// noteFlood takes word that a tenant still overloads some group, from this gateway or another.
+func (a *admitter) noteFlood(now time.Duration, name string) {
+	if t := a.tenants[name]; t != nil {
+		t.floodsUntil = now + a.limits.OverloadMemory.Get()
+	}
+}
+
+// declare makes a queue overloaded at once, for a flood that is known already.
+func (a *admitter) declare(q *groupQueue, now time.Duration) {
+	if !q.overloaded() {
+		q.controller.Declare(now)
+		q.tenant.avoid.Add(q.group)
+		a.beginOverload(q)
+		a.watch(q)
+	}
+}
+
+func (a *admitter) beginOverload(q *groupQueue) {
+	load := q.tenant.traffic.Load()
+	q.overloads++
+	q.cap.Begin(min(q.sample.Waiting, load.EndsIn(a.limits.DelayTolerance.Get()/2)))
+}
+
 // sample ends an interval, if that is due. It returns the tenants that have begun to overload a group.
 func (a *admitter) sample(now time.Duration) (began []string) {
 	if !a.limits.SampleEvery.Reached(now - a.sampledAt) {
@@ -185,14 +221,16 @@ func (a *admitter) sample(now time.Duration) (began []string) {
 		s, was := q.sample, q.overloaded()
 		s.Load = q.tenant.traffic.Load()
 		s.TurnedAway = q.tenant.refused
+		if s.Waiting > 0 && s.Delay == 0 { // most intervals bring no news of a queue of slow calls
+			s.Delay = max(0, q.drainedAt-now)
+		}
 		if q.sample = (admission.Sample{Waiting: s.Waiting}); s.Refused {
 			q.refusedAt = now
 		}
 		if q.controller.Observe(now, s, a.policy()); q.overloaded() {
 			q.cap.Adjust(part)
 			if q.tenant.avoid.Add(q.group); !was {
-				q.overloads++
-				q.cap.Begin(min(s.Waiting, s.EndsIn(a.limits.DelayTolerance.Get()/2)))
+				a.beginOverload(q)
 				if !slices.Contains(began, q.tenant.name) {
 					began = append(began, q.tenant.name)
 				}

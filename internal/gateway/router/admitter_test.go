@@ -177,3 +177,57 @@ func TestAResendBehindARefusedNumberDoesNotWaitForThat(t *testing.T) {
 	s.answerLatest(n+1, grid.Gap, grid.OnwardWait{})
 	s.wantOutcomes(fmt.Sprintf("%d:overloaded %d:timeout", n, n+1))
 }
+
+// S1220.
+func TestAnOverloadFollowsItsBacklogToAnotherGroup(t *testing.T) {
+	for _, c := range []struct {
+		sinceRefusal, wait time.Duration
+		follows            bool
+	}{{0, long, true}, {2 * time.Second, long, true}, {0, 300 * time.Millisecond, false}, {4 * time.Second, long, false}} {
+		s := newScript(t)
+		n := s.pileUp(time.Second, inGroupOne)
+		s.avoided("a", n)
+		s.answerLatest(n, grid.Overloaded, inGroupOne)
+		s.passLed(c.sinceRefusal)
+		s.avoided("a", n)
+		s.answerLatest(n, grid.Taken, grid.OnwardWait{Wait: c.wait, Group: 2})
+		if s.avoided("a", n+1).Has(2) != c.follows {
+			t.Errorf("it is otherwise for %+v", c)
+		}
+		if s.passLed(2 * defaults.Router.OverloadLinger.Get()); len(s.Overloaded()) > 0 {
+			t.Errorf("the overload has not ended for %+v", c)
+		}
+	}
+}
+
+// S1220.
+func TestAGatewayThatStartsAmidAFloodLearnsOfItFromTheOthers(t *testing.T) {
+	old := newScript(t, func(c *Config) { c.Gateways = 2 })
+	old.limits.OverloadLinger.Set(time.Hour)
+	old.pileUp(time.Second, inGroupOne)
+	old.passLed(defaults.Router.SurveyEvery.Get())
+	reminders := old.take(grid.FrameStillOverloaded)
+	for wait, overloaded := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
+		s := newScript(t)
+		for _, f := range reminders {
+			s.receive(node(grid.Gateways, 1), f.frame)
+		}
+		s.avoided("a", 2)
+		s.answerLatest(2, grid.Taken, grid.OnwardWait{Wait: wait, Group: 1})
+		if s.avoided("a", 3).Has(1) != overloaded {
+			t.Errorf("it is otherwise with a wait of %v", wait)
+		}
+	}
+}
+
+// S1220. The queue doesn't grow, since its callers' handlers are refused further calls.
+func TestAQueueOfSlowCallsThatStandsIsAnOverload(t *testing.T) {
+	s := newScript(t)
+	for n := uint64(2); s.avoided("a", n) == 0; n++ {
+		if n == 12 {
+			t.Fatal("it is none after seven seconds")
+		}
+		s.answerLatest(n, grid.Taken, grid.OnwardWait{Wait: 9 * time.Second, Group: 1})
+		s.passLed(700 * time.Millisecond)
+	}
+}

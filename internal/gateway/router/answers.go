@@ -79,8 +79,7 @@ func (t *tracker) settle(c *call, a *grid.Answer) {
 				t.noteOnward(c, a)
 			}
 			if c.service.setState(c, taken); a.Onward.Wait > 0 {
-				c.ticket.waitIn(c.service.groupQueue.tenant.queue(a.Onward.Group))
-				t.admitter.noteDelay(c.ticket.queue, c.ticket.kind, a.Onward.Wait)
+				t.noteOnwardWait(c, a.Onward)
 			}
 			c.sentAt, c.takenAt, c.outcomeMayBeLost = t.now, cmp.Or(c.takenAt, t.now), false
 			t.reviewBy(c, t.now+t.takenWait(c))

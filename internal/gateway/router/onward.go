@@ -63,6 +63,22 @@ func (t *tracker) noteOnward(c *call, a *grid.Answer) {
 	}
 }
 
+// noteOnwardWait takes how long the calls that a handler has made will wait. A backlog moves with its service, and at the new group it
+// is long from the start. The controller would let it double there, and again after each move. So if a service has just had calls refused
+// for where they led, any group in which its calls now wait long is overloaded too. Nor does a gateway see the queue grow if it starts
+// amid a flood, or if its clients were away for some seconds. It then knows only that the tenant floods, so it needs a far longer wait.
+func (t *tracker) noteOnwardWait(c *call, onward grid.OnwardWait) {
+	s := c.service
+	q := s.groupQueue.tenant.queue(onward.Group)
+	c.ticket.waitIn(q)
+	q.drainedAt = t.now + onward.Wait
+	t.admitter.noteDelay(q, c.ticket.kind, onward.Wait)
+	if t.now < s.floodsUntil && t.limits.DelayTolerance.Exceeded(onward.Wait) ||
+		t.now < q.tenant.floodsUntil && t.cfg.Limits.Host.LongestClientsWait.Exceeded(onward.Wait) {
+		t.admitter.declare(q, t.now)
+	}
+}
+
 // askBack follows the start of a tenant's overload. Most of a flood is by then in mailboxes, as attempts that don't avoid the group, and
 // would take seconds to run. So they are asked back, and are then judged like new calls.
 func (t *tracker) askBack(tenant string) {
@@ -74,7 +90,8 @@ func (t *tracker) askBack(tenant string) {
 }
 
 // refusalFor counts and describes a refusal for the backlog to which a call leads.
-func (t *tracker) refusalFor(q *groupQueue) Outcome {
+func (t *tracker) refusalFor(s *service, q *groupQueue) Outcome {
+	s.floodsUntil = t.now + t.cfg.Limits.Host.BacklogMemory.Get()
 	if t.admitter.noteRefusal(q); q.refusal.Body == nil {
 		after := t.limits.QueueTarget.Get()
 		detail := fmt.Appendf(nil, "the call leads to a service in group %d that has more calls than it can take in time: try again in %v", q.group, after)
@@ -90,7 +107,7 @@ func (t *tracker) refuseOnward(c *call, a *grid.Answer) {
 		return // it has been sent again, and that attempt will not be refused
 	}
 	t.noteOnward(c, a)
-	s.refusedByGroup, s.overQuota = t.refusalFor(s.groupQueue.tenant.queue(a.Onward.Group)), false
+	s.refusedByGroup, s.overQuota = t.refusalFor(s, s.groupQueue.tenant.queue(a.Onward.Group)), false
 	if c.awaited && c.state == flying && !t.waitedOut(c) {
 		c.refusal, c.stride = outcome.Overloaded, 0
 		t.park(c)

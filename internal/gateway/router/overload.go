@@ -34,7 +34,7 @@ func (t *tracker) turnAway(id flowID, in *Call, old, awaited bool) (o Outcome, r
 	case overloaded:
 		o = t.refusal(s, outcome.Overloaded, excess)
 	case onward != nil && !old && !onward.cap.Admits():
-		o = t.refusalFor(onward)
+		o = t.refusalFor(s, onward)
 	default:
 		return Outcome{Code: outcome.Gap}, behindHole
 	}

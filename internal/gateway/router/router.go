@@ -123,6 +123,8 @@ func (r *Router) Receive(from grid.NodeID, frame []byte) {
 		r.take(from, grid.Path{}, frame)
 	case from.Group == grid.Gateways && grid.FrameKind(frame[0]) == grid.FrameOverload:
 		r.do(func() { r.admitter.warn(r.now, string(frame[1:])) })
+	case from.Group == grid.Gateways && grid.FrameKind(frame[0]) == grid.FrameStillOverloaded:
+		r.do(func() { r.admitter.noteFlood(r.now, string(frame[1:])) })
 	case from.Group == grid.Gateways:
 		r.do(func() { r.takeFromGateway(from, frame) })
 	}
@@ -229,6 +231,10 @@ func (r *Router) survey() {
 	r.tracker.holes.age()
 	r.tracker.claims.forgetSettled(r.now)
 	r.sampleQueues()
+	for _, tenant := range r.admitter.flooding() {
+		r.admitter.noteFlood(r.now, tenant)
+		r.warnGateways(grid.FrameStillOverloaded, tenant)
+	}
 	r.tracker.findLongWaits()
 	for _, g := range r.links.ordered {
 		g.answerTime.age()
@@ -241,10 +247,14 @@ func (r *Router) survey() {
 func (r *Router) sampleQueues() {
 	for _, tenant := range r.admitter.sample(r.now) {
 		r.tracker.askBack(tenant)
-		for i := range uint16(r.cfg.Gateways) {
-			if i != r.cfg.Gateway {
-				r.world.Send(grid.NodeID{Group: grid.Gateways, Index: i}, grid.Urgent, append([]byte{byte(grid.FrameOverload)}, tenant...))
-			}
+		r.warnGateways(grid.FrameOverload, tenant)
+	}
+}
+
+func (r *Router) warnGateways(kind grid.FrameKind, tenant string) {
+	for i := range uint16(r.cfg.Gateways) {
+		if i != r.cfg.Gateway {
+			r.world.Send(grid.NodeID{Group: grid.Gateways, Index: i}, grid.Urgent, append([]byte{byte(kind)}, tenant...))
 		}
 	}
 }

@@ -95,6 +95,11 @@ func (c *Controller) State() State { return c.state }
 // so leave it long for ever if it still needed all of its rises, or one more.
 func (c *Controller) Warn(now time.Duration, p *Policy) { c.waryUntil, c.warned = now+p.Memory, true }
 
+// Declare begins an overload, which then ends like any other.
+func (c *Controller) Declare(now time.Duration) {
+	c.state, c.refusedAt, c.talliedAt, c.tally = Overloaded, now, now, Tally{}
+}
+
 // Observe takes the next sample.
 func (c *Controller) Observe(now time.Duration, s Sample, p *Policy) {
 	long := s.Delay > p.Target
@@ -115,7 +120,7 @@ func (c *Controller) Observe(now time.Duration, s Sample, p *Policy) {
 		c.state, c.first, c.firstAt = Long, s.Load, now
 		c.countFrom(now, s)
 	case c.keepsGrowing(now, s, p) || c.stands(now, s, p):
-		c.state, c.refusedAt, c.talliedAt, c.tally = Overloaded, now, now, Tally{}
+		c.Declare(now)
 	case 2*s.Delay <= p.Tolerance && s.Waiting < c.peak.Waiting:
 		c.first, c.firstAt = s.Load, now
 	}

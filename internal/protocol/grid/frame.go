@@ -45,6 +45,8 @@ const (
 	FrameRelay
 	// FrameOverload passes between gateways. It holds the name of a tenant that has begun to overload a group.
 	FrameOverload
+	// FrameStillOverloaded is like FrameOverload, and is repeated for as long as the overload lasts.
+	FrameStillOverloaded
 )
 
 // Frames between replicas.

@@ -85,7 +85,7 @@ func (s *simulation) startGateway(g *gateway) {
 		g.life = s.NewLife(g.id, &g.hardware)
 		config := router.Config{
 			Gateway: g.id.Index, Gateways: s.setup.gateways, Groups: len(s.groups) + len(s.gone), Replicas: s.setup.replicas,
-			Repeats: s.setup.wide == nil, Limits: s.newLimits(),
+			Repeats: s.setup.wide == nil && !s.setup.refusals, Limits: s.newLimits(),
 		}
 		if s.setup.wide != nil {
 			config.Lease, config.Keep = gatewayLease, func(retired []grid.GroupID) []grid.GroupID { g.saved = retired; return retired }

@@ -22,6 +22,7 @@ type setup struct {
 	reloads  bool                  // one replica of each group is saved and loaded before every entry
 	deeds    bool                  // the registry has a key for those, as in every seed
 	lockstep bool                  // see simulation.lockstep
+	refusals bool                  // gateways trust that no frame is repeated, as in a wide seed, and so pass on their groups' refusals
 	limits   func(*limits.Set)     // a scenario's changes to the defaults, on every node
 	drawn    draw                  // a seed's
 	tuning   func() replica.Tuning // each replica has its own
