@@ -228,6 +228,9 @@ func TestAQueueOfSlowCallsThatStandsIsAnOverload(t *testing.T) {
 			t.Fatal("it is none after seven seconds")
 		}
 		s.answerLatest(n, grid.Taken, grid.OnwardWait{Wait: 9 * time.Second, Group: 1})
+		if n > 2 {
+			s.answerLatest(n-1, grid.Replied, grid.OnwardWait{})
+		}
 		s.passLed(700 * time.Millisecond)
 	}
 }

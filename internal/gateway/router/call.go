@@ -27,6 +27,7 @@ type tracker struct {
 	timers   timers
 	holes    holes
 	claims   claims
+	doubts   doubts
 	history  history
 	resigned bool
 }
@@ -130,10 +131,10 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 	s.noteSubject(in.Session.Subject())
 	s.kind = kindOf(in.Method)
 	if c == nil {
-		above := f.above(in.Number)
-		old := (in.InDoubt || above != nil) && t.claims.honours(in.Session.Subject(), t.now)
-		awaited := above != nil && (old || !t.limits.MaxOvertaken.Exceeded(int(min(above.number-in.Number, math.MaxInt32))))
-		if o, refused := t.turnAway(id, in, old, awaited); refused {
+		above, resent := f.above(in.Number), t.leftInDoubt(id, in.Number)
+		old := (in.InDoubt || resent || above != nil) && t.claims.honours(in.Session.Subject(), t.now)
+		awaited := above != nil && (old || t.overtakesFew(above.number, in.Number))
+		if o, refused := t.turnAway(id, in, old, awaited || resent); refused {
 			if o.Tag, o.TurnedAway = in.Tag, true; o.Code == outcome.Overloaded {
 				s.groupQueue.tenant.traffic.Of[s.kind].Refused++
 			}
@@ -145,7 +146,7 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 		}
 		c = t.newCall(f, in)
 		c.awaited = awaited
-		noRoom := awaited && !old && !c.ack && !t.hasRoomFor(c)
+		noRoom := (awaited || resent) && !old && !c.ack && !t.hasRoomFor(c)
 		if !c.ack {
 			c.ticket.capBy(c.expectedQueue())
 		}
@@ -153,7 +154,7 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 		if t.enqueue(s, c, above); noRoom {
 			t.park(c)
 		} else if old {
-			c.avoidsNone = in.InDoubt
+			c.avoidsNone = in.InDoubt || resent
 			if t.claim(c); s.window.Limited() && !t.links.down(s.group) {
 				t.chargeClaim(c, s.groupQueue, t.expectedWait(s, s.backlog()))
 			}
@@ -177,6 +178,11 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 		t.send(c) // it passes a queue that stands, perhaps for want of it
 	}
 	t.release(s)
+}
+
+// overtakesFew reports whether a number is near enough below an accepted one to count as awaited.
+func (t *tracker) overtakesFew(accepted, number uint64) bool {
+	return !t.limits.MaxOvertaken.Exceeded(int(min(accepted-number, math.MaxInt32)))
 }
 
 // stampsApart reports whether two calls of one number have different stamps or eras. A service judges each by its own, so what it says of
@@ -383,6 +389,7 @@ func (t *tracker) takenWait(c *call) time.Duration {
 func (t *tracker) finish(c *call, o Outcome) {
 	t.history.record(&c.service.waits, t.now, t.now-c.arrived)
 	t.cfg.Timeline.Call(0, c.service.id, t.now-c.arrived)
+	t.noteDoubt(c, o.Code)
 	c.ticket.end(o.Code.Ran(), c.state == taken)
 	if c.claimant != nil {
 		c.claimant.open--

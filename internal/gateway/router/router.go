@@ -229,6 +229,7 @@ func (r *Router) tick() {
 // survey probes every group, so that each leader has a recent reading of this gateway's clock, and knows of its long waits.
 func (r *Router) survey() {
 	r.tracker.holes.age()
+	r.tracker.doubts.age(r.now, r.limits.OverloadMemory.Get())
 	r.tracker.claims.forgetSettled(r.now)
 	r.sampleQueues()
 	for _, tenant := range r.admitter.flooding() {

@@ -49,7 +49,7 @@ type Router struct {
 	// ClosingSlack is how much longer than Client.MaxGapWait a refused call waits for its other attempts to be turned
 	// away too.
 	ClosingSlack Duration `default:"1s" draw:"1ms.."`
-	// MaxSpareCalls is how many finished calls are kept for reuse.
+	// MaxSpareCalls is how many finished calls are kept for reuse, and of how many sessions in one OverloadMemory a timeout is remembered.
 	MaxSpareCalls Count `default:"16384" draw:"1.."`
 	// MaxSparePayload is the largest buffer that is kept with one.
 	MaxSparePayload Bytes `default:"2KiB" draw:"1B.."`

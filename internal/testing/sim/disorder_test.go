@@ -40,3 +40,33 @@ func TestSessionsWithManyCallsInFlightLoseLittleTimeToRefusals(t *testing.T) {
 		}
 	}
 }
+
+// H1222. Each of the flood's sessions sends its second call before its first.
+func TestAFloodThatComesOutOfOrderMakesNobodyWaitLong(t *testing.T) {
+	shape := fewEntries(2)
+	shape.refusals = true
+	scenario(t, shape, func(s *simulation) {
+		var from *session
+		s.expectShortWaitsInAFlood(func(to *service) *session {
+			if from != nil && from.numbers == 1 {
+				return from
+			}
+			pair := s.newSession(to)
+			from, pair.id[0] = pair, 1<<32 // one subject
+			pair.attempt = func(c *call) {
+				if c.number == 2 {
+					pair.attempt = nil
+					s.attemptThrough(pair.gateway, c)
+					s.attemptThrough(pair.gateway, pair.pending[0])
+				}
+			}
+			s.After(time.Second, func() { // the last may have no second call
+				if pair.attempt != nil {
+					pair.attempt = nil
+					s.attempt(pair.pending[0])
+				}
+			})
+			return pair
+		})
+	})
+}
