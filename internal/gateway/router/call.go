@@ -146,7 +146,7 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 		}
 		c = t.newCall(f, in)
 		c.awaited = awaited
-		noRoom := (awaited || resent) && !old && !c.ack && !t.hasRoomFor(c)
+		noRoom := (awaited || resent) && !old && !c.ack && !t.takeRoom(c)
 		if !c.ack {
 			c.ticket.capBy(c.expectedQueue())
 		}

@@ -29,8 +29,12 @@ func (cs claims) of(subject uint32) *claimant {
 
 // honours reports whether a subject's next claim counts.
 func (cs claims) honours(subject uint32, now time.Duration) bool {
+	return !cs.overdrawn(subject, now) || cs[subject].open == 0
+}
+
+func (cs claims) overdrawn(subject uint32, now time.Duration) bool {
 	c := cs[subject]
-	return c == nil || c.open == 0 || now >= c.overdrawnUntil
+	return c != nil && now < c.overdrawnUntil
 }
 
 func (cs claims) forgetSettled(now time.Duration) {

@@ -59,7 +59,10 @@ func (t *tracker) overloaded(s *service, in *Call, old bool) (excess time.Durati
 		held := t.expectedWait(s, len(s.held))
 		unmeasured := s.shedding && len(s.held) > 0 && t.now-s.queue.Since < t.limits.DelayTarget.Get()
 		if s.shedding = unmeasured || t.limits.DelayTarget.Exceeded(held); s.shedding {
-			return held, true
+			if !s.owesTurn || t.claims.overdrawn(in.Session.Subject(), t.now) {
+				return held, true
+			}
+			s.owesTurn = false
 		}
 	}
 	// The other half is for the estimate's error, and for the call itself.

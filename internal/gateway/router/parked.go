@@ -13,8 +13,9 @@ import (
 // left that, and there is room. Its group then judges it like a new call, so no order of numbers gets it past a backlog.
 // See journal/P642-sessions-crawl-after-an-outage.md.
 
-// hasRoomFor reports whether a call that is not in its service's queue may join that as old work.
-func (t *tracker) hasRoomFor(c *call) bool {
+// takeRoom reports whether a call that is not in its service's queue may join that as old work. Old work has more room than new
+// calls, so enough of it would keep all of those out. Hence it takes turns with them: see load.owesTurn.
+func (t *tracker) takeRoom(c *call) bool {
 	s, times := c.service, t.limits.OldWorkRoom.Use()
 	if q := c.expectedQueue(); q != nil && q.cap.Exceeded(times) {
 		return false
@@ -22,7 +23,11 @@ func (t *tracker) hasRoomFor(c *call) bool {
 	if !s.window.Limited() || !s.overloaded() || t.links.down(s.group) {
 		return true
 	}
-	return t.expectedWait(s, len(s.held)) <= time.Duration(times)*t.limits.DelayTarget.Get()
+	if t.expectedWait(s, len(s.held)) > time.Duration(times)*t.limits.DelayTarget.Get() {
+		return false
+	}
+	s.owesTurn = true
+	return true
 }
 
 func (c *call) noteUnsent() {
@@ -94,7 +99,7 @@ func (t *tracker) unpark(c *call) {
 	if !c.inTurn && c.blocker() != nil {
 		return
 	}
-	for s, n := c.service, 1; t.hasRoomFor(c); n++ {
+	for s, n := c.service, 1; t.takeRoom(c); n++ {
 		s.calls.remove(byArrival, c)
 		s.place(c, nil)
 		c.ticket.capBy(c.expectedQueue())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
 )
 
 // newOverdrawn has an overload in group 1, to which the calls to "a" may lead, and a subject with no claim left. It returns the next number.
@@ -145,4 +146,40 @@ func TestNoCallIsSentAheadOfAParkedOneThoughThoseBetweenHaveBeenTaken(t *testing
 	s.wantAttempts(fmt.Sprintf("0/0@1[%d]", n+1))
 	s.answerLatest(n+1, grid.Replied, grid.OnwardWait{})
 	s.wantAttempts(fmt.Sprintf("0/0@1[%d]", n+3))
+}
+
+// H1222. The service does 100 calls a second.
+func TestAFloodBelowAHighNumberLeavesRoomForAnotherSubjectsNewCalls(t *testing.T) {
+	s := newBacklog(t)
+	s.acknowledge(0, grid.Replied, long, 3, 4)
+	const sessions = 30
+	for i := range uint64(sessions) {
+		s.callWith(Call{Session: grid.SessionID{0, 1 + i}, Number: 1000, Patience: time.Hour})
+	}
+	said := map[outcome.Code]int{}
+	var mailbox []grid.ClientCall
+	for step, n := uint64(0), uint64(0); step < 800; step++ {
+		for end := n + 4; n < end; n++ {
+			s.callWith(Call{Session: grid.SessionID{0, 1 + n%sessions}, Number: 1 + n/sessions, Patience: time.Hour})
+		}
+		if step == 600 {
+			clear(said) // what was let in before the overload has run
+		}
+		if step%10 == 0 {
+			other := Call{Address: []byte("a"), Method: []byte("m"), Session: grid.SessionID{1 << 32, step}, Number: 1, Timeout: time.Minute}
+			s.Call([]Call{other}, func(o Outcome) { said[o.Code]++ })
+		}
+		s.pass(10 * time.Millisecond)
+		for _, f := range s.take(grid.FrameCalls) {
+			mailbox = append(mailbox, s.decode(f.frame)...)
+		}
+		if len(mailbox) > 0 {
+			a := grid.Answer{Service: 'a', Session: mailbox[0].Session, Number: mailbox[0].Number, Route: home, Wait: time.Duration(len(mailbox)) * 10 * time.Millisecond}
+			mailbox = mailbox[1:]
+			s.receive(node(0, 0), a.Append([]byte{byte(grid.FrameAnswers)}))
+		}
+	}
+	if said[outcome.Overloaded] > 0 || said[outcome.Replied] < 15 {
+		t.Errorf("its last 20 calls were told %v", said)
+	}
 }

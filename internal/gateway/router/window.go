@@ -15,6 +15,8 @@ type load struct {
 	// shedding says that it has had calls refused for its group's overload. That goes on after a move, until its backlog has gone.
 	// Else each move would let in as many calls more as it takes to find the new owner overloaded.
 	shedding bool
+	// owesTurn says that a call has taken the room of old work. One new call of a subject that has not overdrawn may follow it.
+	owesTurn bool
 
 	paused   bool // the service has had no room, so nothing is sent until resumeAt
 	resumeAt time.Duration
