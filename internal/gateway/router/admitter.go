@@ -200,11 +200,8 @@ func (a *admitter) beginOverload(q *groupQueue) {
 	q.cap.Begin(min(q.sample.Waiting, load.EndsIn(a.limits.DelayTolerance.Get()/2)))
 }
 
-// sample ends an interval, if that is due. It returns the tenants that have begun to overload a group.
+// sample ends an interval. It returns the tenants that have begun to overload a group.
 func (a *admitter) sample(now time.Duration) (began []string) {
-	if !a.limits.SampleEvery.Reached(now - a.sampledAt) {
-		return nil
-	}
 	part := min(1, float64(a.limits.DelayTarget.Get())/float64(now-a.sampledAt))
 	a.sampledAt = now
 	for _, t := range a.tenants {

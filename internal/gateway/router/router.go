@@ -232,10 +232,6 @@ func (r *Router) survey() {
 	r.tracker.doubts.age(r.now, r.limits.OverloadMemory.Get())
 	r.tracker.claims.forgetSettled(r.now)
 	r.sampleQueues()
-	for _, tenant := range r.admitter.flooding() {
-		r.admitter.noteFlood(r.now, tenant)
-		r.warnGateways(grid.FrameStillOverloaded, tenant)
-	}
 	r.tracker.findLongWaits()
 	for _, g := range r.links.ordered {
 		g.answerTime.age()
@@ -246,9 +242,16 @@ func (r *Router) survey() {
 
 // sampleQueues has the admitter judge the groups, and warns the other gateways of each overload that it finds.
 func (r *Router) sampleQueues() {
+	if !r.limits.SampleEvery.Reached(r.now - r.admitter.sampledAt) {
+		return
+	}
 	for _, tenant := range r.admitter.sample(r.now) {
 		r.tracker.askBack(tenant)
 		r.warnGateways(grid.FrameOverload, tenant)
+	}
+	for _, tenant := range r.admitter.flooding() {
+		r.admitter.noteFlood(r.now, tenant)
+		r.warnGateways(grid.FrameStillOverloaded, tenant)
 	}
 }
 
