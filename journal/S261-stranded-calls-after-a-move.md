@@ -15,6 +15,6 @@ For a second after a move, or while such arrivals follow each other within a sec
 
 **What is left.** Calls to a healthy group that are held on the stream of a former owner, which is down, count against their caller's share like any that are long unanswered.
 
-**Attacked.** It held on real processes: the first script had no call refused after five moves. Two services that kept calling a down group were moved 18 times while replicas restarted; no call to a healthy service was refused, their stranded calls stopped growing, and all were answered in the end. Just after the dead group is retired, an idle service has its calls to healthy ones refused for about 40 ms, with or without a move. That is left as it is: no group is down then, the calls are owed by an heir that answers, and so they count against their caller's share like any others.
+**Attacked.** It held on real processes: the first script had no call refused after five moves. Two services that kept calling a down group were moved 18 times while replicas restarted; no call to a healthy service was refused, their stranded calls stopped growing, and all were answered in the end. Just after the dead group is retired, an idle service has its calls to healthy ones refused for about 40 ms, with or without a move. That was [S1223](S1223-calls-refused-as-a-dead-group-is-retired.md).
 
 **Found by** an independent tester, on real processes.

@@ -138,6 +138,9 @@ func (h *Host) countStranded() {
 	}
 }
 
+// strands reports whether calls to a service count as stranded. If it was lost with a dead group, its heir may take seconds to settle them.
+func (w *shard) strands(callee *row) bool { return callee.Lost || w.stalled(callee.Owner) }
+
 func (h *Host) strandedMatters() bool {
 	pool := h.recordPool()
 	return h.stranded > 0 || pool.Used >= pool.Size/strandedShare
@@ -151,8 +154,8 @@ func (h *Host) recountStranded(least func(*service) int) {
 	for s := range h.services {
 		charge := 0
 		for id, c := range s.outgoing.Callees {
-			owner := h.rows[id].Owner
-			if owes[owner] = true; h.desk().stalled(owner) {
+			r := &h.rows[id]
+			if owes[r.Owner] = true; h.desk().strands(r) {
 				charge += c.Charge()
 			}
 		}

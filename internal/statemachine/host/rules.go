@@ -130,7 +130,7 @@ func (w *shard) hasRoom(s *service, c *executor.Call, sent calls.Tally, retriesW
 		kind, part = kind+counted, part+2*counted-retries // the account's total has them once
 	}
 	fits := false
-	if more := budgets.CallBytes + bytes; w.stalled(r.Owner) {
+	if more := budgets.CallBytes + bytes; w.strands(r) {
 		fits = a.AllowsStranded(kind, part, more)
 	} else {
 		fits = a.Allows(kind-a.Stranded(), part, more)
