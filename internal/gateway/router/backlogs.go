@@ -20,7 +20,7 @@ func (t *tracker) findLongWaits() {
 	for _, s := range t.active {
 		if wait := t.waitSoFar(s); s.group != nil && wait >= t.limits.StandingWait.Get() {
 			s.group.longWaits = append(s.group.longWaits, &control.LongWait{
-				Address: s.address, Calls: int64(s.backlog()), Nanos: int64(wait), Gateway: new(uint32(t.cfg.Gateway)),
+				Address: s.address, Calls: int64(max(1, s.backlog())), Nanos: int64(wait), Gateway: new(uint32(t.cfg.Gateway)),
 			})
 		}
 	}
@@ -30,23 +30,26 @@ func (t *tracker) findLongWaits() {
 }
 
 // waitSoFar returns how long the first of a service's calls that has not had its turn has waited, here or in the group.
-// A call that has been taken doesn't count, since a service may put its reply off for as long as it likes.
-func (t *tracker) waitSoFar(s *service) time.Duration {
-	if s.backlog() == 0 {
+// A service may put its reply off for as long as it likes. So a call that has been taken counts only while the calls that
+// its handler has made are expected to wait.
+func (t *tracker) waitSoFar(s *service) (wait time.Duration) {
+	if s.backlog() == 0 && t.now >= s.onwardUntil {
 		return 0
 	}
 	for c := s.calls.first; c != nil; c = c.links[byArrival].next {
 		switch {
+		case t.now < c.onwardUntil:
+			wait = max(wait, t.now-c.arrived)
 		case c.wasTaken || c.state == closing || c.state == parked:
 		case s.window.Limited():
 			// It may have timed out and been resent. Only its stamp shows that, and the client's clock may be wrong,
 			// so the stamp is believed only for the time in which the service has been overloaded.
-			return max(t.now-c.arrived, min(t.wall.Now().Sub(c.firstSent), t.now-s.queue.Since))
+			return max(wait, t.now-c.arrived, min(t.wall.Now().Sub(c.firstSent), t.now-s.queue.Since))
 		default:
-			return t.now - c.arrived
+			return max(wait, t.now-c.arrived)
 		}
 	}
-	return 0
+	return wait
 }
 
 // A Backlog describes a service whose calls one gateway holds back, or has refused.

@@ -80,6 +80,8 @@ type call struct {
 	takenAt  time.Duration    // when it first was, since it was last told of a gap; or 0
 	backoff  time.Duration
 
+	onwardUntil time.Duration // when the calls that its handler has made should have begun, if they wait long
+
 	outcomeMayBeLost bool // some of its group's answers have been lost since it was last taken
 
 	avoided    bool   // its latest attempt named groups to avoid

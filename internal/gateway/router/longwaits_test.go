@@ -66,3 +66,16 @@ func TestAResentCallHasWaitedSinceItsStampIfTheServiceWasOverloaded(t *testing.T
 		s.wantLongWaits(want)
 	}
 }
+
+// P1224.
+func TestTheWaitsOfACallAndOfThoseThatItMakesAddUp(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2)
+	s.passLed(4 * time.Second)
+	s.answerLatest(2, grid.Taken, grid.OnwardWait{Wait: 4 * time.Second, Group: 1})
+	s.wantLongWaits("")
+	s.passLed(2 * time.Second)
+	s.wantLongWaits("a: 1 calls")
+	s.passLed(3 * time.Second) // it may be a long poll by now
+	s.wantLongWaits("")
+}

@@ -71,7 +71,8 @@ func (t *tracker) noteOnwardWait(c *call, onward grid.OnwardWait) {
 	s := c.service
 	q := s.groupQueue.tenant.queue(onward.Group)
 	c.ticket.waitIn(q)
-	q.drainedAt = t.now + onward.Wait
+	c.onwardUntil = t.now + onward.Wait
+	q.drainedAt, s.onwardUntil = c.onwardUntil, max(s.onwardUntil, c.onwardUntil)
 	t.admitter.noteDelay(q, c.ticket.kind, onward.Wait)
 	if t.now < s.floodsUntil && t.limits.DelayTolerance.Exceeded(onward.Wait) ||
 		t.now < q.tenant.floodsUntil && t.cfg.Limits.Host.LongestClientsWait.Exceeded(onward.Wait) {

@@ -39,6 +39,7 @@ type service struct {
 	refusedByGroup Outcome     // the last as overloaded
 	overQuota      bool        // that was for its tenant's quota
 	lead           lead
+	onwardUntil    time.Duration // the latest of its calls'
 	floodsUntil    time.Duration // see noteOnwardWait
 
 	lookingUp bool
