@@ -10,8 +10,9 @@ and calls then ended in every second, while 35 replicas kept the 9 cores about 9
 So to end them all in 10 s it could accept only as many as would fit if each took the longest that a handler may: some tens, where a group that is down is to be kept megabytes of calls.
 The misses above might be removed by making calls cheaper again. That was not tried.
 
-**With dear calls.** The drill `overload`, with 3 million steps a call, still had calls open 170 s after its last fault. That was one run, on 5 cores that other programs were using too, so each service ran only about 5 calls a second.
-Two thirds of the flood were refused. But while the group counted as overloaded, the accepted calls at one service in front of it still grew from 500 to 1,400. How they got in is not traced. One guess is that no resend is refused while an earlier attempt may run, as after each move or change of leader.
+**With dear calls.** The drill `overload` has calls of 3 million steps. Admission once let in minutes of those, which was [S1220](S1220-a-flood-of-dear-calls-slips-in.md).
+With 31 nodes on 5 cores, the drill still took 12.6 to 14.0 s in three runs with most of that fix (and 8.8 and 15.5 s in two without it). Each flooded service ran only 6 or 7 calls a second there.
+At that rate the drill's HTTP sessions alone, which never give a call up, hold about 7 s of work for one of them. More is accepted in the first second, before any call has shown what it costs.
 
 **The test.** `TestABacklogOfSlowCallsEndsWithinTenSeconds`, in `internal/testing/sim`, is expected to fail. It shows the same cause on a simulated clock: 400 calls of 50 ms end 22 s after the outage. With 100 it passes.
 

@@ -690,6 +690,12 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S960](S960-acknowledgements-made-an-idle-service-overloaded.md): a burst of acknowledgements made an idle service `overloaded`.
 - [S961](S961-a-backlog-crawled-to-a-slow-group.md): a backlog crawled to a group that was slow to answer.
 - [S1040](S1040-a-backlog-went-one-message-a-round-trip.md): with a very short stream, a backlog went at one message a round trip.
+- [S1220](S1220-a-flood-of-dear-calls-slips-in.md): a flood of dear calls was let in again after each move, until minutes of work waited.
+- [S1221](S1221-a-resend-is-refused-again-and-again.md): in an overload, a resend over HTTP is refused again and again.
+- [H1222](H1222-calls-out-of-order-kept-new-ones-out.md): a flood that came out of order kept other clients' new calls out.
+- [S1223](S1223-calls-refused-as-a-dead-group-is-retired.md): calls to healthy services were refused just after a dead group was retired.
+- [P1224](P1224-status-missed-a-wait-in-two-queues.md): `status` missed a long wait that was spread over two queues.
+- [P1225](P1225-a-lagging-stream-refuses-quiet-services.md): calls to a quiet service are refused for its neighbour's stream.
 - [S963](S963-a-loaded-restart-outlasts-ten-seconds.md): after a loaded restart on starved machines, calls take over 10 s to end.
 - [S964](S964-returning-followers-stall-a-busy-leader.md): followers that come back stall a leader with little to spare.
 - [S1201](S1201-slow-leaders-and-a-fast-one-that-is-cut-off.md): slow leaders kept handing over to a fast replica that was cut off.

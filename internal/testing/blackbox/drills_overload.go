@@ -11,7 +11,7 @@ import (
 	"meridian/client"
 )
 
-// toil is the work of one call of a flood: several milliseconds.
+// toil is the work of one call of a flood, in steps.
 const toil = "3000000"
 
 // overload offers two services more than they can run, directly and through two others, from the Go client and over HTTP. They

@@ -6,15 +6,26 @@ import (
 
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/testservice"
 )
 
 // S741. The callee's group runs at once whatever it logs, so no call waits in a mailbox.
-func TestCallsThatWouldWaitLongInAStreamAreRefusedAndOthersAreNot(t *testing.T) {
+func TestCallsThatWouldWaitLongInAStreamAreRefusedAndOthersAreNot(t *testing.T) { floodAStream(t, 2) }
+
+func TestCallsToAQuietServiceAreNotRefusedForItsNeighboursStream(t *testing.T) {
+	if knownbug.Open(t, "P1225", `a call that leads elsewhere took \d+ attempts`) {
+		return
+	}
+	floodAStream(t, 1)
+}
+
+// floodAStream floods a service of group 1, and now and then calls a quiet one in the given group.
+func floodAStream(t *testing.T, quiet grid.GroupID) {
 	shape := calm(3, 1)
 	shape.limits = func(l *limits.Set) { l.Replica.FlightBytes.Set(1); l.Replica.FrameBytes.Set(1) }
 	scenario(t, shape, func(s *simulation) {
-		services := s.deployOn(0, 1, 2)
+		services := s.deployOn(0, 1, quiet)
 		door, slow, other := services[0], services[1], services[2]
 		s.Weather.Delay = 20 * time.Millisecond // a stream now carries some thirty slices a second
 		var others []*call
