@@ -637,6 +637,9 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L828](L828-revive-discarded-a-sources-final-copy.md): `revive` discarded the final copy that a move's source held.
 - [L829](L829-the-manuals-restore-did-not-wait.md): the manual's restore let a lost call run again.
 - [L1021](L1021-a-repeated-import-under-later-code.md): an import that was repeated after `revive` ran under later code.
+- [L1141](L1141-an-old-schedule-took-torn-backups.md): a schedule that outlived a rollout took backups that were not of one moment.
+- [P1144](P1144-revive-did-not-name-a-migration.md): `revive` undid a migration, and didn't name its service.
+- [L1320](L1320-a-restore-cannot-tell-when-its-grid-stopped.md): a restore can't tell when its old grid has stopped.
 
 ### An error was taken for proof of its cause
 
@@ -646,6 +649,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [H902](H902-a-panics-words-stop-others-deferred-replies.md): the words of a panic kept other tenants' forgotten replies open.
 - [P817](P817-one-full-disk-blocks-a-rollout.md): one full disk made `rollout --majority` fail.
 - [P820](P820-a-rust-outcome-was-delivered-for-ever.md): in Rust, an outcome was delivered for ever.
+- [S1140](S1140-a-first-backups-leftovers-stayed.md): what a place's first backup had left was never freed.
+- [S1146](S1146-a-full-s3-server-stopped-a-revival.md): a full S3 server stopped a revival.
 
 ### Health was guessed from the wrong signs
 

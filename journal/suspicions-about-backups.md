@@ -12,7 +12,7 @@ Models that had written none of the code read it, and listed these without havin
 | A restored grid's `status` names the backup before its own | See [L824](L824-revive-took-a-backup-of-another-history.md) | `e2e`: `TestARevivalTakesNoBackupThatARestoreHasLeftBehind` |
 | A backup that hangs on its place keeps the replicas' snapshots for ever | It stops renewing them after half an hour without progress | `backup`: `TestABackupThatStandsStillLetsItsSnapshotsGo` |
 | Two lost groups that both own services can't be revived, since each retirement waits for the other group | A silent group that has been condemned is passed over, and counts as one that doesn't know. The rest was [S1023](S1023-two-lost-groups-and-a-later-table.md) | `e2e`: `TestTwoLostGroupsAreRevived` |
-| A full bucket stops `revive`, which can't write its mark | Status 507 counts as a full disk, at which it warns and goes on. A server that answers 500 still stops it, since that may pass | `place`: `TestAFullBucketIsLikeAFullDisk` |
+| A full bucket stops `revive`, which can't write its mark | It warns and goes on. At first it did so only for status 507: see [S1146](S1146-a-full-s3-server-stopped-a-revival.md) | `place`: `TestAFullBucketIsLikeAFullDisk` |
 
 ## Ruled out, by reading today's code
 
@@ -28,6 +28,6 @@ Models that had written none of the code read it, and listed these without havin
 ## True, and left as they are
 
 - A revival takes some services back and not others, so money can be in two places, and timers fire again. The data that would prevent that was lost with the group.
-- Nothing checks that the old grid has stopped before a restore, nor for how long. A backup has neither its addresses nor its keys.
+- Nothing checks that the old grid has stopped before a restore, and [little for how long](L1320-a-restore-cannot-tell-when-its-grid-stopped.md). A backup has neither its addresses nor its keys.
 - A place keeps deleted values until their part is stored whole again, or until `--full` and a prune. Backups are not encrypted.
 - `restore` and `prune` go by the order of a place's backups, whatever their histories. They have no grid to ask. So a restored copy that runs beside its original needs a place of its own.

@@ -87,7 +87,7 @@ func (x SnapshotRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Step.Descriptor instead.
 func (SnapshotRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{5, 0}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type BackupRequest struct {
@@ -99,7 +99,8 @@ type BackupRequest struct {
 	Step isBackupRequest_Step `protobuf_oneof:"step"`
 	// Status warns when the last backup is older than this. Zero ends the warnings, and unset changes nothing.
 	MaxAge        *durationpb.Duration `protobuf:"bytes,3,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
-	LostGroup     *uint32              `protobuf:"varint,801,opt,name=lost_group,json=lostGroup,proto3,oneof" json:"lost_group,omitempty"` // asks what its revival must know
+	LostGroup     *uint32              `protobuf:"varint,801,opt,name=lost_group,json=lostGroup,proto3,oneof" json:"lost_group,omitempty"`    // asks what its revival must know
+	HoldsAnswers  bool                 `protobuf:"varint,802,opt,name=holds_answers,json=holdsAnswers,proto3" json:"holds_answers,omitempty"` // the command takes STEP_HOLD and STEP_RESUME. No other may begin a backup
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +172,13 @@ func (x *BackupRequest) GetLostGroup() uint32 {
 		return *x.LostGroup
 	}
 	return 0
+}
+
+func (x *BackupRequest) GetHoldsAnswers() bool {
+	if x != nil {
+		return x.HoldsAnswers
+	}
+	return false
 }
 
 type isBackupRequest_Step interface {
@@ -251,8 +259,10 @@ type BackupResponse struct {
 	Formats      string                 `protobuf:"bytes,6,opt,name=formats,proto3" json:"formats,omitempty"`
 	HoldsAnswers bool                   `protobuf:"varint,800,opt,name=holds_answers,json=holdsAnswers,proto3" json:"holds_answers,omitempty"` // the grid knows STEP_HOLD and STEP_RESUME
 	// Of the services that lost_group has or had, by their ids, in order:
-	Imported      []uint32 `protobuf:"varint,801,rep,packed,name=imported,proto3" json:"imported,omitempty"`                       // those that began as imports
-	WithSource    []uint32 `protobuf:"varint,802,rep,packed,name=with_source,json=withSource,proto3" json:"with_source,omitempty"` // those of which the source of a move still has the final state
+	Imported      []uint32       `protobuf:"varint,801,rep,packed,name=imported,proto3" json:"imported,omitempty"`                       // those that began as imports
+	WithSource    []uint32       `protobuf:"varint,802,rep,packed,name=with_source,json=withSource,proto3" json:"with_source,omitempty"` // those of which the source of a move still has the final state
+	Upgrades      []*LastUpgrade `protobuf:"bytes,803,rep,name=upgrades,proto3" json:"upgrades,omitempty"`                               // of those that have had one
+	Version       uint64         `protobuf:"varint,804,opt,name=version,proto3" json:"version,omitempty"`                                // of the registry's table, for a backup that has begun
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +360,72 @@ func (x *BackupResponse) GetWithSource() []uint32 {
 	return nil
 }
 
+func (x *BackupResponse) GetUpgrades() []*LastUpgrade {
+	if x != nil {
+		return x.Upgrades
+	}
+	return nil
+}
+
+func (x *BackupResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type LastUpgrade struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of the registry's table
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastUpgrade) Reset() {
+	*x = LastUpgrade{}
+	mi := &file_api_v1_backups_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastUpgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastUpgrade) ProtoMessage() {}
+
+func (x *LastUpgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_backups_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastUpgrade.ProtoReflect.Descriptor instead.
+func (*LastUpgrade) Descriptor() ([]byte, []int) {
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LastUpgrade) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *LastUpgrade) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type BackupStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grid          string                 `protobuf:"bytes,1,opt,name=grid,proto3" json:"grid,omitempty"` // a random name, which a restored grid inherits
@@ -366,7 +442,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_api_v1_backups_proto_msgTypes[3]
+	mi := &file_api_v1_backups_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +454,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[3]
+	mi := &file_api_v1_backups_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +467,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupStatus) GetGrid() string {
@@ -462,7 +538,7 @@ type BackupOrigin struct {
 
 func (x *BackupOrigin) Reset() {
 	*x = BackupOrigin{}
-	mi := &file_api_v1_backups_proto_msgTypes[4]
+	mi := &file_api_v1_backups_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +550,7 @@ func (x *BackupOrigin) String() string {
 func (*BackupOrigin) ProtoMessage() {}
 
 func (x *BackupOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[4]
+	mi := &file_api_v1_backups_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +563,7 @@ func (x *BackupOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupOrigin.ProtoReflect.Descriptor instead.
 func (*BackupOrigin) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupOrigin) GetBackup() *FinishedBackup {
@@ -519,7 +595,7 @@ type SnapshotRequest struct {
 	Cut     uint64                 `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
 	Step    SnapshotRequest_Step   `protobuf:"varint,4,opt,name=step,proto3,enum=meridian.v1.SnapshotRequest_Step" json:"step,omitempty"`
 	Slowest bool                   `protobuf:"varint,700,opt,name=slowest,proto3" json:"slowest,omitempty"` // for STEP_WAITS: the backup can't slow down any more
-	Hold    *durationpb.Duration   `protobuf:"bytes,800,opt,name=hold,proto3" json:"hold,omitempty"`        // for STEP_HOLD: the longest that an answer may wait. A STEP_CUT that has it is only for a leader that holds
+	Hold    *durationpb.Duration   `protobuf:"bytes,800,opt,name=hold,proto3" json:"hold,omitempty"`        // for STEP_HOLD: the longest that an answer may wait. A STEP_CUT must have it too
 	// For STEP_READ:
 	From     []byte `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	End      []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"` // empty for none
@@ -533,7 +609,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_api_v1_backups_proto_msgTypes[5]
+	mi := &file_api_v1_backups_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +621,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[5]
+	mi := &file_api_v1_backups_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +634,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotRequest) GetGroup() uint32 {
@@ -657,7 +733,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_api_v1_backups_proto_msgTypes[6]
+	mi := &file_api_v1_backups_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +745,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[6]
+	mi := &file_api_v1_backups_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +758,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotResponse) GetLeads() bool {
@@ -770,7 +846,7 @@ type GroupSnapshot struct {
 
 func (x *GroupSnapshot) Reset() {
 	*x = GroupSnapshot{}
-	mi := &file_api_v1_backups_proto_msgTypes[7]
+	mi := &file_api_v1_backups_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +858,7 @@ func (x *GroupSnapshot) String() string {
 func (*GroupSnapshot) ProtoMessage() {}
 
 func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[7]
+	mi := &file_api_v1_backups_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +871,7 @@ func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupSnapshot) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupSnapshot) GetIndex() uint64 {
@@ -860,7 +936,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_api_v1_backups_proto_msgTypes[8]
+	mi := &file_api_v1_backups_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +948,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[8]
+	mi := &file_api_v1_backups_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +961,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamPosition) GetPeer() uint32 {
@@ -931,7 +1007,7 @@ type ServiceSpace struct {
 
 func (x *ServiceSpace) Reset() {
 	*x = ServiceSpace{}
-	mi := &file_api_v1_backups_proto_msgTypes[9]
+	mi := &file_api_v1_backups_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1019,7 @@ func (x *ServiceSpace) String() string {
 func (*ServiceSpace) ProtoMessage() {}
 
 func (x *ServiceSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[9]
+	mi := &file_api_v1_backups_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1032,7 @@ func (x *ServiceSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSpace.ProtoReflect.Descriptor instead.
 func (*ServiceSpace) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ServiceSpace) GetService() uint32 {
@@ -998,18 +1074,19 @@ var File_api_v1_backups_proto protoreflect.FileDescriptor
 
 const file_api_v1_backups_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/backups.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xce\x01\n" +
+	"\x14api/v1/backups.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf4\x01\n" +
 	"\rBackupRequest\x12\x16\n" +
 	"\x05begin\x18\x01 \x01(\tH\x00R\x05begin\x125\n" +
 	"\x06finish\x18\x02 \x01(\v2\x1b.meridian.v1.FinishedBackupH\x00R\x06finish\x122\n" +
 	"\amax_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12#\n" +
 	"\n" +
-	"lost_group\x18\xa1\x06 \x01(\rH\x01R\tlostGroup\x88\x01\x01B\x06\n" +
+	"lost_group\x18\xa1\x06 \x01(\rH\x01R\tlostGroup\x88\x01\x01\x12$\n" +
+	"\rholds_answers\x18\xa2\x06 \x01(\bR\fholdsAnswersB\x06\n" +
 	"\x04stepB\r\n" +
 	"\v_lost_group\"R\n" +
 	"\x0eFinishedBackup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
-	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\xbe\x02\n" +
+	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\x90\x03\n" +
 	"\x0eBackupResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.meridian.v1.BackupStatusR\x06status\x12,\n" +
 	"\x03now\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x16\n" +
@@ -1020,7 +1097,12 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\rholds_answers\x18\xa0\x06 \x01(\bR\fholdsAnswers\x12\x1b\n" +
 	"\bimported\x18\xa1\x06 \x03(\rR\bimported\x12 \n" +
 	"\vwith_source\x18\xa2\x06 \x03(\rR\n" +
-	"withSource\"\xce\x02\n" +
+	"withSource\x125\n" +
+	"\bupgrades\x18\xa3\x06 \x03(\v2\x18.meridian.v1.LastUpgradeR\bupgrades\x12\x19\n" +
+	"\aversion\x18\xa4\x06 \x01(\x04R\aversion\"A\n" +
+	"\vLastUpgrade\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xce\x02\n" +
 	"\fBackupStatus\x12\x12\n" +
 	"\x04grid\x18\x01 \x01(\tR\x04grid\x12\x19\n" +
 	"\blast_cut\x18\x02 \x01(\x04R\alastCut\x12/\n" +
@@ -1102,43 +1184,45 @@ func file_api_v1_backups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_backups_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_v1_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_v1_backups_proto_goTypes = []any{
 	(SnapshotRequest_Step)(0),     // 0: meridian.v1.SnapshotRequest.Step
 	(*BackupRequest)(nil),         // 1: meridian.v1.BackupRequest
 	(*FinishedBackup)(nil),        // 2: meridian.v1.FinishedBackup
 	(*BackupResponse)(nil),        // 3: meridian.v1.BackupResponse
-	(*BackupStatus)(nil),          // 4: meridian.v1.BackupStatus
-	(*BackupOrigin)(nil),          // 5: meridian.v1.BackupOrigin
-	(*SnapshotRequest)(nil),       // 6: meridian.v1.SnapshotRequest
-	(*SnapshotResponse)(nil),      // 7: meridian.v1.SnapshotResponse
-	(*GroupSnapshot)(nil),         // 8: meridian.v1.GroupSnapshot
-	(*StreamPosition)(nil),        // 9: meridian.v1.StreamPosition
-	(*ServiceSpace)(nil),          // 10: meridian.v1.ServiceSpace
-	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*LastUpgrade)(nil),           // 4: meridian.v1.LastUpgrade
+	(*BackupStatus)(nil),          // 5: meridian.v1.BackupStatus
+	(*BackupOrigin)(nil),          // 6: meridian.v1.BackupOrigin
+	(*SnapshotRequest)(nil),       // 7: meridian.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),      // 8: meridian.v1.SnapshotResponse
+	(*GroupSnapshot)(nil),         // 9: meridian.v1.GroupSnapshot
+	(*StreamPosition)(nil),        // 10: meridian.v1.StreamPosition
+	(*ServiceSpace)(nil),          // 11: meridian.v1.ServiceSpace
+	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
 }
 var file_api_v1_backups_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.BackupRequest.finish:type_name -> meridian.v1.FinishedBackup
-	11, // 1: meridian.v1.BackupRequest.max_age:type_name -> google.protobuf.Duration
-	12, // 2: meridian.v1.FinishedBackup.began:type_name -> google.protobuf.Timestamp
-	4,  // 3: meridian.v1.BackupResponse.status:type_name -> meridian.v1.BackupStatus
-	12, // 4: meridian.v1.BackupResponse.now:type_name -> google.protobuf.Timestamp
-	2,  // 5: meridian.v1.BackupStatus.last:type_name -> meridian.v1.FinishedBackup
-	11, // 6: meridian.v1.BackupStatus.max_age:type_name -> google.protobuf.Duration
-	12, // 7: meridian.v1.BackupStatus.watched_since:type_name -> google.protobuf.Timestamp
-	5,  // 8: meridian.v1.BackupStatus.origins:type_name -> meridian.v1.BackupOrigin
-	2,  // 9: meridian.v1.BackupOrigin.backup:type_name -> meridian.v1.FinishedBackup
-	0,  // 10: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
-	11, // 11: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
-	8,  // 12: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
-	9,  // 13: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
-	10, // 14: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 1: meridian.v1.BackupRequest.max_age:type_name -> google.protobuf.Duration
+	13, // 2: meridian.v1.FinishedBackup.began:type_name -> google.protobuf.Timestamp
+	5,  // 3: meridian.v1.BackupResponse.status:type_name -> meridian.v1.BackupStatus
+	13, // 4: meridian.v1.BackupResponse.now:type_name -> google.protobuf.Timestamp
+	4,  // 5: meridian.v1.BackupResponse.upgrades:type_name -> meridian.v1.LastUpgrade
+	2,  // 6: meridian.v1.BackupStatus.last:type_name -> meridian.v1.FinishedBackup
+	12, // 7: meridian.v1.BackupStatus.max_age:type_name -> google.protobuf.Duration
+	13, // 8: meridian.v1.BackupStatus.watched_since:type_name -> google.protobuf.Timestamp
+	6,  // 9: meridian.v1.BackupStatus.origins:type_name -> meridian.v1.BackupOrigin
+	2,  // 10: meridian.v1.BackupOrigin.backup:type_name -> meridian.v1.FinishedBackup
+	0,  // 11: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
+	12, // 12: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
+	9,  // 13: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
+	10, // 14: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
+	11, // 15: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_backups_proto_init() }
@@ -1156,7 +1240,7 @@ func file_api_v1_backups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_backups_proto_rawDesc), len(file_api_v1_backups_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,6 +58,7 @@ type Manifest struct {
 	Retired  []uint32  `json:"retired,omitempty"`
 	History  string    `json:"history,omitempty"` // see history.go
 	Cut      uint64    `json:"cut,omitempty"`
+	Version  uint64    `json:"version,omitempty"` // of the registry's table when it began. A grid before format 26 didn't say
 }
 
 // A Group is one group's part of a backup.

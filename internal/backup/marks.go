@@ -25,6 +25,8 @@ import (
 const (
 	// abandonAfter is the age at which a mark may be taken for that of a command which was killed.
 	abandonAfter = 24 * time.Hour
+	// useTimeout bounds the wait for a reader's mark. A full S3 server may answer as if its trouble would pass.
+	useTimeout = 20 * time.Second
 	// readerSeparator stands between a backup's ID and a reader's name, in the ID of that reader's mark.
 	readerSeparator = "_"
 )
@@ -48,6 +50,11 @@ func unmark(ctx context.Context, p place.Place, id string) {
 
 // discard deletes the objects of a backup that has not tried to write its manifest. Nothing else can have come to need them.
 func discard(ctx context.Context, p place.Place, id string) {
+	if ctx.Err() != nil {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+	}
 	objects, _ := p.List(ctx, path.Join(dataFolder, id)) // or a prune does
 	_ = each(ctx, p.Writers(), len(objects), func(ctx context.Context, i int) error { return p.Delete(ctx, objects[i].Name) })
 }
@@ -79,7 +86,9 @@ func Use(ctx context.Context, p place.Place, m *Manifest, reader string) (releas
 	copied := *m
 	copied.ID += readerSeparator + reader
 	_, before := p.Get(ctx, manifestName(runningFolder, copied.ID))
-	if err := writeManifest(ctx, p, runningFolder, &copied); err != nil && before != nil {
+	writing, stop := context.WithTimeout(ctx, useTimeout)
+	defer stop()
+	if err := writeManifest(writing, p, runningFolder, &copied); err != nil && before != nil {
 		return nil, err
 	}
 	if before != nil {

@@ -38,8 +38,11 @@ func PruneAfter(ctx context.Context, p place.Place, taken string, keep int, now 
 	entries, err := List(ctx, p)
 	if err != nil {
 		return done, err
-	} else if len(entries) == 0 {
+	} else if len(entries) == 0 && len(stored) == 0 {
 		return done, NotFound(p, "")
+	} else if len(entries) == 0 {
+		done.FreedBytes, err = FreeLeftovers(ctx, p, now)
+		return done, err
 	}
 	inUse, err := reviewMarks(ctx, p, entries[len(entries)-1], stored, now)
 	if err != nil {
@@ -75,9 +78,8 @@ func freeUnneeded(ctx context.Context, p place.Place, stored stock) (freedBytes 
 		return 0, fmt.Errorf("no space was freed: %w", err)
 	}
 	unused := slices.DeleteFunc(slices.Sorted(maps.Keys(stored)), func(name string) bool {
-		folder := path.Dir(name)
-		ours := path.Dir(folder) == dataFolder && idPattern.MatchString(path.Base(folder))
-		return !ours || needed[folder] || needed[strings.TrimSuffix(name, damagedSuffix)]
+		_, ours := writerOf(name)
+		return !ours || needed[path.Dir(name)] || needed[strings.TrimSuffix(name, damagedSuffix)]
 	})
 	for _, name := range unused {
 		freedBytes += stored[name].Bytes
@@ -89,15 +91,19 @@ func freeUnneeded(ctx context.Context, p place.Place, stored stock) (freedBytes 
 // manifests, until a round finds nothing new: a backup may finish meanwhile, and another prune remove its parent.
 // One that can't be read counts as removed only if no later round lists it.
 func neededNames(ctx context.Context, p place.Place) (map[string]bool, error) {
-	needed, tried := map[string]bool{}, map[string]error{}
-	for known := -1; known < len(tried); {
+	needed, tried, emptyRounds := map[string]bool{}, map[string]error{}, 0
+	for known := -1; known < len(tried) || 0 < emptyRounds && emptyRounds < roundsToBelieveEmpty; {
 		known = len(tried)
 		for _, folder := range []string{runningFolder, manifestFolder} {
 			ids, err := listIDs(ctx, p, folder)
 			if err != nil {
 				return nil, err
-			} else if folder == manifestFolder && len(ids) == 0 { // no prune removes the last, so the place is away
-				return nil, NotFound(p, "")
+			} else if folder == manifestFolder && len(ids) == 0 {
+				if emptyRounds++; !awaitsFirstBackup(ctx, p) { // no prune removes the last, so the place is away
+					return nil, NotFound(p, "")
+				}
+			} else if folder == manifestFolder {
+				emptyRounds = 0
 			}
 			for _, o := range ids {
 				name := manifestName(folder, o.Name)
@@ -110,6 +116,32 @@ func neededNames(ctx context.Context, p place.Place) (map[string]bool, error) {
 		}
 	}
 	return needed, nil
+}
+
+// roundsToBelieveEmpty is how often a place must list its objects and no manifest, in turn. One that is away lists neither.
+const roundsToBelieveEmpty = 3
+
+// awaitsFirstBackup reports whether a place has objects, and only of backups that began as its first and have no manifest.
+func awaitsFirstBackup(ctx context.Context, p place.Place) bool {
+	stored, err := takeStock(ctx, p)
+	ids := map[string]bool{}
+	for name := range stored {
+		if id, ok := writerOf(name); ok {
+			ids[id] = true
+		}
+	}
+	for id := range ids {
+		if numberOf(id) != 1 || !gone(ctx, p, manifestName(manifestFolder, id)) {
+			return false
+		}
+	}
+	return err == nil && len(ids) > 0
+}
+
+// writerOf returns the ID of the backup that has written an object, if any has.
+func writerOf(name string) (id string, ok bool) {
+	folder := path.Dir(name)
+	return path.Base(folder), path.Dir(folder) == dataFolder && idPattern.MatchString(path.Base(folder))
 }
 
 func addNeeded(ctx context.Context, p place.Place, folder, id string, needed map[string]bool) error {

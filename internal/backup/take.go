@@ -79,7 +79,7 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string, l
 	if err != nil {
 		return nil, err
 	}
-	begun, err := g.Backup(ctx, &apiv1.BackupRequest{Step: &apiv1.BackupRequest_Begin{Begin: o.Nonce}})
+	begun, err := g.Backup(ctx, &apiv1.BackupRequest{Step: &apiv1.BackupRequest_Begin{Begin: o.Nonce}, HoldsAnswers: true})
 	if err != nil {
 		return nil, err
 	} else if parent.ID != "" && parent.Grid != begun.Status.Grid {
@@ -93,6 +93,7 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string, l
 	m := &Manifest{
 		ID: newID(last+1, begun.Now.AsTime(), nonce), Grid: begun.Status.Grid, Began: begun.Now.AsTime(),
 		Formats: begun.Formats, Replicas: int(begun.Replicas), Retired: begun.Retired, History: begun.Status.History, Cut: begun.Status.LastCut,
+		Version: begun.Version,
 	}
 	defer unmark(ctx, p, m.ID)
 	if err := mark(ctx, p, m.ID, parent); err != nil {

@@ -3,10 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,13 +31,11 @@ func addBackupIDFlag(cmd *cobra.Command, id *string) {
 // useBackup keeps prunes from a backup: see backup.Use. A place that takes no mark can still be read.
 func useBackup(cmd *cobra.Command, p place.Place, m *backup.Manifest, reader string) (release func(), err error) {
 	release, err = backup.Use(cmd.Context(), p, m, reader)
-	for _, lasting := range []error{fs.ErrPermission, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT} {
-		if errors.Is(err, lasting) {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: backup %s can't be marked as in use, so stop whatever prunes its place: %s\n", m.ID, printable(err.Error()))
-			return func() {}, nil
-		}
+	if err == nil || errors.Is(err, backup.ErrPruned) || cmd.Context().Err() != nil {
+		return release, err
 	}
-	return release, err
+	fmt.Fprintf(cmd.ErrOrStderr(), "Warning: backup %s can't be marked as in use, so stop whatever prunes its place: %s\n", m.ID, printable(err.Error()))
+	return func() {}, nil
 }
 
 type backupSummary struct {

@@ -16,7 +16,6 @@ import (
 	"meridian/internal/node"
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/provision"
-	"meridian/internal/protocol/grid"
 )
 
 func restoreCommand() *cobra.Command {
@@ -53,21 +52,19 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 				return adviseOnDamage(err)
 			}
 			release, err := useBackup(cmd, from, m, "restore"+rand.Text())
-			if errors.Is(err, backup.ErrPruned) {
+			if err != nil {
 				return err
-			} else if err != nil { // at worst a prune makes it fail, and it can be run again
-				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: backup %s can't be marked as in use: %s\n", m.ID, printable(err.Error()))
-				release = func() {}
 			}
 			release = sync.OnceFunc(release)
 			defer release()
 			if spec.Groups = m.GroupNumbers(); !f.Changed("replicas") {
 				spec.Replicas = m.Replicas
 			}
-			lead := grid.MaxStampLead // of the last calls that the old grid has run
-			if noWait {
-				lead = 0
+			sinceSeen := time.Since(lastSeenRunning(cmd.Context(), from, m))
+			if sinceSeen < -time.Second {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: this machine's clock is at least %s behind the old grid's. If the new grid's clocks are too, a lost call may run again.\n", durationText(-sinceSeen))
 			}
+			lead := restoreWait(sinceSeen, noWait)
 			lostUntil := time.Now().Add(lead)
 			spec.Furnish = func(plan *provision.Plan) error {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restoring %s and %s from backup %s, which began at %s.\n",
@@ -99,7 +96,7 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 	addBackupIDFlag(cmd, &id)
 	// Gains up to a minute. Off, since a lost call whose stamp is ahead could run again. Give it if the old grid has been down
 	// for over a minute. See journal/lost-calls-on-a-new-group.md.
-	f.BoolVar(&noWait, "no-wait", false, "the old grid has been down for over a minute, so don't wait for one to pass")
+	f.BoolVar(&noWait, "no-wait", false, "the old grid has been down for over a minute, so wait only until its last backup is a minute old")
 	f.IntVar(&local.Gateways, "gateways", 1, "gateways of a grid on this machine")
 	f.BoolVar(&local.Detach, "detach", true, "leave a grid on this machine running, and return")
 	elsewhere.Flags().VisitAll(func(flag *pflag.Flag) {

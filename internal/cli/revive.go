@@ -177,7 +177,11 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 	retirement.BackedUpMoves = catalog.BackedUpMoves(services)
 	var mu sync.Mutex
 	var timers, calls, replies int
-	var absent, partial, upgraded, moving []string
+	var absent, partial, upgraded, undated, moving []string
+	lastUpgrade := map[uint32]uint64{}
+	for _, u := range v.loss.Upgrades {
+		lastUpgrade[u.Service] = u.Version
+	}
 	if err := eachService(services, func(s *apiv1.Service) error {
 		if slices.Contains(v.loss.WithSource, s.Id) && !slices.Contains(retirement.BackedUpMoves, s.Move) {
 			mu.Lock()
@@ -202,6 +206,10 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 			absent = append(absent, s.Address)
 		} else if old != nil {
 			upgraded = append(upgraded, fmt.Sprintf("%s, from module %x to %x", s.Address, s.Module, old))
+		} else if lastUpgrade[s.Id] > 0 && m.Version == 0 {
+			undated = append(undated, s.Address)
+		} else if lastUpgrade[s.Id] > m.Version {
+			upgraded = append(upgraded, s.Address+", which keeps its module, but loses any migration since")
 		}
 		return nil
 	}); err != nil {
@@ -226,6 +234,9 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 		for _, line := range upgraded {
 			v.note("    %s", line)
 		}
+	}
+	if slices.Sort(undated); len(undated) > 0 {
+		v.note("  These keep their modules. A backup of an earlier release doesn't say whether they have been migrated since. Repeat only such migrations: %s.", strings.Join(undated, ", "))
 	}
 	if !v.sure {
 		return advise(errors.New("nothing was changed"), "If group %d can be brought back, do that instead. Otherwise add --yes.", v.group)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,19 +13,24 @@ import (
 	"meridian/internal/protocol/grid"
 )
 
-// maxLoadTries bounds how often a service is loaded in one run. An upgrade of it spoils the try that it falls in.
+// maxLoadTries bounds how often a service is loaded on one group. An upgrade or a move of it spoils the try that it falls in.
 const maxLoadTries = 10
+
+// loadPause is how much longer each try waits for that to end.
+const loadPause = 200 * time.Millisecond
 
 // loadSomewhere loads a service, though others may be upgrading it, and though its group's disks may fill up.
 func (v *revival) loadSomewhere(ctx context.Context, s *apiv1.Service, catalog backup.Catalog) error {
 	tried := map[uint32]bool{}
 	for tries := 1; ; tries++ {
 		err := v.load(ctx, s, catalog)
-		if connect.CodeOf(err) != connect.CodeFailedPrecondition || tries == maxLoadTries {
+		if lacksSpace(err) {
+			if !v.moveOn(ctx, s, tried) {
+				return advise(err, "No other group has taken it. Free some space, or add a group.")
+			}
+			tries = 0 // each group is tried only once
+		} else if connect.CodeOf(err) != connect.CodeFailedPrecondition || tries == maxLoadTries || pause(ctx, time.Duration(tries)*loadPause) != nil {
 			return err
-		}
-		if strings.Contains(err.Error(), "the group's disks are") && !v.moveOn(ctx, s, tried) {
-			return advise(err, "No other group has taken it. Free some space, or add a group.")
 		}
 		now, listing := v.list(ctx, &apiv1.ListServicesRequest{Addresses: []string{s.Address}})
 		if listing != nil || len(now) == 0 || now[0].Deleted {
@@ -32,6 +38,11 @@ func (v *revival) loadSomewhere(ctx context.Context, s *apiv1.Service, catalog b
 		}
 		s = now[0]
 	}
+}
+
+// lacksSpace reports whether a service's group has refused its data or its code for want of disk space.
+func lacksSpace(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), "the group's disks are") || strings.Contains(err.Error(), "have no space for the module"))
 }
 
 // moveOn moves a service to a group that has not been tried, and reports whether one has taken it.

@@ -99,6 +99,7 @@ func rollOut(ctx context.Context, cmd *cobra.Command, flags rolloutFlags) (err e
 	version, text := formats.ThisVersion(), "The grid runs this build already: %v."
 	if result.Changed {
 		text = "The grid is ready, on %v."
+		r.Note(`Use this program for all commands from now on. Restart any "meridian backup --every" with it.`)
 	}
 	for _, line := range result.Behind {
 		r.Note("Left behind: %s", line)

@@ -65,7 +65,7 @@ func (h *answerHold) is(cut uint64, state holdState) bool {
 // leader knows of all cuts that earlier leaders have logged, and one that is reported as kept was that of the group's only leader.
 func (l *leader) stepCut(q *apiv1.SnapshotRequest, done func(*control.Report)) {
 	switch h := l.answerHold; {
-	case q.Step == apiv1.SnapshotRequest_STEP_CUT && (q.Hold == nil || h.is(q.Cut, holdPending)):
+	case q.Step == apiv1.SnapshotRequest_STEP_CUT && h.is(q.Cut, holdPending):
 		l.streamSender.hearOfCut(q.Cut)
 	case q.Step == apiv1.SnapshotRequest_STEP_RESUME && h.is(q.Cut, holdPending):
 		h.end(holdKept)

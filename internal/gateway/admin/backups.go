@@ -14,8 +14,17 @@ import (
 	"meridian/internal/statemachine/registry/request"
 )
 
+// errOlderCommand refuses a command that holds no answers, such as a schedule that has outlived a rollout.
+func errOlderCommand() error {
+	return errorf(connect.CodeFailedPrecondition, "this program is older than the grid (formats %v), and its backup would not be of one moment: "+
+		"run the command, or restart the schedule, with the grid's program", formats.Current)
+}
+
 // Backup begins or records a backup. Package backup takes the steps between.
 func (s *Server) Backup(ctx context.Context, r *connect.Request[apiv1.BackupRequest]) (*connect.Response[apiv1.BackupResponse], error) {
+	if r.Msg.GetBegin() != "" && !r.Msg.HoldsAnswers {
+		return nil, errOlderCommand()
+	}
 	response, err := command[apiv1.BackupResponse](ctx, s, &request.Command{Kind: &request.Command_Backup{Backup: r.Msg}})
 	if err == nil { // a gateway reaches only replicas of its own formats
 		response.Msg.Replicas, response.Msg.Formats = uint32(s.cfg.Replicas), formats.Current.String()
@@ -63,7 +72,9 @@ func (s *Server) Snapshot(ctx context.Context, r *connect.Request[apiv1.Snapshot
 // stepCut refuses a number that the registry has not given out. The groups would pass it, and with it the cuts of later backups.
 // That is checked in a cut's first step, so that answers aren't held for it.
 func (s *Server) stepCut(ctx context.Context, group grid.GroupID, q *control.Question) (*apiv1.SnapshotResponse, error) {
-	if in := q.GetSnapshot(); in.Step == apiv1.SnapshotRequest_STEP_HOLD || in.Step == apiv1.SnapshotRequest_STEP_CUT && in.Hold == nil {
+	if in := q.GetSnapshot(); in.Step == apiv1.SnapshotRequest_STEP_CUT && in.Hold == nil {
+		return nil, errOlderCommand()
+	} else if in.Step == apiv1.SnapshotRequest_STEP_HOLD {
 		survey, err := s.survey(ctx, false, queryTimeout)
 		if err != nil {
 			return nil, err

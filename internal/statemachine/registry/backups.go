@@ -40,7 +40,10 @@ func (r *Registry) backup(c *request.Command, q *apiv1.BackupRequest) (*apiv1.Ba
 	response := &apiv1.BackupResponse{Status: s, Now: r.now()}
 	response.Groups, response.Retired = r.Membership()
 	if q.LostGroup != nil {
-		response.Imported, response.WithSource = r.describeLoss(q.GetLostGroup())
+		r.describeLoss(q.GetLostGroup(), response)
+	}
+	if q.GetBegin() != "" {
+		response.Version = r.state.Version
 	}
 	return response, nil
 }

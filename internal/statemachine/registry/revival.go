@@ -30,16 +30,18 @@ func (r *Registry) unsettledMove(s *record.Service) *apiv1.Move {
 	return m.View
 }
 
-func (r *Registry) describeLoss(group uint32) (imported, withSource []uint32) {
+func (r *Registry) describeLoss(group uint32, loss *apiv1.BackupResponse) {
 	for _, s := range r.services {
 		if (s.Export != "" || s.UnnamedImport) && (s.Owner == group || s.Revivals > 0 && s.RevivedFrom == group) {
-			imported = append(imported, s.Id)
+			loss.Imported = append(loss.Imported, s.Id)
 		}
 		if s.Owner == group && r.unsettledMove(s) != nil {
-			withSource = append(withSource, s.Id)
+			loss.WithSource = append(loss.WithSource, s.Id)
+		}
+		if s.Owner == group && s.Upgraded != 0 {
+			loss.Upgrades = append(loss.Upgrades, &apiv1.LastUpgrade{Service: s.Id, Version: s.Upgraded})
 		}
 	}
-	return imported, withSource
 }
 
 // planRevivals finds room for a dead group's services, and sends their heirs the modules. It changes no row.
@@ -99,7 +101,7 @@ func (r *Registry) revive(g *record.Group, revivals []revival) {
 		s := v.service
 		s.Owner, s.Epoch, s.Revivals, s.RevivedFrom = v.heir, s.Epoch+1, s.Revivals+1, g.Id
 		if v.move == 0 {
-			s.Migrated = nil // its data goes back to the backup
+			s.Migrated, s.ModuleListed = nil, false // its data goes back to the backup
 		}
 		g.Services--
 		r.group(v.heir).Services++

@@ -9,18 +9,26 @@ import (
 	code "meridian/internal/protocol/outcome"
 )
 
-// resendAfterRestore loses a call that was made half a minute after the backup, and sends it again.
-func resendAfterRestore(t *testing.T, restorersSkew time.Duration, withEra bool) {
+// A lostCall is one that a restore loses.
+type lostCall struct {
+	afterBackup   time.Duration
+	lead          time.Duration // of its stamp
+	restorersSkew time.Duration
+	withEra       bool
+}
+
+// resendAfterRestore loses a call, and sends it again.
+func resendAfterRestore(t *testing.T, c lostCall) {
 	module, engine := bankCode(t)
 	scenario(t, calm(1, 3), func(s *simulation) {
 		s.load = engine.Load
 		address, b := s.create(module, 0)[0].address, s.newBackups()
 		s.await(waitLimit, s.operator.pending)
-		s.services, b.restorersSkew = nil, restorersSkew // it keeps no diary
+		s.services, b.restorersSkew = nil, c.restorersSkew // it keeps no diary
 		b.mustTake()
-		s.pass(30 * time.Second)
-		lost := router.Call{Address: []byte(address), Method: []byte("deposit"), Body: []byte("ann 5"), Session: grid.SessionID{1}, Number: 1, FirstSent: s.TrueTime()}
-		if withEra {
+		s.pass(c.afterBackup)
+		lost := router.Call{Address: []byte(address), Method: []byte("deposit"), Body: []byte("ann 5"), Session: grid.SessionID{1}, Number: 1, FirstSent: s.TrueTime().Add(c.lead)}
+		if c.withEra {
 			lost.Eras, lost.Era = router.ClientsEra, s.asOperator(address, "total", nil).Era
 		}
 		s.expect(s.attemptOnce(lost).Code == code.Replied, "the call has not run")
@@ -33,9 +41,9 @@ func resendAfterRestore(t *testing.T, restorersSkew time.Duration, withEra bool)
 }
 
 func TestALostCallExpiresThoughItsEraIsNewerThanTheBackup(t *testing.T) {
-	resendAfterRestore(t, 0, true)
+	resendAfterRestore(t, lostCall{afterBackup: 30 * time.Second, withEra: true})
 }
 
 func TestALostCallExpiresThoughTheRestoringMachinesClockIsSlow(t *testing.T) {
-	resendAfterRestore(t, -5*time.Minute, false)
+	resendAfterRestore(t, lostCall{afterBackup: 30 * time.Second, restorersSkew: -5 * time.Minute})
 }

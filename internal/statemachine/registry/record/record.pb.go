@@ -733,6 +733,8 @@ type Service struct {
 	OperatorsAsOf uint64                 `protobuf:"varint,73,opt,name=operators_as_of,json=operatorsAsOf,proto3" json:"operators_as_of,omitempty"` // the latest of those with which an operator has set its module or its audience
 	Migration     uint64                 `protobuf:"varint,420,opt,name=migration,proto3" json:"migration,omitempty"`                               // the number of the pending command whose migration it has been sent, or 0
 	Migrated      []uint64               `protobuf:"fixed64,421,rep,packed,name=migrated,proto3" json:"migrated,omitempty"`                         // the migrations that it has run since it got its module: see migrationRun
+	AlwaysListed  bool                   `protobuf:"varint,422,opt,name=always_listed,json=alwaysListed,proto3" json:"always_listed,omitempty"`     // it was first upgraded by a build that keeps that list
+	ModuleListed  bool                   `protobuf:"varint,423,opt,name=module_listed,json=moduleListed,proto3" json:"module_listed,omitempty"`     // it has got a module by a migration of such a build, and has not been revived since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +949,20 @@ func (x *Service) GetMigrated() []uint64 {
 		return x.Migrated
 	}
 	return nil
+}
+
+func (x *Service) GetAlwaysListed() bool {
+	if x != nil {
+		return x.AlwaysListed
+	}
+	return false
+}
+
+func (x *Service) GetModuleListed() bool {
+	if x != nil {
+		return x.ModuleListed
+	}
+	return false
 }
 
 type Tenant struct {
@@ -2004,7 +2020,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\x87\x06\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\xd3\x06\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
 	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x17\n" +
@@ -2033,7 +2049,9 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\bwas_open\x18\xf3\x02 \x01(\bR\awasOpen\x12&\n" +
 	"\x0foperators_as_of\x18I \x01(\x04R\roperatorsAsOf\x12\x1d\n" +
 	"\tmigration\x18\xa4\x03 \x01(\x04R\tmigration\x12\x1b\n" +
-	"\bmigrated\x18\xa5\x03 \x03(\x06R\bmigrated\"\x95\x02\n" +
+	"\bmigrated\x18\xa5\x03 \x03(\x06R\bmigrated\x12$\n" +
+	"\ralways_listed\x18\xa6\x03 \x01(\bR\falwaysListed\x12$\n" +
+	"\rmodule_listed\x18\xa7\x03 \x01(\bR\fmoduleListed\"\x95\x02\n" +
 	"\x06Tenant\x12'\n" +
 	"\x04view\x18\x01 \x01(\v2\x13.meridian.v1.TenantR\x04view\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x128\n" +
