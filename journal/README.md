@@ -439,6 +439,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L809](L809-one-fetch-from-a-page-runs-twice.md): one `fetch` from a page ran twice.
 - [L810](L810-a-browser-is-told-refusal-for-a-call-that-ran.md): in a browser, the TypeScript client reported a refusal for a call that had run.
 - [L933](L933-a-revived-service-migrates-twice.md): a revived service migrates twice.
+- [L1142](L1142-a-migration-from-before-the-rollout.md): a migration from before the rollout ran again.
 - [L1032](L1032-a-revived-service-skips-a-migration-after-a-rollback.md): a revived service skips a migration after a rollback.
 - [S11](S11-late-resend-to-a-busy-service.md): a resend after its deadline was never answered by a busy service.
 - [P2](P2-an-orders-key.md): an order's key didn't hold.
@@ -535,6 +536,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S820](S820-a-quota-stopped-a-revival.md): a tenant's quota stopped a revival, and with it all backups.
 - [S900](S900-outcomes-with-two-calls-wait-for-each-other.md): outcomes whose handlers make two calls kept each other waiting.
 - [S930](S930-kept-outcomes-beyond-a-quota.md): outcomes that were kept beyond a quota kept each other waiting.
+- [S1143](S1143-a-budget-for-modules-stopped-a-revival.md): an heir's budget for modules stopped a revival.
 - [S1022](S1022-a-quota-of-cpu-stops-a-revival.md): a tenant's quota of CPU stopped a revival, and with it all backups.
 - [S1023](S1023-two-lost-groups-and-a-later-table.md): two lost groups that lacked the latest table could not be revived.
 - [H9](H9-one-subject-locks-a-service.md): one subject locked all others out of a service.

@@ -762,7 +762,10 @@ type UpgradeRequest struct {
 	// If the service runs this module, and has run this migration since it got that, the upgrade succeeds and runs nothing.
 	Migration string `protobuf:"bytes,420,opt,name=migration,proto3" json:"migration,omitempty"`
 	// Optional. A label for one more run of such a migration. It runs once for each label.
-	Again         string `protobuf:"bytes,421,opt,name=again,proto3" json:"again,omitempty"`
+	// Without one the answer is FAILED_PRECONDITION if an earlier release may have run the migration: see docs/migrations.md.
+	Again string `protobuf:"bytes,421,opt,name=again,proto3" json:"again,omitempty"`
+	// For `meridian revive`: this is the code of a revived service's backup, which no budget for modules refuses. Only for an operator.
+	Revival       bool `protobuf:"varint,422,opt,name=revival,proto3" json:"revival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +826,13 @@ func (x *UpgradeRequest) GetAgain() string {
 		return x.Again
 	}
 	return ""
+}
+
+func (x *UpgradeRequest) GetRevival() bool {
+	if x != nil {
+		return x.Revival
+	}
+	return false
 }
 
 type UpgradeResponse struct {
@@ -1741,12 +1751,13 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x0eDeployResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
-	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\x8d\x01\n" +
+	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\xa8\x01\n" +
 	"\x0eUpgradeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x1d\n" +
 	"\tmigration\x18\xa4\x03 \x01(\tR\tmigration\x12\x15\n" +
-	"\x05again\x18\xa5\x03 \x01(\tR\x05again\"\xaf\x01\n" +
+	"\x05again\x18\xa5\x03 \x01(\tR\x05again\x12\x19\n" +
+	"\arevival\x18\xa6\x03 \x01(\bR\arevival\"\xaf\x01\n" +
 	"\x0fUpgradeResponse\x12.\n" +
 	"\aservice\x18\x01 \x01(\v2\x14.meridian.v1.ServiceR\aservice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +

@@ -75,7 +75,7 @@ func (v *revival) load(ctx context.Context, s *apiv1.Service, catalog backup.Cat
 		_, err := ask(ctx, v.remote, v.api.Import, &apiv1.ImportRequest{Address: s.Address, Page: page, Revival: method == grid.MethodRevive})
 		return err
 	}, func(old *apiv1.Module) error {
-		_, err := ask(ctx, v.remote, v.api.Upgrade, &apiv1.UpgradeRequest{Address: s.Address, Module: old})
+		_, err := ask(ctx, v.remote, v.api.Upgrade, &apiv1.UpgradeRequest{Address: s.Address, Module: old, Revival: true})
 		return err
 	})
 	return err

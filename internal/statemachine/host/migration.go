@@ -87,7 +87,7 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 	}
 	before, order := s.module, decodeMigration(m.Body)
 	result := &control.Migrated{Service: uint32(s.id), Number: m.Number}
-	if s.module = order.module; order.unlessRecorded && before == s.module && slices.Contains(s.migrationRuns(), order.run) {
+	if s.module = order.module; order.unlessRecorded && before == s.module && grid.RepeatsMigration(s.migrationRuns(), order.run) {
 		result.RanBefore, w.migrated = true, append(w.migrated, result)
 		return 0
 	}

@@ -164,10 +164,11 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 		return nil, nil, err
 	}
 	// A revival must give a service the code of its backup, and its operator then repeat the upgrades since.
-	if err := r.checkQuotasFor(s.Tenant, 0, u.Module.Hash, s); err != nil && !(c.Operator && s.Revivals > 0) {
+	revived := c.Operator && s.Revivals > 0
+	if err := r.checkQuotasFor(s.Tenant, 0, u.Module.Hash, s); err != nil && !revived {
 		return nil, nil, err
 	}
-	if err := r.roomFor(c, s).VetModule(r.group(s.Owner), u.Module.Hash); err != nil {
+	if err := r.roomFor(c, s).VetModule(r.group(s.Owner), u.Module.Hash); err != nil && !(revived && u.Revival) {
 		return nil, nil, err
 	}
 	owners := []uint32{s.Owner}

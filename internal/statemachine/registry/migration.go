@@ -54,18 +54,25 @@ func (r *Registry) migrating() (upgraded []*record.Service) {
 
 // migrationRun names one run of a migration.
 func migrationRun(u *apiv1.UpgradeRequest) uint64 {
-	return fingerprint(&apiv1.UpgradeRequest{Migration: u.Migration, Again: u.Again})
+	return grid.MigrationRun(u.Migration, u.Again)
 }
 
 // hasMigrated reports whether an upgrade repeats one that has succeeded. Its client may never have heard of that.
 func hasMigrated(s *record.Service, u *apiv1.UpgradeRequest) bool {
-	return u.Migration != "" && bytes.Equal(s.Module, u.Module.Hash) && slices.Contains(s.Migrated, migrationRun(u))
+	return u.Migration != "" && bytes.Equal(s.Module, u.Module.Hash) && grid.RepeatsMigration(s.Migrated, migrationRun(u))
+}
+
+// mayHaveMigrated reports whether a service has had an upgrade from before format 26, which listed no migrations. A module that
+// differs proves nothing then: each release builds another from the same source.
+func mayHaveMigrated(s *record.Service) bool {
+	return s.Upgraded != 0 && !s.AlwaysListed && !s.ModuleListed
 }
 
 // noteMigrations comes before a service gets the module of an upgrade that has succeeded.
 func (r *Registry) noteMigrations(s *record.Service, u *apiv1.UpgradeRequest) {
+	s.AlwaysListed = s.AlwaysListed || s.Upgraded == 0
 	if !bytes.Equal(s.Module, u.Module.Hash) {
-		s.Migrated = nil
+		s.Migrated, s.ModuleListed = nil, s.ModuleListed || u.Migration != ""
 	}
 	if u.Migration != "" && !hasMigrated(s, u) {
 		if s.Migrated = append(s.Migrated, migrationRun(u)); r.limits.MaxMigrationRuns.Exceeded(len(s.Migrated)) {
@@ -87,6 +94,10 @@ func (r *Registry) waitingMigrations() (waiting []*request.WaitingMigration) {
 func (r *Registry) vetMigration(s *record.Service, u *apiv1.UpgradeRequest) error {
 	if max(len(u.Migration), len(u.Again)) > grid.MaxMethodBytes {
 		return invalid("a migration's name or label has at most %d bytes", grid.MaxMethodBytes)
+	}
+	if u.Again == "" && mayHaveMigrated(s) {
+		return conflict("nothing was changed, since %q may have run the migration %q already: it was upgraded by an earlier release, which kept no record. "+
+			"If it has, leave out --migrate. If it hasn't, add --again with any label", s.Address, u.Migration)
 	}
 	if n := len(r.migrationsOf(s.Tenant)); r.limits.MaxPending.Reached(n * migrationShare) {
 		return request.Refuse(request.Response_FULL, "%d migrations are waiting for their services: try again later", n)

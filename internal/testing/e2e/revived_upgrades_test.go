@@ -16,8 +16,8 @@ func TestARevivalNamesAnUpgradeThatHasKeptTheModule(t *testing.T) {
 	u.run("upgrade hoard --address earlier-one")
 	u.run("backup backups")
 	u.run("upgrade hoard --address later-one")
-	said, _ := u.command("revive 1 backups").CombinedOutput()
-	if text := string(said); !strings.Contains(text, "later-one") || strings.Contains(text, "earlier-one") || strings.Contains(text, "untouched") {
+	_, text, _ := u.try(nil, "revive 1 backups")
+	if !strings.Contains(text, "later-one") || strings.Contains(text, "earlier-one") || strings.Contains(text, "untouched") {
 		t.Errorf("revive says:\n%s", text)
 	}
 }
