@@ -16,14 +16,14 @@ It also read those entries past the page cache, on the lane that commits, and Ra
 **The fix.** The leader still makes and rations each append, and asks a sound follower to fill in the entries and send it. Raft is given only the sizes of entries that are on disk, so whoever sends one reads it.
 If the receiver doesn't gain within a second, the leader sends them itself, for twice as long each time. Raft sees only a slower link, so the model is unchanged.
 
-In the simulation the longest wait after the return fell from 1.2 s to 0.07. A run on real processes had seven replicas with 0.3 cores each, and 700 calls of 16 KiB a second. Three followers were killed for 18 s.
+In the simulation the longest wait after the return fell from 1.2 s to 0.07. Two runs of each build on real processes, in turn, had seven replicas with 0.3 cores each, and 700 calls of 16 KiB a second. Three followers were killed for 18 s.
 
 | after their return | before | after |
 |---|---|---|
-| longest wait | 4.5 s | 0.07 s |
-| refused | 872 | 0 |
-| changes of leader | 1 | 0 |
-| until all had caught up | 16 s | 9 s |
+| longest wait | 4.5 s; 1.7 s | 0.07 s; 0.15 s |
+| refused | 872; 0 | 0; 0 |
+| changes of leader | 1; 2 | 0; 0 |
+| until all had caught up | about 16 s; 13 s | about 9 s; 10 s |
 
 **What it costs.** A helper reads and sends up to twice the log's growth, and 16 MiB a second more. One that can't help costs the receiver a second.
 

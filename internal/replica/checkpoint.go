@@ -136,8 +136,11 @@ func (a *applier) storeBehind() bool { return a.writing && a.r.store.Dirty() > 2
 // A checkpoint that waits to be verified holds none up: one of the next MaxUnverified ends that wait.
 func (a *applier) overfull() bool {
 	return a.held == nil && a.storeBehind() && (a.starved || !a.r.space.Usage().Allows(diskspace.Growth) ||
-		a.r.store.Dirty() > min(3*a.dirtyLimit(), a.r.cfg.CacheBytes*2/3))
+		a.r.store.Dirty() > a.mostDirty())
 }
+
+// mostDirty is the unwritten bytes at which a replica with disk space is overfull.
+func (a *applier) mostDirty() int { return min(3*a.dirtyLimit(), a.r.cfg.CacheBytes*2/3) }
 
 // dirtyLimit is the unwritten bytes at which a checkpoint is due.
 func (a *applier) dirtyLimit() int {

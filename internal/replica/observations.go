@@ -44,7 +44,7 @@ func (r *Replica) sendOwnStatus() {
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
 		ImageRequest: r.state.imageRequest, Durable: r.durable(),
 		Starved: r.disk.starvedLong, EraseRequest: r.disk.request, Delay: r.delays.report(), Backoff: r.delays.gaveWay.backoffFor(r.known.Term),
-		Zone: r.cfg.Zone, Preferred: r.prefersToLead(),
+		Zone: r.cfg.Zone, Preferred: r.prefersToLead(), WritePrice: r.state.writePrice,
 	}
 	for _, c := range r.state.copies {
 		if c.Near {

@@ -99,6 +99,7 @@ type state struct {
 	wallOffset   time.Duration // the group's wall time less its steady time, as of that entry
 	hash         uint64
 	checkpoint   uint64
+	writePrice   uint32
 	halted       *halted     // nil unless it has stopped for the next build
 	awaited      grid.MoveID // the move whose copy the next entry is waiting for, or 0
 	sought       grid.MoveID // the last of those that the puller has heard of. Its earlier word may be from before any peer had the copy
@@ -369,7 +370,8 @@ func (r *Replica) onProgress(p progress) {
 		s.restoring, s.since = false, p.index
 		s.fed, s.committed = p.index, p.index
 	}
-	news := p.tasks != nil || s.awaited != p.awaited || s.checkpoint != p.checkpoint || s.unread != p.unread
+	news := p.tasks != nil || s.awaited != p.awaited || s.checkpoint != p.checkpoint || s.unread != p.unread || s.writePrice != p.writePrice
+	s.writePrice = p.writePrice
 	if p.checkpoint != s.checkpoint {
 		r.measureDisk()
 	}

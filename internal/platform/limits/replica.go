@@ -93,6 +93,10 @@ type Replica struct {
 	// MaxDirtyBytes is the unwritten state at which a checkpoint is due, unless a third of the cache is less. A
 	// checkpoint for every entry would only make a run slow.
 	MaxDirtyBytes Bytes `default:"32MiB" draw:"4KiB.."`
+	// WriteRoomBytes is the room for more unwritten state below which writes cost double. They double again each time that it halves.
+	WriteRoomBytes Bytes `default:"16MiB" draw:"1KiB.."`
+	// MaxWritePrice is the most that their charge is so multiplied.
+	MaxWritePrice Count `default:"64" draw:"1.."`
 	// ReplayTime is how long a majority of a group may take, after a restart, to apply the entries since their
 	// checkpoints. A checkpoint for every entry would only make a run slow.
 	ReplayTime Duration `default:"2s" draw:"1ms.."`

@@ -3323,8 +3323,10 @@ type Observations struct {
 	PinImage bool `protobuf:"varint,60,opt,name=pin_image,json=pinImage,proto3" json:"pin_image,omitempty"`
 	// Services that took far longer on the leader than they were charged.
 	Overtime []*Overtime `protobuf:"bytes,13,rep,name=overtime,proto3" json:"overtime,omitempty"`
-	// The leader's checkpoints are falling behind what is written.
+	// The leader's checkpoints, or too many followers', are falling behind what is written.
 	StoreBehind bool `protobuf:"varint,14,opt,name=store_behind,json=storeBehind,proto3" json:"store_behind,omitempty"`
+	// By how much the charge for a write is then multiplied. 0 is like 1.
+	WritePrice uint32 `protobuf:"varint,420,opt,name=write_price,json=writePrice,proto3" json:"write_price,omitempty"`
 	// The last index at which a majority is known to have had the same state hash, and that state hash.
 	VerifiedIndex uint64 `protobuf:"varint,15,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
 	VerifiedHash  uint64 `protobuf:"fixed64,16,opt,name=verified_hash,json=verifiedHash,proto3" json:"verified_hash,omitempty"`
@@ -3522,6 +3524,13 @@ func (x *Observations) GetStoreBehind() bool {
 	return false
 }
 
+func (x *Observations) GetWritePrice() uint32 {
+	if x != nil {
+		return x.WritePrice
+	}
+	return 0
+}
+
 func (x *Observations) GetVerifiedIndex() uint64 {
 	if x != nil {
 		return x.VerifiedIndex
@@ -3699,6 +3708,7 @@ func (x *DiskCredit) GetCompaction() int64 {
 // A ReplicaStatus is what a replica tells its leader, which sums them up in Observations.
 type ReplicaStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	WritePrice    uint32                 `protobuf:"varint,420,opt,name=write_price,json=writePrice,proto3" json:"write_price,omitempty"` // see Observations; 0 if its store keeps up
 	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
 	Preferred     bool                   `protobuf:"varint,361,opt,name=preferred,proto3" json:"preferred,omitempty"` // it is in the zone that leaders prefer, and asks for the lead
 	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -3779,6 +3789,13 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ReplicaStatus) GetWritePrice() uint32 {
+	if x != nil {
+		return x.WritePrice
+	}
+	return 0
 }
 
 func (x *ReplicaStatus) GetZone() string {
@@ -7550,7 +7567,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\xc5\a\n" +
+	"\x06STAGED\x10\xac\x02\"\xe7\a\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -7577,7 +7594,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04wall\x18\x1e \x01(\x03H\x00R\x04wall\x88\x01\x01\x12\x1b\n" +
 	"\tpin_image\x18< \x01(\bR\bpinImage\x126\n" +
 	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertime\x12!\n" +
-	"\fstore_behind\x18\x0e \x01(\bR\vstoreBehind\x12%\n" +
+	"\fstore_behind\x18\x0e \x01(\bR\vstoreBehind\x12 \n" +
+	"\vwrite_price\x18\xa4\x03 \x01(\rR\n" +
+	"writePrice\x12%\n" +
 	"\x0everified_index\x18\x0f \x01(\x04R\rverifiedIndex\x12#\n" +
 	"\rverified_hash\x18\x10 \x01(\x06R\fverifiedHash\x12\x1d\n" +
 	"\n" +
@@ -7599,9 +7618,11 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\x9b\n" +
+	"compaction\"\xbd\n" +
 	"\n" +
-	"\rReplicaStatus\x12\x13\n" +
+	"\rReplicaStatus\x12 \n" +
+	"\vwrite_price\x18\xa4\x03 \x01(\rR\n" +
+	"writePrice\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x1d\n" +
 	"\tpreferred\x18\xe9\x02 \x01(\bR\tpreferred\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x1d\n" +

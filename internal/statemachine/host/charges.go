@@ -54,6 +54,7 @@ func readConduct(r *wire.Reader) conduct {
 // services that have lately written most wait instead. At other times this charge has no effect.
 func (s *service) ChargeWrite(bytes int) {
 	now, l := s.shard.env.Now, s.shard.limits
+	bytes *= max(1, int(s.shard.host.writePrice))
 	s.writtenBy = min(max(s.writtenBy, now).Add(l.KiBWriteTime.Get()*time.Duration(bytes)>>10), now.Add(writeMemory*l.WriteBurst.Get()))
 }
 

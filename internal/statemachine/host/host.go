@@ -108,6 +108,7 @@ type replicated struct {
 
 	condemned   []uint32 // groups that are being retired as dead, or have been
 	storeBehind bool     // in this entry
+	writePrice  uint16   // likewise
 
 	sourceEnd
 	destinationEnd
@@ -210,6 +211,7 @@ func (h *Host) Advance(observations *control.Observations) grid.Time {
 		}
 	}
 	h.storeBehind, h.roll.noGateway = observations.GetStoreBehind(), observations.GetNoGateway()
+	h.writePrice = uint16(observations.GetWritePrice())
 	h.ringAlarms()
 	h.recheckHeld()
 	budget := max(fuel(h.limits.DefaultWork.Get()), int64(observations.GetWorkMicros())*sandbox.FuelPerMicrosecond)

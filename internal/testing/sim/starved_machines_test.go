@@ -8,7 +8,6 @@ import (
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica"
-	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -55,16 +54,19 @@ func TestReturningFollowersDoNotStallALeaderWithLittleToSpare(t *testing.T) {
 }
 
 func TestNoCallWaitsForACheckpointThatASlowDiskHoldsUp(t *testing.T) {
-	if knownbug.Open(t, "S965", `a call that writes little waited`) {
-		return
-	}
+	writeBesideSlowDisks(t, func(g *group) []*member { return g.members })
+}
+
+func TestNoCallWaitsForTheSlowCheckpointsOfAllFollowers(t *testing.T) {
+	writeBesideSlowDisks(t, func(g *group) []*member { return except(g.members, g.leader()) })
+}
+
+// S965.
+func writeBesideSlowDisks(t *testing.T, slow func(*group) []*member) {
 	scenario(t, calm(1, 3), func(s *simulation) {
 		services := s.deployOn(0, 0, 0, 0, 0, 0, 0, 0, 0)
-		writeIn := func(d time.Duration) {
-			for _, m := range s.groups[0].members {
-				m.hardware.Floor[world.Background] = d
-			}
-		}
+		members := slow(s.groups[0])
+		writeIn := func(d time.Duration) { stepIn(d, members...) }
 		for _, c := range services {
 			s.outcomeOf(s.ask(c, testservice.Task{}))
 		}
