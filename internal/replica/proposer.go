@@ -16,6 +16,7 @@ type proposer struct {
 	r *Replica
 
 	said          uint64    // the last index that an entry of ours has called verified
+	inputsAt uint64 // our last entry that had any
 	halted        bool      // the log has a halt entry, so no other may be proposed
 	wake          grid.Time // when the machine wants an entry
 	backlogged    bool      // the machine has calls waiting
@@ -44,13 +45,17 @@ func (p *proposer) propose() bool {
 	p.pacer.Committed(now, commit)
 	p.l.recordProgress(last, commit)
 	batch := p.l.queue.next()
+	held := p.outrunsVerification(len(batch))
+	if held {
+		batch = nil
+	}
 	obstacle := p.obstacle(last, commit)
 	p.heldByCommit = p.heldByCommit || obstacle == timeline.AwaitCommit
 	if !p.l.knowsTime() || obstacle != 0 || r.logFull(len(batch)) || p.l.wouldBlock(len(batch)) || p.l.observations.creditInDoubt {
 		return false
 	}
 	at, due := p.due(now, last)
-	if !due {
+	if !due || held && r.state.verification.verified.index < p.lastInputs() {
 		return false
 	}
 	hurried := p.urgent || !p.l.observations.news.CanWait() || len(p.l.queue.batches) > 1 || p.backlogged
@@ -85,12 +90,29 @@ func (p *proposer) propose() bool {
 	p.l.observations.proposed()
 	p.l.streamSender.acksProposed()
 	p.l.recordProposal(last+1, len(batch))
-	p.l.queue.pop(r.limits.EntryBytes.Get())
+	if len(batch) > 0 {
+		p.inputsAt = last + 1
+	}
+	if !held {
+		p.l.queue.pop(r.limits.EntryBytes.Get())
+	}
 	p.l.streamSender.askForMissed()
 	p.pacer.Proposed(now, gap, last+1)
 	p.proposedBytes, p.urgent, p.heldByCommit = len(batch), false, false
 	return true
 }
+
+// outrunsVerification reports whether large inputs must wait for an entry which says that all before them are verified. No log
+// is cut without such an entry. If it came behind them, a disk that fills just now might have space for neither.
+func (p *proposer) outrunsVerification(size int) bool {
+	r := p.r
+	if r.cfg.Replicas == 1 || !r.large(int64(size)) || p.said >= p.lastInputs() {
+		return false
+	}
+	return r.large((r.log.Bytes(p.said) + int64(size)) / 8) // together they are over half of a reserve
+}
+
+func (p *proposer) lastInputs() uint64 { return max(p.inputsAt, p.l.first) }
 
 // obstacle says what another entry has to wait for, or returns 0 if the log and the machines are near enough
 // to the last one.

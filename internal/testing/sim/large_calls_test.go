@@ -122,9 +122,6 @@ func TestLargeCallsDoNotStopAGroupWhoseLeaderHasALargerReserve(t *testing.T) {
 
 // The leader is needed for every majority, and votes for no replica that lacks its entry.
 func TestLargeCallsDoNotStopABareMajorityWhoseDisksFillJustThen(t *testing.T) {
-	if knownbug.Open(t, "S101", `a small call has no outcome`) {
-		return
-	}
 	scenario(t, cramped(1, 3), func(s *simulation) {
 		followers := except(s.groups[0].members, s.awaitLeader(s.groups[0]))
 		mend := s.cutOff(followers[0])
@@ -135,13 +132,55 @@ func TestLargeCallsDoNotStopABareMajorityWhoseDisksFillJustThen(t *testing.T) {
 
 // The power fails before the entry has been taken back. Replicas that have restarted count only once they hold a new entry.
 func TestLargeCallsDoNotStopAGroupThatRestartsAsItsDisksFill(t *testing.T) {
-	if knownbug.Open(t, "S101", `a small call has no outcome`) {
-		return
-	}
 	scenario(t, cramped(1, 3), func(s *simulation) {
 		g := s.groups[0]
 		followers := except(g.members, s.awaitLeader(g))
 		s.After(3*time.Second, func() { s.cutPower(g.members)() })
 		s.outliveLargeCalls(followers, 0, 900<<10)
 	})
+}
+
+// S101. Those two stories, with all sizes that a real entry can have beside its reserve.
+func TestLargeCallsOfAnySizeLeaveALogThatCanBeCut(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{3, 5} {
+		for kib := 70; kib <= 330; kib += 20 {
+			for _, restarts := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%d replicas, %d KiB, restarts %t", replicas, kib, restarts), func(t *testing.T) {
+					scenarioWithSeed(t, uint64(kib), cramped(1, replicas), func(s *simulation) {
+						g := s.groups[0]
+						full := except(g.members, s.awaitLeader(g))
+						if restarts {
+							s.After(3*time.Second, func() { s.cutPower(g.members)() })
+						} else {
+							for _, m := range full[:replicas/2] {
+								defer s.cutOff(m)()
+							}
+							full = full[replicas/2:]
+						}
+						s.outliveLargeCalls(full, 0, kib<<10)
+					})
+				})
+			}
+		}
+	}
+}
+
+// Calls that the group has taken still wait in its state, which no checkpoint has space for. About one size in twenty does that.
+func TestLargeCallsDoNotStopAGroupThatRestartsAmongThem(t *testing.T) {
+	if knownbug.Open(t, "S101", `a small call has no outcome`) {
+		return
+	}
+	for _, replicas := range []int{3, 5} {
+		for kib := 70; kib <= 330; kib += 4 {
+			t.Run(fmt.Sprintf("%d replicas, %d KiB", replicas, kib), func(t *testing.T) {
+				scenarioWithSeed(t, uint64(kib), cramped(1, replicas), func(s *simulation) {
+					g := s.groups[0]
+					followers := except(g.members, s.awaitLeader(g))
+					s.After(50*time.Millisecond, func() { s.cutPower(g.members)() })
+					s.outliveLargeCalls(followers, 0, kib<<10)
+				})
+			})
+		}
+	}
 }
