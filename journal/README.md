@@ -301,6 +301,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S186](S186-deletes-counted-on-the-same-space.md): services that were deleted together all counted on the same space.
 - [S280](S280-small-calls-rewrote-large-copies.md): on full disks every small call rewrote all the copies that its caller lacked.
 - [S590](S590-a-full-btrfs-is-slow.md): a replica on a nearly full btrfs may not catch up under load.
+- [S1241](S1241-a-spinning-program-wins-the-reserve.md): a program that spins on a full disk wins the reserve.
+- [S1242](S1242-records-pile-up-without-a-compaction.md): reads' records pile up where no compaction fits.
 - [S281](S281-a-stripped-service-freed-nothing.md): deleting a service on full disks could free nothing.
 - [S460](S460-a-full-service-refuses-reads-on-full-disks.md): on full disks, a service that keeps all the outcomes that it may answers no read.
 - [S819](S819-a-failed-backup-filled-the-place.md): a failed backup filled the place for good.

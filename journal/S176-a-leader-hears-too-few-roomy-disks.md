@@ -10,7 +10,11 @@ So while the replicas that it doesn't hear could make a roomy majority, a leader
 still hears its leader says nothing to the others. A follower that hands the lead back isn't tried again for a minute.
 
 **Open: no follower that it hears can lead.** One that has used half of its reserve would hand the lead back, as a slow one does, so it isn't asked. If all that the leader hears are like that, the group stays as it was.
-A replica that it doesn't hear would have to be elected by way of such a follower. That was not built.
+Electing a replica that it doesn't hear would not help. The only roomy majority is then the leader and all of those, and none of them has a link to the leader.
+
+**An attempt, which failed.** The very full follower was given the lead, and kept it down to an eighth of its reserve. The marked test, whose service is small, then passed.
+But of 40 calls that each stored 32 KiB, 15 ran and 25 had no answer after 20 s. As the code is, each is rejected with its reason. It was not kept.
+What is left to try is a follower that passes entries on, without logging them, and passes their acknowledgements back.
 
 **The tests.** `sim`: `TestALeaderThatHearsTooFewRoomyDisksGivesWay` and `TestALeaderGivesWayForSpaceHoweverItsLinksAreCut`, which fail without the fix, and `TestALeaderKeepsTheLeadIfTheDisksThatItDoesNotHearAreNoHelp`.
 `TestALeaderThatHearsOnlyVeryFullDisksGivesWay` is expected to fail. Seed 20000071 passes at `50b41f7` with the fix applied.

@@ -32,6 +32,10 @@ In 30 drawn stories the disks filled, and 16 services then ran 32 handlers that 
 With the first limit, a *healthy* group had about 150 of a burst's 192 calls refused. Two ways round the limit are plain from the code: a credit that was measured before a burst can be logged after it, and the eight crews of a round each go by the same figure.
 A sound limit needs the claim in each replica's credit, and a share of it for each crew. That would refuse more calls still, on every group, to spare a rare stop that loses nothing. It was not kept.
 
+**A second attempt delayed calls, and refused none.** An entry ran no further round once its streams had grown by a 32nd of the reserve. In 15 stories eight services ran 16 to 128 handlers,
+each of which sent a 64th of the reserve, as a real one may by default. 10 stop as the code is, and 10 with that rule. With one handler for each shard and round as well, 7 stop.
+A round of eight shards is already an eighth of the reserve, and about six entries run on the old credit. It was not kept.
+
 **The tests.** `sim`: `TestABacklogForADeadGroupIsWrittenOnce`, `TestABurstForADeadGroupIsSoonWritten`, `TestAReplicaThatWasRestoredSendsAWrittenBacklog`. `stream`: `TestEachSendersMessagesArriveOnceAndInOrder` compares
 two sets that save at different moments. `store`: `TestPiecesAreWrittenOnceAndGiveTheirRoomBack`.
 For the claim: `TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn` (`sim`) and `TestClaimedSpaceCanBeWrittenAndIsGivenBack` (`diskspace`). In the other stories with a small reserve no claim succeeds, so they still show what a group does without one.

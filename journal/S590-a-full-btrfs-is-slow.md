@@ -12,9 +12,12 @@ it has committed a transaction. In pieces of 256 KiB, 16 MiB cost 271 of those, 
 
 **The test.** `TestAFullBtrfsTakesWritesWithFewTransactions`, in `internal/storage/disk`, counts those transactions, and is expected to fail. It needs root and a loop device.
 
-**Ways out**, of which neither was built:
+**Two attempts.** Each wrote 16 tables of 1 MiB to a full btrfs, and synced each. [S1241](S1241-a-spinning-program-wins-the-reserve.md) has the same cause, and says what another program takes meanwhile.
 
-| | |
-|---|---|
-| Larger pieces | With 16 MiB another program took nearly all of each, and the group stopped. They could grow for as long as none is taken |
-| Write tables into the reserve's own files, with copy-on-write off | Nothing would be freed. But a table's size isn't known ahead, and btrfs keeps no checksums of such files |
+| | transactions | seconds |
+|---|---|---|
+| as it is | 273 | 1.0 |
+| pieces of 1 MiB, or of 4 | 177 | 0.7 |
+| tables written into the reserve's own files, with copy-on-write off | 81 | 0.3 |
+
+Neither comes near the test's 16, and neither was kept. With pieces of 4 MiB, half of the tables failed beside a program that spun. The last is only a prototype: a table's size isn't known ahead, and btrfs keeps no checksums of such files.

@@ -50,6 +50,9 @@ On disks that are too full for services to grow, every replica counts as before,
 Two forms without this exception were built, and run with a reserve of 1 MiB. With the log always kept, it took the half of the reserve that the copy needs: the group stopped for good within a second, with no replica lost and the source up.
 With the log let go after 2 s without a commit, the group stood still for 2 s in every 2.3, never had room for the copy, and stopped at the 88th call. Both are worse than a wait that takes a dead source and a lost minority too.
 
+A third form kept the log only once for each such copy, and let that copy go down to a quarter of the reserve. With 10 s, no call waited for over 15 s, but the log was let go before the replica
+had turned to its peers, 12 s after the seal. With 30 s it did, and the copy still waited for space. The marked test failed both ways, so it was not kept.
+
 ## The tests
 
 `sim`: `TestAGroupServesThoughItsReplicasLackDifferentCopies`, `TestADestinationOutlivesItsSourceAndOneOfItsHolders`, `TestADestinationOutlivesItsSourceAndAWholeMinorityOfHolders`, and those of `kept_copy_test.go` and `absent_holder_test.go`, of which

@@ -11,6 +11,6 @@ a gathering that a crash has interrupted, since a log with half of its files wou
 
 **What it costs.** Two more `stat` calls at each opening.
 
-**What is left.** Free space and the reserve are still those of the data folder alone.
+**Its free space** is the matter of [S1240](S1240-a-mounted-state-filled-unseen.md).
 
 **Found by** a model that tested disks and had written none of the code.

@@ -16,7 +16,7 @@ type proposer struct {
 	r *Replica
 
 	said          uint64    // the last index that an entry of ours has called verified
-	inputsAt uint64 // our last entry that had any
+	inputsAt      uint64    // our last entry that had any
 	halted        bool      // the log has a halt entry, so no other may be proposed
 	wake          grid.Time // when the machine wants an entry
 	backlogged    bool      // the machine has calls waiting

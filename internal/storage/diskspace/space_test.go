@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/simdisk"
 )
 
@@ -118,5 +119,36 @@ func TestTheRanksApplyToWhicheverMountRunsOutFirst(t *testing.T) {
 		if u := space.Usage(); u.Available>>20 != c.available || u.Reserve>>20 != c.reserve || space.FreeBytes() != u.Available {
 			t.Errorf("%+v: it has %d MiB, with %d free and a reserve of %d", c, u.Available>>20, space.FreeBytes()>>20, u.Reserve>>20)
 		}
+	}
+}
+
+// A robbed ballast is on a disk where another program takes each byte as soon as it is free.
+type robbed struct {
+	diskspace.Ballast
+	disk *simdisk.Disk
+}
+
+func (b robbed) Resize(bytes int64) error {
+	defer b.disk.SetFree(0)
+	return b.Ballast.Resize(bytes)
+}
+
+func TestAProgramThatWinsEveryRaceDoesNotGetTheReserve(t *testing.T) {
+	if knownbug.Open(t, "S1241", `of the reserve are left`) {
+		return
+	}
+	const reserve = 1 << 20
+	disk := simdisk.New()
+	if err := disk.Ballast().Resize(reserve); err != nil {
+		t.Fatal(err)
+	}
+	disk.SetFree(0)
+	space := diskspace.New(disk.Mount(), ".", reserve, robbed{disk.Ballast(), disk})
+	table, err := space.FS(func(vfs.DiskWriteCategory) diskspace.Rank { return diskspace.Checkpoint }).Create("1.staged", "")
+	if err == nil {
+		_, err = table.Write(make([]byte, reserve/16))
+	}
+	if left := disk.Ballast().Size(); err != nil || left < reserve/2 {
+		t.Fatalf("%d bytes of the reserve are left, and the write ended with %v", left, err)
 	}
 }
