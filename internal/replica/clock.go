@@ -109,7 +109,7 @@ func (l *leader) knowsTime() bool {
 	return l.observations.steady.known && l.observations.wall.known && !l.awaitsClocks()
 }
 
-// stamp returns the steady time for an entry, and its observations with the wall time added if that has changed, and any price of writes.
+// stamp returns the steady time for an entry, and its observations with the wall time added if that has changed.
 func (l *leader) stamp(observations *control.Observations) (grid.Time, *control.Observations) {
 	now := l.observations.steady.now()
 	l.observations.steady.continues = 0
@@ -118,9 +118,6 @@ func (l *leader) stamp(observations *control.Observations) (grid.Time, *control.
 			observations = new(control.Observations)
 		}
 		observations.Wall = new(int64(now.Add(l.wallOffset())))
-	}
-	if price := l.writePrice(); price > 0 && observations != nil {
-		observations.WritePrice, observations.StoreBehind = price, true
 	}
 	return now, observations
 }

@@ -192,9 +192,8 @@ func (p *proposer) gatherObservations(span time.Duration) *control.Observations 
 	if s := &p.l.slowdown; s.due {
 		f.Slowdown, s.due = new(s.percent), false
 	}
-	if p.storeBehind {
-		f.StoreBehind = true
-	}
+	f.WritePrice = p.l.writePrice()
+	f.StoreBehind = p.storeBehind || f.WritePrice > 0
 	if !p.toldSecret {
 		f.Secret = p.r.cfg.Secret
 	}
