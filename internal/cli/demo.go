@@ -29,6 +29,9 @@ const (
 	demoEnd   = 26
 )
 
+// demoRelief is how many times shorter than their peak the waits must be in the last reliefSeconds, to count as having fallen.
+const demoRelief, reliefSeconds = 10, 3
+
 // demoWorkload offers group 0 a little more than it can do on the one core that a replica has. The work is calibrated to the machine.
 // The handlers are short, since on one core each step of a commit waits for one. See journal/the-demo-on-two-cores.md.
 const demoWorkload = `
@@ -200,12 +203,14 @@ func (d *demo) conclude(r *bench.Report) {
 	}
 	d.say("Calls:          %s answered of %s, and %s rejected", countText(float64(r.Calls.Answered)), countText(float64(r.Calls.Offered)), countText(float64(r.Calls.Rejected)))
 	var misses []string
-	// The peak is no yardstick for the end, since the gateway refuses calls to keep it low. See journal/the-demo-on-two-cores.md.
+	if slices.Max(p99[demoEnd-reliefSeconds:]).D() > hot/demoRelief {
+		misses = append(misses, "The waits did not fall to a tenth of their peak. The groups share this machine's cores, and moves add none.")
+	}
 	if hot < 2*bench.CoolP99 {
 		misses = append(misses, "The waits hardly rose, so there was little to relieve.")
 	}
 	if end >= bench.CoolP99 {
-		misses = append(misses, fmt.Sprintf("The waits did not fall to under %s. The groups share this machine's cores, and moves add none.", durationText(bench.CoolP99)))
+		misses = append(misses, fmt.Sprintf("The waits did not fall to under %s.", durationText(bench.CoolP99)))
 	}
 	if r.Moves.Done < r.Moves.Ordered {
 		misses = append(misses, "Some moves were not done.")

@@ -15,9 +15,12 @@ func TestTheDemoPassesOnlyIfItShowedWhatItSetOutTo(t *testing.T) {
 		"The waits did not fall": func(r *bench.Report) { r.Series.P99[demoEnd-2] = bench.Millis(4700 * time.Millisecond) },
 		"fall to under 100ms":    func(r *bench.Report) { r.Series.P99[demoEnd-5] = bench.Millis(100 * time.Millisecond) },
 		"The waits hardly rose":  func(r *bench.Report) { r.Series.P99[demoOrder] = bench.Millis(150 * time.Millisecond) },
-		"calls were rejected":    func(r *bench.Report) { r.Calls.Rejected = 1 },
-		"moves were not done":    func(r *bench.Report) { r.Moves.Done-- },
-		"FAIL":                   func(r *bench.Report) { r.Violations = []string{"a call was lost"} },
+		"a tenth of their peak": func(r *bench.Report) {
+			r.Series.P99[demoOrder], r.Series.P99[demoEnd-3] = bench.Millis(400*time.Millisecond), bench.Millis(41*time.Millisecond)
+		},
+		"calls were rejected": func(r *bench.Report) { r.Calls.Rejected = 1 },
+		"moves were not done": func(r *bench.Report) { r.Moves.Done-- },
+		"FAIL":                func(r *bench.Report) { r.Violations = []string{"a call was lost"} },
 	} {
 		r := new(bench.Report)
 		r.Moves.Ordered, r.Moves.Done = 15, 15
