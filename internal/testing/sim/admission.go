@@ -19,7 +19,7 @@ func (s *simulation) maySurge(d time.Duration) {
 			end = s.Now() + time.Second/2 // its quota takes 18 s to pay for that much
 		}
 		s.count("surge at a service of tenant " + strconv.Quote(grid.Prefix(hot.address)))
-		work := 2 * s.shared.Host.DefaultWork.Get() // a seed may draw entries so short that any fixed time would take hours
+		work := max(2*s.shared.Host.DefaultWork.Get(), 4*time.Millisecond)
 		newSession := s.newSession
 		if end%3 == 0 {
 			newSession = s.newLiarsSession

@@ -20,8 +20,6 @@ const (
 	waitLimit = time.Minute
 	// freedWithin is how long a copy may outlast its move.
 	freedWithin = time.Minute
-	// keptUpWithin is how soon a follower must have applied an entry, if its group keeps logging.
-	keptUpWithin = 250 * time.Millisecond
 	// measuredWithin is how long a group may refuse calls for full disks that have space again.
 	measuredWithin = 2 * time.Second
 )
@@ -34,7 +32,7 @@ func (s *simulation) conclude() {
 	s.settle()
 	s.await(freedWithin, s.unfinishedBusiness)
 	s.await(waitLimit, s.unreadyReplicas)
-	s.awaitFollowers()
+	s.await(waitLimit, s.laggingReplicas)
 	s.await(waitLimit, s.miscountedUsage)
 
 	s.checkMoves()
@@ -175,34 +173,10 @@ func (s *simulation) unreadyReplicas() string {
 	return ""
 }
 
-// awaitFollowers waits for a moment at which every replica has applied all that is committed.
-//
-// A restored grid may hold deferred replies that will never be given, and for which no client waits. Until they end, a group with a lowered
-// ReplyTick logs so often that there may be no such moment. Its followers must keep up meanwhile.
-func (s *simulation) awaitFollowers() {
-	if s.origin == nil || !s.clients.forgot || !s.ranInto("Host.ReplyTick") {
-		s.await(waitLimit, s.laggingReplicas)
-		return
-	}
-	s.await(waitLimit, func() string {
-		commits := map[*group]uint64{}
-		for _, g := range s.allGroups() {
-			commits[g] = g.committed.index()
-		}
-		s.pass(keptUpWithin)
-		return s.replicasBehind(func(leader *member) uint64 { return commits[leader.group] })
-	})
-	s.awaitOutcomes(s.laggingReplicas)
-}
-
 func (s *simulation) laggingReplicas() string {
-	return s.replicasBehind(func(leader *member) uint64 { return leader.replica.Health().Commit })
-}
-
-func (s *simulation) replicasBehind(index func(leader *member) uint64) string {
 	for _, m := range s.remaining() {
 		leader := m.group.leader()
-		if leader == nil || !m.running() || m.replica.Health().Applied < index(leader) {
+		if leader == nil || !m.running() || m.replica.Health().Applied < leader.replica.Health().Commit {
 			return fmt.Sprintf("replica %v is behind", m.id)
 		}
 	}
