@@ -17,6 +17,7 @@ import (
 	"meridian/client"
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/testservice"
 )
@@ -211,6 +212,7 @@ func TestAFreezeThatAPausedRegistryHoldsIsNamed(t *testing.T) {
 	// Slow disks at the destination leave time to pause the registry between the freeze and the commit.
 	for pause := held; ; {
 		f.slowDisks(0, held/5)
+		ordered := time.Now()
 		id := f.moveUntil(apiv1.Phase_PHASE_FROZEN, f.order(0)).Id
 		f.must(f.onGroup(grid.Registry, (*localgrid.Node).Pause))
 		f.slowDisks(0, 0)
@@ -220,7 +222,10 @@ func TestAFreezeThatAPausedRegistryHoldsIsNamed(t *testing.T) {
 		request := f.driveFor(pause, func() error { return f.onGroup(grid.Registry, (*localgrid.Node).Resume) })
 		move := f.moveUntil(apiv1.Phase_PHASE_DONE, id)
 		switch freeze := move.Receipt.GetFreeze().AsDuration(); {
-		case move.Phase == apiv1.Phase_PHASE_ABORTED: // it was frozen for too long
+		case move.Phase == apiv1.Phase_PHASE_ABORTED:
+			if most := limits.Default().Registry.MaxFrozen.Get(); time.Since(ordered) < most || !strings.HasPrefix(move.AbortReason, "waited "+most.String()+" for ") {
+				t.Fatalf("a pause of %v has aborted the move: %v", pause, move)
+			}
 			pause = held
 			continue
 		case freeze < pause || request.Wait.AsDuration() < pause/2: // the commit came first
