@@ -50,6 +50,9 @@ func mustPass(t *testing.T, plan *workload.Plan, r *Report) {
 
 func TestSmoke(t *testing.T) {
 	t.Parallel()
+	if rerunInOwnSession(t) { // its calls are rightly refused unless it gets most of a core
+		return
+	}
 	w, err := workload.Read("../../../workloads/smoke.toml")
 	if err != nil {
 		t.Fatal(err)
