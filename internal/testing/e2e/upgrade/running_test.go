@@ -12,10 +12,10 @@ import (
 
 var (
 	// Gains a kill of every group's leader at each single step, in a rollout of its own. It is off because that takes
-	// 18 more grids. Turn it on before a bridge is pinned. See journal/checking-upgrades.md.
+	// 18 more grids. Turn it on where nothing else runs, as .ci/run does. See journal/checking-upgrades.md.
 	everyStep = flag.Bool("every-step", false, "also kill all leaders at each step, in a rollout of its own")
 	// Gains a check of the longest wait, which is otherwise only logged. It is off because it needs a machine that runs
-	// nothing else. Turn it on there. See journal/checking-upgrades.md.
+	// nothing else. Turn it on there, as .ci/run does. See journal/checking-upgrades.md.
 	longest = flag.Duration("longest", 0, "fail if a call waits longer")
 )
 
@@ -44,6 +44,7 @@ func TestLeadersAreKilledAtEveryStep(t *testing.T) {
 	for _, step := range steps {
 		for fate, restart := range map[string]bool{"restarted": true, "lost": false} {
 			t.Run(step+"/"+fate, func(t *testing.T) {
+				t.Parallel()
 				var kills []kill
 				for _, group := range groups {
 					kills = append(kills, kill{group: group, step: step, leader: true})
