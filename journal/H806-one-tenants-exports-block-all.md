@@ -12,4 +12,4 @@ The first fix gave each tenant half of what the others had left. Four tenants th
 
 **What it costs.** An export that is under way can be ended, with an error that says to begin again. With 16 tenants that read one image each, a further one waits.
 
-**The test.** `TestTheAccountThatReadsMostImagesGivesOneUp` in `transfer`.
+**The tests.** `TestATenantCanExportWhileAnotherReadsAllImages` in `sim`, and `TestTheAccountThatReadsMostImagesGivesOneUp` in `transfer`.

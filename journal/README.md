@@ -164,6 +164,7 @@ Older pages use [older words](#older-words).
 - [checking-the-holders](checking-the-holders.md): checking at every step, and in a model, that a group could lose a minority during a move.
 - [checking-changed-tests](checking-changed-tests.md): which tests two redesigns had weakened, and the bugs that this hid.
 - [which-runs-count](which-runs-count.md): false reports of refused calls that ran, and all the mutants after the redesign.
+- [strict-checks](strict-checks.md): the loosened checks that were put back, and why some tests failed now and then.
 - [seeds-that-lost-their-aim](seeds-that-lost-their-aim.md): which mutants seeds still catch, and the trials that reach the rest again.
 - [checking-upgrades](checking-upgrades.md): taking the real old build through a rollout, under load and faults.
 - [outside-check](outside-check.md): judging the promises from what clients saw.
@@ -334,6 +335,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S603](S603-a-diverged-leaders-seal.md): a leader that diverged at a freeze had a sound move aborted.
 - [S604](S604-a-group-forgot-its-halt.md): once all of a group's disks had been replaced, a replica on an old build stayed there.
 - [S605](S605-a-checkpoint-took-the-logs-space.md): on a small, full disk a checkpoint took the space of entries that the log had accepted.
+- [S1280](S1280-a-slow-follower-is-never-ready-amid-moves.md): a follower whose copies are slow is never ready while moves keep arriving.
 - [S641](S641-moves-outpace-a-slow-follower.md): a follower whose copies take many seconds loses ground while moves keep coming.
 - [S680](S680-a-move-left-a-refused-call-in-doubt.md): a call that a service's next owner refused during the move waited 6 s, and ended in doubt.
 - [S681](S681-a-crowd-outlasted-its-groups-wariness.md): on a slow machine, a neighbour again waited for a long step of each of a crowd.

@@ -98,4 +98,4 @@ Wide seeds 21 and 24 had failed on builds that were never kept. At `a32aa662` th
 In wide seed 1901160 a source kept 6 bytes of changes, so a replica with pages of 128 bytes had to begin its staged copy three times, and gave it up for a minute, as designed. Its group had only a bare majority left.
 After half of the wait, the operator now finishes such a move though it isn't ready. It must still end within the wait.
 
-This allowance, and those for outpaced replicas and for rests, were [narrowed by their second reader](checking-changed-tests.md#the-seeds-new-allowances-and-a-second-reading-of-the-rest).
+This allowance, and those for outpaced replicas and for rests, were [narrowed by their second reader](checking-changed-tests.md#the-seeds-new-allowances-and-a-second-reading-of-the-rest). All have since been [taken out](strict-checks.md).

@@ -39,7 +39,7 @@ Now up to 1 KiB of copies lie at the end of the caller's record, which the call 
 - **Why not a fixed array in the record?** It saves a pointer, but 64 bytes hold only replies as small as the benchmark's. With a slice the usual call only stores to that memory, and doesn't wait for it.
 - **Why not more than 1 KiB?** A move sends a whole record with each entry that changes it.
 - **Wrong at first.** Inline copies didn't count toward `RetainedOutcomes`, and an inquiry sent them ahead of older stored ones. Three tests of deleting on full disks lost their premise, and now store their copies.
-- **Not shown by seeds.** With inline copies dropped too early, 350 wide seeds didn't notice, and eight tests of `host` failed. So that rule has no mutant.
+- **Not shown by seeds.** With inline copies dropped too early, 350 wide seeds didn't notice, and eight tests of `host` failed. Its mutant is now [caught by a scenario](strict-checks.md).
 
 ## What is left
 

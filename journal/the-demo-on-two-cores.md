@@ -54,3 +54,5 @@ The second row gives the handlers 3% more work, and the machine about 0.15 of a 
 **That is a looser limit than before whenever the peak is under 1 s,** as it is in all of these runs. It is stricter above that, and looks at five seconds, not three.
 
 More work (3,600 calls/s) passed the old verdict in one of three runs, and filled the cores again. Bursts of 4, and twice as many calls of 150 µs, did not shorten the waits at the end.
+
+**The old verdict is back,** beside the new one: see [strict-checks](strict-checks.md).

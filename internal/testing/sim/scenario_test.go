@@ -17,6 +17,10 @@ import (
 
 var tell = flag.Bool("tell", false, "print each scenario as it unfolds")
 
+// Gains other delays for every scenario, which shows those that pass only by their seed. It is off so that each run is the same.
+// Turn it on for a new scenario. See journal/strict-checks.md.
+var shift = flag.Uint64("shift", 0, "add this to each scenario's seed")
+
 // calm is a grid to which nothing happens but what a scenario does.
 func calm(groups, replicas int) setup {
 	return setup{groups: groups, replicas: replicas, gateways: 2, weather: simworld.Calm, tuning: smallTuning}
@@ -43,7 +47,7 @@ func scenarioWithSeed(t *testing.T, seed uint64, shape setup, plot func(s *simul
 		log = os.Stdout
 	}
 	for try := range uint64(maxTries) {
-		s := newSimulation(seed+try, log)
+		s := newSimulation(seed+*shift+try, log)
 		s.setup = shape
 		result := s.play(func() {
 			s.boot()

@@ -1,0 +1,74 @@
+# Checks that were put back
+
+**The problem.** Between d62a20c and a3ed2929 twenty checks were made weaker, most of them just after they had failed. A model that had written none of those changes put fourteen of them back, replaced them or judged them.
+The numbers are those of the list that was made of them. The other six belong to bugs with pages of their own.
+
+**How it was measured.** An allowance that one seed in thousands needs is not tested by a hundred seeds. So seeds from 58000000 on were chosen by the limits and trials that they draw, and only those were run.
+Runs on real processes had 3 cores of a busy machine.
+
+## The seeds
+
+| | the allowance | now | chosen seeds |
+|---|---|---|---|
+| 7 | Moves stopped for a replica that they outpaced, and it had a second minute | **Gone.** | 25 of those trials among many modules pass. One that was chosen for row 10 fails: [S1280](S1280-a-slow-follower-is-never-ready-amid-moves.md) |
+| 8 | A service's long rest put off every wait, by up to 2 minutes | **Replaced.** Every wait has its old limit. A seed with long handlers and a lowered `HoldUp` has a `LongestRest` of 10 s at most, which is more than those earn by default. `TestALongRestHoldsUpOnlyItsService` has a rest of 40 s | With no allowance and no bound, 1 of 25 failed: 58003188, whose `HoldUp` of 24 ms orders rests of 30 s. With the bound 70 pass |
+| 9 | The leap in time came after 20 s, though a replica wasn't ready | **Gone.** | 25 with room for few outcomes pass |
+| 10 | A staged move was finished though it wasn't ready | **Gone.** | 24 of 25 whose sources keep under 65 bytes of changes pass. The other is S1280 |
+| 11 | The followers of some restored grids had longer to become level | **Gone.** | 80 pass. The allowance would have applied to 12 |
+| 17 | Revivals drew no limit on a handler's writes | **Drawn again.** The simulated operator divides its pages to fit. A real grid always has the default | 2 of 10 failed with whole pages. With divided ones 40 pass |
+| 17 | A surge's calls could take 2 µs | **At least 4 ms again.** At a tenant with a quota it lasts 0.5 s, as it first did everywhere | 70 with very short entries pass, at least 23 of them with a surge |
+
+The seeds for which rows 9 to 11 were made take other courses today, and nothing in the product was changed for them. So their faults may still be there, and a large sweep would now show them.
+
+## Other tests
+
+| | the change | as strict? | now |
+|---|---|---|---|
+| 6 | The demo's waits had to fall under 100 ms, and no longer to a tenth of their peak | **No.** | It demands both. It passed 4 of 4 runs on 2 cores, two of them narrowly, and 2 of 2 on 3. Its workload is still the easier one |
+| 12 | `status` was asked about bursts, and no longer about a flood | **No.** | `TestStatusHidesNothingOfALastingFlood` has the old load. The service must be named while calls wait, and its refusals listed. The old demand, that some call waits, is not promised |
+| 14 | The test of a slow leader and a missing copy had a longer grace | Yes for its own case, but nothing else had the defaults | The old form's hand-overs were traced, and are right. The replica catches up, and gets the lead from a throttled leader (D84). It gives that back, since it can't reach the source (D46). `TestTheLeadDoesNotGoRoundBetweenSlowReplicasAndOneThatIsCutOff` allows none before the catch-up, and 4 in 50 s |
+| 15 | No simulated table was torn, or damaged during a compaction | **No.** | Scenarios must replay, so `store` has those cases: `TestAPowerCutThatTearsATableIsHarmless`, `TestDamageDuringACompactionGivesNoWrongValue` |
+| 16 | `flip-last` doesn't pause its move. Refused probes are one finding | Yes, by reading. The old pause ended before the damage, and `flip-verified` damages a paused copy. A move that isn't committed, or one refused probe, still fails the run | Unchanged |
+| 18 | The mutant `drop-inline-copies-unconfirmed` was deleted | **No.** | It is back. `TestSmallOutcomesOutliveTheGroupThatWasForwardingThem` loses 4 of 5 replies with it. Seeds were not tried again |
+| 19 | The test of a paused registry began again after any abort | **No.** | Only after one for the limit on a freeze, and only if that much time has passed. No run has reached that branch |
+| 20 | `go test ./...` leaves sizes and tests to the tag `slow` | In CI, yes | Unchanged. Their full sizes can't fit ten minutes on 2 cores |
+
+## What CI had never checked
+
+| | now |
+|---|---|
+| A rollout's longest wait | The part `rollouts` runs last and alone, and allows 3 s. From the last release it was 0.8 and 1.2 s. From the first, with 23 nodes on 3 cores, it was 2.95 and 2.5 s |
+| `TestLeadersAreKilledAtEveryStep` | That part runs its 18 cases. Each takes about 5 minutes of CPU |
+| The flooded catch-up on btrfs | Still not run: see [S590](S590-a-full-btrfs-is-slow.md) |
+| Scenarios play one seed | They still do. `-shift N` plays them all with another |
+
+## Tests that failed now and then
+
+Linux shares the processors among sessions. So these ran beside 5 to 8 busy loops with a session each, which left a test under half a core.
+
+| test | what showed | now |
+|---|---|---|
+| `TestTheLastReleasesBackupsAndExportsAreOfUse/restore` | The same timeout, in 3 of 10 restores. A restored grid is ready before it has compiled its modules, and `status` said that the first call waited for that | A call's 30 s count from when `status` last said so |
+| `TestSmoke` | The same refusals. Its calls need 0.8 of a core. It passed beside 60 busy loops of its own session | It runs in a session of its own, and not in that of all `go test ./...` |
+| `TestADeadCallee` | Neighbours were refused, and a move aborted. Nodes that had no CPU were a main cause of the waits | Unchanged |
+| `TestAHandlerThatMissesTheProcessorsCacheDoesNotHoldUpItsGroup` | A wait of 3.7 s in 1 of 2 runs, and of 0.1 s with no load | Unchanged |
+| `TestADeletedServicesModuleDoesNotHoldUpARestart/control` | No failure. Its wait grew from 0.2 to 1.5 s, of 5 allowed | Unchanged |
+| `TestAGroupOfAProvisionedGridIsRevived` | No failure in 2 runs. Its first deploy compiles a module, so it was probably starved too | Unchanged |
+
+The last four have a session of their own in CI. They judge time, so they can still fail if other work fills the machine. The first failures of the third and the fourth left no message, so those may have had another cause.
+
+## Tests that had never been seen to fail
+
+Each fix was taken out. The tests of K6, P920, L829, S980, P950, S1023 and of a backup that hangs then failed, each with its bug's symptom. That of S980 only adds up the waits.
+
+**H806's test passed without its fix,** since it calls only the function that chooses an image. `TestATenantCanExportWhileAnotherReadsAllImages` fails without it.
+
+## Five mended tests, read again
+
+| | as strict as at a3ed2929? |
+|---|---|
+| `TestLentSessionsAreReusedButNeverAfterAFailure` | Yes. It fails if a session is lent again after a timeout |
+| `TestAForgottenReplyEndsThoughEveryPulseIsLate` | Yes, by reading. It has its old body again |
+| The audit's excuse for a lowered quota | Yes, by reading: no seed of that release lowered one. Nothing bounds how long a group may take to learn of the restored quota. A timer that is put off is excused at any time, but must run in the end |
+| `loadServicesOf` | Yes, by reading. It passes over only a service that was in a move to the lost group |
+| The survey in seeds with tenants | Yes, by reading. It has its 3 chances in 100 again |
