@@ -16,7 +16,7 @@ Runs on real processes had 3 cores of a busy machine.
 | 10 | A staged move was finished though it wasn't ready | **Gone.** | 24 of 25 whose sources keep under 65 bytes of changes pass. The other is S1280 |
 | 11 | The followers of some restored grids had longer to become level | **Gone.** | 80 pass. The allowance would have applied to 12 |
 | 17 | Revivals drew no limit on a handler's writes | **Drawn again.** The simulated operator divides its pages to fit. A real grid always has the default | 2 of 10 failed with whole pages. With divided ones 40 pass |
-| 17 | A surge's calls could take 2 µs | **At least 4 ms again.** At a tenant with a quota it lasts 0.5 s, as it first did everywhere | 70 with very short entries pass, at least 23 of them with a surge |
+| 17 | A surge's calls could take 2 µs | **At least 4 ms again, unless the seed lowers `MaxWork`.** There it is still weaker than at first. At a tenant with a quota it lasts 0.5 s, as it first did everywhere | With no exception 141 of 142 with short entries passed. Seed 182 failed: it lowers both limits on an entry's work, and its group had logged 133,000 entries
 
 The seeds for which rows 9 to 11 were made take other courses today, and nothing in the product was changed for them. So their faults may still be there, and a large sweep would now show them.
 
