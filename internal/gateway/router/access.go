@@ -91,9 +91,10 @@ func (g *gate) shutOut(w stranger) {
 }
 
 // dismissStrangers takes out of the queue the calls that came before the question for a service's first row, and that it doesn't admit.
+// A decoy takes later ones too, since it asks again.
 func (t *tracker) dismissStrangers(s *service) {
 	for c, next := s.calls.first, (*call)(nil); c != nil; c = next {
-		if next = c.links[byArrival].next; !s.admits(c.caller) && c.sentAt <= s.lookedUp {
+		if next = c.links[byArrival].next; !s.admits(c.caller) && c.sentAt <= s.lookedUp || s.hidesFrom(c.caller) {
 			t.dismiss(c)
 		}
 	}

@@ -87,3 +87,34 @@ func TestAnAddressThatWasOnceOpenIsRefusedJustAsAnUnusedOne(t *testing.T) {
 	}
 	wantLikeUnused(t, closed("b"), 0)
 }
+
+// H1401.
+func TestAStrangersCallThatComesDuringTheFirstLookupIsNotSentToTheOwner(t *testing.T) {
+	s := newScript(t)
+	s.call("b", 1)
+	s.pass(time.Millisecond)
+	s.call("b", 2)
+	for range 3 { // the groups for the address, and then they and the registry for its decoy
+		s.resolved(neverOpened("b"))
+	}
+	s.wantAttempts("")
+	s.wantOutcomes("1:unknown_address 2:unknown_address")
+}
+
+// S1402. Only a group that was added after the rollout has been told that an earlier build closed the service.
+func TestGroupsAgreeOnARowThoughOnlyOneKnowsThatItWasOpen(t *testing.T) {
+	for knows := range grid.GroupID(2) {
+		s := newScript(t)
+		s.call("b", 1)
+		for _, f := range s.take(grid.FrameAsk) {
+			listed := row("b", 0, 1)
+			if f.to.Group == knows {
+				listed.Access = &control.Access{WasOpen: true}
+			}
+			s.respond(f, &control.Report{Rows: &control.Rows{Rows: []*control.Row{listed}}})
+		}
+		if s.wantAttempts("0/0@1[1]"); s.resolver.byAddress["b"].access.NeverOpened() {
+			t.Error("the router takes it for one that has never been open")
+		}
+	}
+}

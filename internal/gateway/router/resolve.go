@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 )
@@ -296,10 +294,18 @@ func (s *search) take(from *group, believed bool, rows []*control.Row) {
 // seconds reports whether another group has given the same row, and otherwise keeps it.
 func (s *search) seconds(from *group, address string, row *control.Row) bool {
 	for _, c := range s.claims[address] {
-		if c.by != from && c.row.Service == row.Service && c.row.Owner == row.Owner && c.row.Epoch == row.Epoch && proto.Equal(c.row.Access, row.Access) {
+		if c.by != from && c.row.Service == row.Service && c.row.Owner == row.Owner && c.row.Epoch == row.Epoch && admitAlike(c.row.Access, row.Access) {
+			if c.row.Access.GetWasOpen() {
+				row.Access = c.row.Access
+			}
 			return true
 		}
 	}
 	s.claims[address] = append(s.claims[address], claim{from, row})
 	return false
+}
+
+// admitAlike passes over WasOpen. If an earlier build has closed the service, only the groups that were added since have that.
+func admitAlike(a, b *control.Access) bool {
+	return a.GetTenant() == b.GetTenant() && a.GetOpenToAll() == b.GetOpenToAll() && slices.Equal(a.GetOpenTo(), b.GetOpenTo())
 }
