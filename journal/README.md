@@ -627,6 +627,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L1031](L1031-a-queued-timer-beside-batches.md): beside a timer that works in batches, a past timer was passed by later ones.
 - [S931](S931-a-timer-for-the-time-0-starves-others.md): a timer that calls kept setting for the time 0 starved all others.
 - [P811](P811-a-migration-overtook-clients.md): a migration overtook the clients' calls that were waiting.
+- [L1421](L1421-a-queued-schedule-lost-its-place.md): a schedule whose first step was queued lost its place to a later timer.
 
 ### What was needed after a restart was only in memory
 
@@ -698,6 +699,9 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1121](S1121-commands-stayed-with-a-cut-off-gateway.md): commands never left a gateway that was cut off from the grid.
 - [S1301](S1301-a-module-stayed-reloading.md): a module could stay unloaded until the leader changed.
 - [S1125](S1125-pipelines-of-dead-machines.md): the pipelines of a dead machine shut their token's new clients out.
+- [S1420](S1420-a-large-call-stayed-with-a-paused-gateway.md): a large call from TypeScript never left a gateway that was paused.
+- [S1422](S1422-a-paused-move-stopped-the-autopilot.md): one paused move stopped the autopilot for the whole grid.
+- [S1423](S1423-connections-of-dead-grpc-clients.md): a dead machine's gRPC connections shut their token's new clients out.
 
 ### Load was misjudged, or outran a machine
 

@@ -139,6 +139,12 @@ await {
     want(await finish(connect().text("s", "m", " ".repeat(1 << 20))), "done");
   },
 
+  // The first gateway is paused after 2 s of a large body.
+  async pausedInABody() {
+    globalThis.fetch = async (url, { body, signal }) => (await sleep(url.includes("//one") && (body || now > 2000) ? 100_000 : 100, signal), respond({ reply: "done" }));
+    want(await finish(connect().text("s", "m", " ".repeat(1 << 20))), "done");
+  },
+
   // The first gateway's clock is ahead.
   async clock() {
     const service = new Service();

@@ -236,7 +236,7 @@ export class Client {
     const gateway = this.gateway, left = (end - performance.now()) / (answered.size > 0 && !answered.has(gateway) ? 4 : 1);
     const timeout = Math.max(1, Math.ceil(Math.min(firstAttemptMs * 2 ** attempt, longestAttemptMs, left)));
     const watch = new Watch(timeout + answerMs, end + answerMs), sendingMs = request.withdrawn ? 0 : (request.body?.length ?? 0) / slowestBytesPerMs;
-    if (sendingMs > answerMs) watch.allowForSending(sendingMs, `${this.gateways[gateway]}/healthz`);
+    if (sendingMs > answerMs) watch.allowForSending(performance.now() + sendingMs, `${this.gateways[gateway]}/healthz`);
     let answer: Answer;
     try {
       const response = await fetch(`${this.gateways[gateway]}/v1/call/${request.path}`, {
@@ -284,15 +284,19 @@ class Watch {
     this.extend();
   }
 
-  extend(moreMs = 0) {
+  extend() {
     this.stop();
-    this.timer = setTimeout(() => this.abort.abort(), Math.min(this.silenceMs + moreMs, this.end - performance.now()));
+    this.timer = setTimeout(() => this.abort.abort(), Math.min(this.silenceMs, this.end - performance.now()));
   }
 
-  /** Fetch doesn't show how far a body has come. So a large one gets more time if its gateway answers another request. */
-  allowForSending(ms: number, url: string) {
-    const ask = () => fetch(url, { mode: "no-cors", cache: "no-store", signal: this.signal }).then(() => this.probe && this.extend(ms), () => {});
-    this.probe = setTimeout(ask, this.silenceMs / 4);
+  /** Fetch doesn't show how far a body has come. So until some time, its gateway's answers to other requests count as progress. */
+  allowForSending(until: number, url: string) {
+    const answered = () => {
+      if (!this.probe || this.signal.aborted) return;
+      this.extend();
+      if (performance.now() < until) this.allowForSending(until, url);
+    };
+    this.probe = setTimeout(() => fetch(url, { mode: "no-cors", cache: "no-store", signal: this.signal }).then(answered, () => {}), this.silenceMs / 4);
   }
 
   stop() {

@@ -100,7 +100,6 @@ func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *beare
 		writeProblem(w, outcome.Unavailable.Problem(err.Error()))
 		return
 	}
-	endIfUnacknowledged(visitorOf(r).Conn, bodyTimeout) // heartbeats always fit the socket's buffer, so their deadline finds no dead client
 	g.metrics.pipelines.Inc()
 	defer g.metrics.pipelines.Dec()
 

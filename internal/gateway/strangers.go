@@ -360,6 +360,7 @@ func (d door) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	endIfUnacknowledged(conn, bodyTimeout) // a small write fits the socket's buffer, so its deadline finds no dead client
 	return d.strangers.meet(conn), nil
 }
 

@@ -56,12 +56,15 @@ func (h *handling) newTimer(at int64, method string, body []byte) timer {
 // unless they belong to a schedule that is catching up.
 func (h *handling) queueTimers() {
 	g := h.grid
-	if slices.Sort(h.pastTimes); h.pastTimes == nil || h.fired != nil && h.pastTimes[0] > h.fired.at || !g.hasTimerDue(h.service) {
+	if slices.Sort(h.pastTimes); h.pastTimes == nil {
 		return
 	}
+	queues := (h.fired == nil || h.pastTimes[0] <= h.fired.askedFor) && g.hasTimerDue(h.service)
 	queued := func(t timer) timer {
-		if t.setBy == g.serial {
+		if t.setBy == g.serial && queues {
 			t.at, t.turn, t.queued = g.now, g.entry, true
+		} else if f := h.fired; t.setBy == g.serial && f != nil && f.askedFor < t.at && t.at < f.at { // a queued schedule's next step
+			t.at, t.turn, t.queued = f.at, f.turn, true
 		}
 		return t
 	}

@@ -34,6 +34,7 @@ type handler struct {
 	serves   tickets.ID     // the deferred reply that waits for this timer or outcome, or 0
 	freed    int            // this timer's charge: the handler may always set timers of that size
 	firedAt  grid.Time      // this timer's time
+	place    grid.Time      // and its place in the order, which is later if it was queued
 
 	timersAdded int              // less those that it has cancelled
 	timerBytes  int              // that they add to the service's records
@@ -202,6 +203,9 @@ func (w *shard) commitTimers(by *handler, e *executor.Effects, serves tickets.ID
 			continue
 		}
 		if t.Serves = serves; t.NotBefore != 0 && queues {
+			t.Queue()
+		} else if t.NotBefore != 0 && by.source == fromTimers && by.firedAt < t.At && t.At < by.place { // a queued schedule's next step
+			t.NotBefore = by.place
 			t.Queue()
 		}
 		s.timers.Set(t.Name, t.Timer)

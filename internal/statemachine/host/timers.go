@@ -32,7 +32,7 @@ func (w *shard) fireTimer(s *service) int64 {
 	name, _ := s.timers.Next()
 	timer := s.timers.Take(name)
 	t := w.prepare(s, fromTimers, sandbox.KindTimer, timer.Method, timer.Body)
-	t.firedAt = timer.At
+	t.firedAt, t.place = timer.AskedFor(), timer.At
 	if t.serves, t.freed = timer.Serves, timer.Charge(name); name.Ticket != 0 {
 		t.message.Kind, t.message.Context = sandbox.KindTimeout, wire.Fixed(nil, uint64(name.Ticket))
 	}

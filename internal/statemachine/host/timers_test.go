@@ -154,6 +154,35 @@ func TestAQueuedTimerIsNotPassedBesideAScheduleThatIsBehind(t *testing.T) {
 	}
 }
 
+// L1421.
+func TestAScheduleWhoseFirstStepWasQueuedKeepsItsPlace(t *testing.T) {
+	g, step, steps := newBench(t), int64(0), 0
+	g.withTimers(func(h sandbox.Host, m *sandbox.Message) error {
+		if string(m.Method) == "begin" {
+			return setTimer(h, "batch", m.Now)
+		}
+		step = m.Now - 900
+		return errors.Join(setTimer(h, "s", step), setTimer(h, "e", m.Now-200))
+	}, func(h sandbox.Host, m *sandbox.Message) error {
+		if string(m.Method) == "batch" {
+			return setTimer(h, "batch", m.Now)
+		} else if string(m.Method) == "s" && steps < 2 {
+			step, steps = step+100, steps+1
+			return setTimer(h, "s", step)
+		}
+		return nil
+	})
+	g.client(1, g.now, "begin")
+	g.client(2, g.now, "begin")
+	g.now = g.now.Add(time.Millisecond)
+	g.stream(2, call(a, 1, 0, "both"))
+	for range 5 {
+		g.restart()
+		g.wait(time.Millisecond)
+	}
+	g.expect(slices.DeleteFunc(g.ran, func(name string) bool { return len(name) > 1 }), "[s s s e]")
+}
+
 // The time before a timer was set is no wait of the reply that it serves.
 func TestTimersForPastTimesKeepNoForgottenReplyOpen(t *testing.T) {
 	g, next := newBench(t), int64(1)

@@ -88,11 +88,19 @@ func (r *Registry) resting(s *record.Service, now grid.Time) bool {
 	return s.MovedAt != 0 && now.Sub(grid.Time(s.MovedAt)) < r.state.Autopilot.View.Rest.AsDuration()
 }
 
+// staysPut reports whether no plan can count on moving a service.
+func (r *Registry) staysPut(s *record.Service) bool {
+	return s.Pinned || r.moves.Of(s.Id).GetView().GetPaused()
+}
+
 func (r *Registry) autopilotMayOrder(now grid.Time) error {
+	underWay := func(m *record.Move) bool {
+		return m.View.Order == r.state.Autopilot.View.LastOrder && !m.View.Staged && !m.View.Paused
+	}
 	switch a := r.state.Autopilot; {
 	case !a.View.On:
 		return conflict("the autopilot is off")
-	case a.Running > 0 || a.EndedAt != 0 && now.Sub(grid.Time(a.EndedAt)) < a.View.CoolDown.AsDuration():
+	case a.Running > 0 && slices.ContainsFunc(r.moves.Active(), underWay) || a.EndedAt != 0 && now.Sub(grid.Time(a.EndedAt)) < a.View.CoolDown.AsDuration():
 		return conflict("the autopilot is cooling down after order %d", a.View.LastOrder)
 	}
 	return nil
@@ -112,6 +120,8 @@ func (r *Registry) vetAutopilot(after uint64, moves []*record.Move) error {
 	for _, m := range moves {
 		if s := r.services[m.Service-1]; s.Pinned || r.resting(s, r.env.Now) {
 			return conflict("%q is pinned, or has moved lately", s.Address)
+		} else if r.staysPut(s) {
+			return conflict("the move of %q is paused", s.Address)
 		}
 	}
 	return nil

@@ -179,3 +179,18 @@ func TestAnOrderThatFinishesAStagedMoveLeavesItPaused(t *testing.T) {
 		t.Errorf("the move is %v", m)
 	}
 }
+
+// S1422.
+func TestAPausedMoveDoesNotHoldUpTheAutopilot(t *testing.T) {
+	h := tenancy{newHarness(t, true), t}
+	h.found(4, 3)
+	h.want("", `set_autopilot{on:true}`, "")
+	h.want("", `order{request{stage:true moves{address:"s3" group:0}}}`, "")
+	h.want("", `steer{order:1 paused:true}`, "")
+	h.want("", `order{autopilot_after:0 request{moves{address:"s3" group:0}}}`, "paused")
+	h.want("", `order{autopilot_after:0 request{moves{address:"s2" group:0}}}`, "")
+	const next = `order{autopilot_after:2 request{moves{address:"s1" group:3}}}`
+	h.want("", next, "cooling down")
+	h.want("", `steer{order:2 paused:true}`, "")
+	h.want("", next, "")
+}

@@ -143,7 +143,7 @@ func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
 		}
 	}
 	for _, service := range r.services {
-		if service.Pinned {
+		if r.staysPut(service) {
 			s.Pinned = append(s.Pinned, service.Id)
 		}
 		if r.resting(service, now) {

@@ -40,8 +40,11 @@ type Timer struct {
 }
 
 func (t Timer) due() (at, askedFor grid.Time, _ *Failure) {
-	return t.At, min(t.At, cmp.Or(t.NotBefore, t.At)), t.Failure
+	return t.At, t.AskedFor(), t.Failure
 }
+
+// AskedFor returns the time that the service gave it.
+func (t Timer) AskedFor() grid.Time { return min(t.At, cmp.Or(t.NotBefore, t.At)) }
 
 // Queue gives a past timer the place of its earliest start. The two times change places, so that its own orders it among others there.
 func (t *Timer) Queue() { t.At, t.NotBefore = t.NotBefore, cmp.Or(t.At, 1) }
