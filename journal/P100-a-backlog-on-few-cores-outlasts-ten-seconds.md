@@ -12,7 +12,7 @@ The misses above might be removed by making calls cheaper again. That was not tr
 
 **With dear calls.** The drill `overload` has calls of 3 million steps. Admission once let in minutes of those, which was [S1220](S1220-a-flood-of-dear-calls-slips-in.md).
 With 31 nodes on 5 cores, the drill still took 12.6 to 14.0 s in three runs with most of that fix (and 8.8 and 15.5 s in two without it). Each flooded service ran only 6 or 7 calls a second there.
-At that rate the drill's HTTP sessions alone, which never give a call up, hold about 7 s of work for one of them. More is accepted in the first second, before any call has shown what it costs.
+At that rate the drill's HTTP sessions alone, which never give a call up, hold about 7 s of work for one of them. More is accepted in the first second, before any call has shown what it costs. With groups of 3 it took 6.7 s.
 
 **The test.** `TestABacklogOfSlowCallsEndsWithinTenSeconds`, in `internal/testing/sim`, is expected to fail. It shows the same cause on a simulated clock: 400 calls of 50 ms end 22 s after the outage. With 100 it passes.
 

@@ -23,4 +23,23 @@ A profile of all nodes is flat: 27% in system calls, and of the whole 11% in han
 
 Slow commits cap a group's work too. An entry holds at most 48 ms of handlers, and four entries may wait for their commits.
 
+## A second attempt
+
+It traced the gateway's queues and the CPU time of each process, and took out each limit that could hold a backlog up. None of that gained anything, so none was kept.
+These are runs of `restart-two` alone, with seed 52001 and the flags above, on 5 cores. Builds that share a column ran alternately. The host's speed varied by about two to one.
+
+| seconds until the last outcome | groups of 7 | groups of 7, while the host was slow | groups of 3 |
+|---|---|---|---|
+| as it is | 11.0, 12.0 | 17.7 | 4.4 |
+| no group is overloaded, no new call is refused for its timeout, and both windows are wide | 11.6, 11.5 | | 3.7 |
+| each entry in a backlog has the largest budget | | 18.5 | |
+
+So the time goes with the number of replicas that share the cores, which were about 95% busy. The check itself used an eighth of that, half of it in its proxies.
+Its probes, moves and exports go as fast as they are answered, and so take whatever CPU the backlog leaves. In two runs on a quick host, the unchanged program kept the limit, with 9.2 and 9.5 s.
+
+Two things in the traces would matter with more cores too. Resends of calls that had timed out were refused like new ones: that is [S1221](S1221-a-resend-is-refused-again-and-again.md).
+And a service's small calls wait at the gateway behind its large ones, which went at 12 a second for 3 s while its group took in the streams' backlog. That run of `restart-loaded` took 10.6 s, with the fix of S1221.
+
+In the same run, the twelve scenarios before it and three drills kept all of their limits with `--slack 1`.
+
 **The test.** `TestABacklogEndsWithinTenSecondsThoughCommitsAreVerySlow` (`sim`) is expected to fail. The simulation has no shared cores, so it starves the groups with flushes of 200 ms.
