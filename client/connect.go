@@ -148,13 +148,20 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 			fallback.Body.Close()
 		}
 	}()
+	var order []int64 // those that aren't ready come again at the end
 	for turn := range int64(len(gateways)) {
-		i := (first + turn) % int64(len(gateways))
+		order = append(order, (first+turn)%int64(len(gateways)))
+	}
+	for turn := 0; turn < len(order); turn++ {
+		i, last := order[turn], turn == len(order)-1
 		var connected atomic.Bool
 		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
 		attempt := request.Clone(httptrace.WithClientTrace(request.Context(), trace))
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = gateways[i].Scheme, gateways[i].Host, ""
 		attempt.Header.Set("Authorization", "Bearer "+f.client.cfg.Token)
+		if turn < len(gateways)-1 && request.GetBody != nil {
+			attempt.Header.Set(apiv1.UnreadyHeader, apiv1.PassOver)
+		}
 		if turn > 0 {
 			if attempt.Body, err = request.GetBody(); err != nil {
 				return nil, err
@@ -170,8 +177,12 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 		if err != nil || unready || turnsTokenAway(response) || response.StatusCode == http.StatusServiceUnavailable {
 			f.preferred.Store(i + 1)
 		}
-		if err == nil {
-			if last := int(turn) == len(gateways)-1; !turnsTokenAway(response) && (!unready || !reads || last) || request.GetBody == nil {
+		if unready && response.Header.Get(apiv1.UnreadyHeader) == attempt.Header.Get(apiv1.UnreadyHeader) {
+			response.Body.Close()
+			order = append(order, i)
+			continue
+		} else if err == nil {
+			if !turnsTokenAway(response) && (!unready || !reads || last) || request.GetBody == nil {
 				return response, nil
 			} else if fallback != nil {
 				fallback.Body.Close()

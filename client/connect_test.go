@@ -70,6 +70,8 @@ func TestRequestsLeaveAGatewayThatIsCutOff(t *testing.T) {
 		{apiv1connect.GridPinProcedure, http.StatusOK, "1", false, "cut sound "},
 		{apiv1connect.GridStatusProcedure, http.StatusOK, "1", false, "sound sound "},
 		{apiv1connect.GridStatusProcedure, http.StatusOK, "1", true, "cut cut "},
+		{apiv1connect.GridPinProcedure, http.StatusServiceUnavailable, apiv1.PassOver, false, "sound sound "},
+		{apiv1connect.GridStatusProcedure, http.StatusServiceUnavailable, apiv1.PassOver, true, "cut cut "},
 	} {
 		cut := servePlainHTTP2(t, func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set(apiv1.UnreadyHeader, c.unready)

@@ -686,6 +686,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P800](P800-moves-aborted-while-modules-wait.md): moves are aborted while their modules wait to be compiled.
 - [P801 and P901](P801-a-copy-that-waits-is-aborted.md): a copy that is made to wait is aborted.
 - [S1122](S1122-slow-transfers-were-aborted.md): the TypeScript client aborted transfers that were advancing.
+- [S1424](S1424-many-uploads-were-aborted.md): the TypeScript client aborted many uploads that shared a slow link.
 
 ### A wait had no end, or a retry chose the same target
 
@@ -702,6 +703,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1420](S1420-a-large-call-stayed-with-a-paused-gateway.md): a large call from TypeScript never left a gateway that was paused.
 - [S1422](S1422-a-paused-move-stopped-the-autopilot.md): one paused move stopped the autopilot for the whole grid.
 - [S1423](S1423-connections-of-dead-grpc-clients.md): a dead machine's gRPC connections shut their token's new clients out.
+- [S1425](S1425-a-short-timeout-at-a-cut-off-gateway.md): with a short timeout, commands stayed with a gateway that was cut off.
 
 ### Load was misjudged, or outran a machine
 

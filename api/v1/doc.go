@@ -30,6 +30,9 @@ const FormatsHeader = "Meridian-Formats"
 // UnreadyHeader is on the responses of a gateway that fails /readyz. Another gateway may do better.
 const UnreadyHeader = "Meridian-Unready"
 
+// PassOver, in a request's UnreadyHeader, has such a gateway refuse it unread. The response then has the same.
+const PassOver = "pass"
+
 // Ended reports whether a move in this phase will change no more, but for the freeze in its receipt.
 func (p Phase) Ended() bool { return p == Phase_PHASE_DONE || p == Phase_PHASE_ABORTED }
 

@@ -139,6 +139,13 @@ await {
     want(await finish(connect().text("s", "m", " ".repeat(1 << 20))), "done");
   },
 
+  // A hundred bodies share a link, and take 24 s.
+  async manyBodies() {
+    const client = connect(), calls = () => Array.from({ length: 100 }, (_, i) => client.text(`s${i}`, "m", " ".repeat(100_000)));
+    globalThis.fetch = async (_, { body, signal }) => (await sleep(body ? 24_000 : 100, signal), respond({ reply: "done" }));
+    want(await finish(Promise.all(calls()).then((replies) => replies[99])), "done");
+  },
+
   // The first gateway is paused after 2 s of a large body.
   async pausedInABody() {
     globalThis.fetch = async (url, { body, signal }) => (await sleep(url.includes("//one") && (body || now > 2000) ? 100_000 : 100, signal), respond({ reply: "done" }));

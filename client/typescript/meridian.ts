@@ -72,7 +72,8 @@ const doubtMs = 60 * 60_000; // by then a stray attempt is far too old to run
 const firstAttemptMs = 2000; // each further attempt gets twice as long,
 const longestAttemptMs = 64_000; // up to this
 const answerMs = 1000; // for the gateway's own timeout to arrive
-const slowestBytesPerMs = 16; // of a body on its way to a gateway that is alive
+const slowestBytesPerMs = 16; // of the bodies on their way to a gateway that is alive
+const smallBodyBytes = 1024; // take no longer than a request with none
 const clockSlackMs = 30_000; // clocks that differ by less cause no refusal
 const owedBytes = 512; // a reply of this size is acknowledged even if no call follows,
 const ackDelayMs = 250; // after this long
@@ -90,6 +91,7 @@ export class Client {
   private readonly flows = new Map<string, Flow>(); // the longest unused first
   private readonly gateways: string[];
   private gateway = 0;
+  private openBytes = 0; // in the bodies of its open attempts, which share a link
   private gridTimeAtZero?: number; // of performance.now(), if this machine's clock has been found wrong
 
   constructor(private readonly options: Options) {
@@ -235,8 +237,10 @@ export class Client {
     // A gateway that may be silent must leave time to go back to one that is not.
     const gateway = this.gateway, left = (end - performance.now()) / (answered.size > 0 && !answered.has(gateway) ? 4 : 1);
     const timeout = Math.max(1, Math.ceil(Math.min(firstAttemptMs * 2 ** attempt, longestAttemptMs, left)));
-    const watch = new Watch(timeout + answerMs, end + answerMs), sendingMs = request.withdrawn ? 0 : (request.body?.length ?? 0) / slowestBytesPerMs;
-    if (sendingMs > answerMs) watch.allowForSending(performance.now() + sendingMs, `${this.gateways[gateway]}/healthz`);
+    const watch = new Watch(timeout + answerMs, end + answerMs), bytes = request.withdrawn ? 0 : request.body?.length ?? 0, began = performance.now();
+    const maySend = () => performance.now() - began < this.openBytes / slowestBytesPerMs;
+    this.openBytes += bytes;
+    if (bytes > smallBodyBytes) watch.allowForSending(maySend, `${this.gateways[gateway]}/healthz`);
     let answer: Answer;
     try {
       const response = await fetch(`${this.gateways[gateway]}/v1/call/${request.path}`, {
@@ -260,6 +264,7 @@ export class Client {
       answer = { problem: { kind: "outcome_unknown", code: "timeout", detail: `No answer from ${this.gateways[gateway]}: ${error}`, retryable: true } };
     } finally {
       watch.stop();
+      this.openBytes -= bytes;
     }
     flow.era = answer.era ?? flow.era;
     if ("reply" in answer) return answer;
@@ -289,14 +294,14 @@ class Watch {
     this.timer = setTimeout(() => this.abort.abort(), Math.min(this.silenceMs, this.end - performance.now()));
   }
 
-  /** Fetch doesn't show how far a body has come. So until some time, its gateway's answers to other requests count as progress. */
-  allowForSending(until: number, url: string) {
+  /** Fetch doesn't show how far a body has come. So while it may be on its way, its gateway's answers to other requests count as progress. */
+  allowForSending(maySend: () => boolean, url: string) {
     const answered = () => {
       if (!this.probe || this.signal.aborted) return;
       this.extend();
-      if (performance.now() < until) this.allowForSending(until, url);
+      this.allowForSending(maySend, url);
     };
-    this.probe = setTimeout(() => fetch(url, { mode: "no-cors", cache: "no-store", signal: this.signal }).then(answered, () => {}), this.silenceMs / 4);
+    this.probe = setTimeout(() => maySend() && fetch(url, { mode: "no-cors", cache: "no-store", signal: this.signal }).then(answered, () => {}), this.silenceMs / 4);
   }
 
   stop() {

@@ -42,7 +42,11 @@ func (g *Gateway) api() (string, http.Handler) {
 	errorWriter, build := connect.NewErrorWriter(), formats.Current.String()
 	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(apiv1.FormatsHeader, build)
-		if g.unready() != "" {
+		if why := g.unready(); why != "" && r.Header.Get(apiv1.UnreadyHeader) == apiv1.PassOver {
+			w.Header().Set(apiv1.UnreadyHeader, apiv1.PassOver)
+			g.strangers.serve(w, r, func() { errorWriter.Write(w, r, connect.NewError(connect.CodeUnavailable, errors.New(why))) })
+			return
+		} else if why != "" {
 			w.Header().Set(apiv1.UnreadyHeader, "1")
 		}
 		needed, known := admin.RuleFor(r.URL.Path)
