@@ -73,6 +73,8 @@ const firstAttemptMs = 2000; // each further attempt gets twice as long,
 const longestAttemptMs = 64_000; // up to this
 const answerMs = 1000; // for the gateway's own timeout to arrive
 const slowestBytesPerMs = 16; // of the bodies on their way to a gateway that is alive
+const probeMs = 750; // between the requests that show that
+const crowdedMs = 8000; // more for each, if other bodies share the link
 const smallBodyBytes = 1024; // take no longer than a request with none
 const clockSlackMs = 30_000; // clocks that differ by less cause no refusal
 const owedBytes = 512; // a reply of this size is acknowledged even if no call follows,
@@ -90,6 +92,7 @@ const deadlinePassed = "the call's deadline had passed when its turn came";
 export class Client {
   private readonly flows = new Map<string, Flow>(); // the longest unused first
   private readonly gateways: string[];
+  private readonly probes: (Promise<unknown> | undefined)[] = []; // by gateway
   private gateway = 0;
   private openBytes = 0; // in the bodies of its open attempts, which share a link
   private gridTimeAtZero?: number; // of performance.now(), if this machine's clock has been found wrong
@@ -233,14 +236,22 @@ export class Client {
     }
   }
 
+  private probe(gateway: number): Promise<unknown> {
+    const ask = (watch = new Watch(crowdedMs, Infinity)) =>
+      fetch(`${this.gateways[gateway]}/healthz`, { mode: "no-cors", cache: "no-store", signal: watch.signal }).finally(() => {
+        watch.stop();
+        this.probes[gateway] = undefined;
+      });
+    return (this.probes[gateway] ??= ask());
+  }
+
   private async post(flow: Flow, request: Attempt, attempt: number, { end, answered, unwilling }: Wait): Promise<Answer> {
     // A gateway that may be silent must leave time to go back to one that is not.
     const gateway = this.gateway, left = (end - performance.now()) / (answered.size > 0 && !answered.has(gateway) ? 4 : 1);
     const timeout = Math.max(1, Math.ceil(Math.min(firstAttemptMs * 2 ** attempt, longestAttemptMs, left)));
-    const watch = new Watch(timeout + answerMs, end + answerMs), bytes = request.withdrawn ? 0 : request.body?.length ?? 0, began = performance.now();
-    const maySend = () => performance.now() - began < this.openBytes / slowestBytesPerMs;
+    const watch = new Watch(timeout + answerMs, end + answerMs), bytes = request.withdrawn ? 0 : request.body?.length ?? 0;
     this.openBytes += bytes;
-    if (bytes > smallBodyBytes) watch.allowForSending(maySend, `${this.gateways[gateway]}/healthz`);
+    if (bytes > smallBodyBytes) watch.allowForSending(bytes, () => this.openBytes, () => this.probe(gateway));
     let answer: Answer;
     try {
       const response = await fetch(`${this.gateways[gateway]}/v1/call/${request.path}`, {
@@ -289,19 +300,23 @@ class Watch {
     this.extend();
   }
 
-  extend() {
+  extend(moreMs = 0) {
     this.stop();
-    this.timer = setTimeout(() => this.abort.abort(), Math.min(this.silenceMs, this.end - performance.now()));
+    this.timer = setTimeout(() => this.abort.abort(), Math.min(this.silenceMs + moreMs, this.end - performance.now()));
   }
 
   /** Fetch doesn't show how far a body has come. So while it may be on its way, its gateway's answers to other requests count as progress. */
-  allowForSending(maySend: () => boolean, url: string) {
-    const answered = () => {
-      if (!this.probe || this.signal.aborted) return;
-      this.extend();
-      this.allowForSending(maySend, url);
-    };
-    this.probe = setTimeout(() => maySend() && fetch(url, { mode: "no-cors", cache: "no-store", signal: this.signal }).then(answered, () => {}), this.silenceMs / 4);
+  allowForSending(bytes: number, openBytes: () => number, ask: () => Promise<unknown>, began = performance.now()) {
+    const probe = (this.probe = setTimeout(() => {
+      if (performance.now() - began > openBytes() / slowestBytesPerMs) return;
+      this.extend(Math.min((openBytes() - bytes) / slowestBytesPerMs, crowdedMs));
+      this.probe = probe;
+      ask().then(() => {
+        if (!this.probe || this.signal.aborted) return;
+        this.extend();
+        this.allowForSending(bytes, openBytes, ask, began);
+      }, () => {});
+    }, probeMs));
   }
 
   stop() {
