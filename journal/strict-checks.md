@@ -38,7 +38,7 @@ The seeds for which rows 9 to 11 were made take other courses today, and nothing
 | | now |
 |---|---|
 | A rollout's longest wait | The part `rollouts` runs last and alone, and allows 3 s. From the last release it was 0.8 and 1.2 s. From the first, with 23 nodes on 3 cores, it was 2.95 and 2.5 s |
-| `TestLeadersAreKilledAtEveryStep` | That part runs its 18 cases. Each takes about 5 minutes of CPU |
+| `TestLeadersAreKilledAtEveryStep` | That part runs its 18 cases. Each takes about 5 minutes of CPU. Twelve were run once, with no error: all but `staged/lost`, `started/lost`, `opened/restarted`, `fenced/restarted` and the two of `exec` |
 | The flooded catch-up on btrfs | Still not run: see [S590](S590-a-full-btrfs-is-slow.md) |
 | Scenarios play one seed | They still do. `-shift N` plays them all with another |
 
@@ -49,7 +49,7 @@ Linux shares the processors among sessions. So these ran beside 5 to 8 busy loop
 | test | what showed | now |
 |---|---|---|
 | `TestTheLastReleasesBackupsAndExportsAreOfUse/restore` | The same timeout, in 3 of 10 restores. A restored grid is ready before it has compiled its modules, and `status` said that the first call waited for that | A call's 30 s count from when `status` last said so |
-| `TestSmoke` | The same refusals. Its calls need 0.8 of a core. It passed beside 60 busy loops of its own session | It runs in a session of its own, and not in that of all `go test ./...` |
+| `TestSmoke` | The same refusals. Its calls need 0.8 of a core. | It runs in a session of its own, and not in that of all `go test ./...`. Beside 60 busy loops there and one elsewhere it passed twice, where the old form failed. With less than that core it still fails |
 | `TestADeadCallee` | Neighbours were refused, and a move aborted. Nodes that had no CPU were a main cause of the waits | Unchanged |
 | `TestAHandlerThatMissesTheProcessorsCacheDoesNotHoldUpItsGroup` | A wait of 3.7 s in 1 of 2 runs, and of 0.1 s with no load | Unchanged |
 | `TestADeletedServicesModuleDoesNotHoldUpARestart/control` | No failure. Its wait grew from 0.2 to 1.5 s, of 5 allowed | Unchanged |
