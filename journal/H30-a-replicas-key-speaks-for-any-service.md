@@ -25,6 +25,6 @@ The registry takes a report of a tenant's use only from a group that has had one
 At the rollout the registry reads, in one entry, the history of every service that has moved.
 
 **What is left.** A former owner is believed for good ([H1260](H1260-a-former-owner-is-believed-for-good.md)). Any group can say that it stands still, which gives deferred replies more time.
-A group that has just been added believes everyone until it first hears from the registry. Backups hold the registry's key ([H1400](H1400-a-backup-holds-the-key-for-deeds.md)).
+A group that has just been added believes everyone until it first hears from the registry. Each backup ends the registry's key ([H1400](H1400-a-backup-holds-the-key-for-deeds.md)).
 
 **The tests.** `TestAnotherGroupCannotSpeakForAService` and the others of `unproven_test.go` in `host`, and `deeds_test.go` in `registry`, `model` and `sim`. Every seed fails if a message is dropped as forged.

@@ -11,7 +11,7 @@
 **The fix.** A tenant is *tight* if one round could add all that it has left: about 64 MiB. Its writes are then not queued, and its shards run one after another, in rounds of their own.
 Dividing what is left among the shards was rejected: a write that fits would be refused, or have to run twice.
 
-**What it costs.** A tight tenant's handlers use one core of each replica. Other tenants' rounds are spread as before.
+**What it costs.** A tight tenant's handlers use one core of each replica. Other tenants' rounds are spread as before. At first they paid too: see [H1403](H1403-a-tight-tenant-took-its-neighbours-time.md).
 
 **The tests.** `TestABurstInOneGroupFillsAQuotaOfBytesAndDoesNotPassIt` and `TestATenantNearItsQuotaOfBytesKeepsItsShareOfTime` in `host`.
 

@@ -575,7 +575,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [H1262](H1262-an-address-that-has-been-open.md): one that has been open still can.
 - [H1401](H1401-a-burst-told-a-private-address.md): a burst still told a private address from an unused one.
 - [S1402](S1402-groups-disagreed-on-a-closed-service.md): groups disagreed on a service that an earlier build had closed.
-- [H1400](H1400-a-backup-holds-the-key-for-deeds.md): every backup holds the registry's key for deeds.
+- [H1400](H1400-a-backup-holds-the-key-for-deeds.md): every backup held the registry's key for deeds.
+- [H1403](H1403-a-tight-tenant-took-its-neighbours-time.md): a tenant near its quota of bytes took its neighbours' time.
 - [H60](H60-a-former-owners-key-keeps-calls.md): the key of a service's former group kept a gateway's calls.
 - [H80](H80-a-registry-replicas-key.md): one registry replica's stolen key ended any node for good.
 - [H13](H13-ended-tokens-come-back.md): ended tokens came back, ending them locked the operator out, and the first one outlived its revocation.

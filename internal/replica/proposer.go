@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/pacing"
@@ -31,6 +32,7 @@ type proposer struct {
 	overtime    []*control.Overtime // likewise
 	storeBehind bool
 	toldSecret  bool
+	toldCut     uint64
 }
 
 // propose makes an entry if one is due and there is room for it, and reports whether it did.
@@ -87,6 +89,7 @@ func (p *proposer) propose() bool {
 		p.replayCost = 0
 	}
 	p.overtime, p.said, p.toldSecret = nil, observations.VerifiedIndex, true
+	p.toldCut = observations.Cut
 	p.l.observations.proposed()
 	p.l.streamSender.acksProposed()
 	p.l.recordProposal(last+1, len(batch))
@@ -194,10 +197,12 @@ func (p *proposer) gatherObservations(span time.Duration) *control.Observations 
 	}
 	f.WritePrice = p.l.writePrice()
 	f.StoreBehind = p.storeBehind || f.WritePrice > 0
-	if !p.toldSecret {
+	if f.Cut = p.l.streamSender.cut; !p.toldSecret || f.Cut > p.toldCut { // see registry/deeds.go
 		f.Secret = p.r.cfg.Secret
 	}
-	f.Cut = p.l.streamSender.cut
+	if cores := world.Cores(p.r.world); cores > 1 && p.r.cfg.SpreadAbove > 0 {
+		f.Cores = uint32(cores)
+	}
 	f.NoGateway = !p.r.hearsGateway()
 	if len(p.overtime) > 0 {
 		f.Overtime = p.overtime

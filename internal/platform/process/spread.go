@@ -40,7 +40,7 @@ func (w *World) InSpareTime(f func()) {
 	}
 	if w.spareSpreads == nil {
 		w.spareSpreads = make(chan *spread)
-		for range min(runtime.GOMAXPROCS(0), maxParallelism) {
+		for range spreadCores() {
 			go func(spreads <-chan *spread) {
 				runInSpareTime()
 				helpWith(spreads)
@@ -55,11 +55,16 @@ func (w *World) InSpareTime(f func()) {
 	w.sparing = false
 }
 
+func spreadCores() int { return min(runtime.GOMAXPROCS(0), maxParallelism) }
+
+// Cores is for world.Cores.
+func (w *World) Cores() int { return spreadCores() }
+
 // Spread implements world.World.
 func (w *World) Spread(n int, job func(i int)) {
 	if w.spreads == nil {
 		w.spreads = make(chan *spread)
-		w.parallelism = min(runtime.GOMAXPROCS(0), maxParallelism)
+		w.parallelism = spreadCores()
 		for range w.parallelism - 1 {
 			go helpWith(w.spreads)
 		}

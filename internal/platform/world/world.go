@@ -136,3 +136,11 @@ func InSpareTime(w World, f func()) {
 	}
 	f()
 }
+
+// Cores returns the most jobs that a world's Spread runs side by side.
+func Cores(w World) int {
+	if c, ok := w.(interface{ Cores() int }); ok {
+		return c.Cores()
+	}
+	return 1
+}

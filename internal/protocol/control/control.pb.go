@@ -174,7 +174,7 @@ func (x Ready_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ready_Stage.Descriptor instead.
 func (Ready_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Progress_Stage int32
@@ -229,7 +229,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type Canvass_Step int32
@@ -287,7 +287,7 @@ func (x Canvass_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Canvass_Step.Descriptor instead.
 func (Canvass_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type LoadQuestion_Measure int32
@@ -339,7 +339,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -398,7 +398,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71, 0}
 }
 
 type BlockedService_Cause int32
@@ -453,7 +453,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -1266,8 +1266,9 @@ func (x *Row) GetDeed() []byte {
 // Owners has a group begin to check who speaks for a service: see host/deeds.go.
 type Owners struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"` // each has only a service and its owners
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`   // of Ed25519, with which the registry signs deeds; it follows all such rows
+	Rows          []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`               // each has only a service and its owners
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`                 // of Ed25519, with which the registry signs deeds; it follows all such rows
+	Successions   []*Succession          `protobuf:"bytes,3,rep,name=successions,proto3" json:"successions,omitempty"` // the last few that have led to that key, the oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1316,18 +1317,79 @@ func (x *Owners) GetKey() []byte {
 	return nil
 }
 
+func (x *Owners) GetSuccessions() []*Succession {
+	if x != nil {
+		return x.Successions
+	}
+	return nil
+}
+
+// A Succession is a new key for deeds.
+type Succession struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"` // by the key before it, of grid.SuccessionStatement
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Succession) Reset() {
+	*x = Succession{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Succession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Succession) ProtoMessage() {}
+
+func (x *Succession) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Succession.ProtoReflect.Descriptor instead.
+func (*Succession) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Succession) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Succession) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // A Deed proves that its sender has had a service.
 type Deed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"` // the registry's, of grid.DeedStatement
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`     // the registry's, of grid.DeedStatement
+	Successions   []*Succession          `protobuf:"bytes,3,rep,name=successions,proto3" json:"successions,omitempty"` // as its sender was last told them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deed) Reset() {
 	*x = Deed{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1401,7 @@ func (x *Deed) String() string {
 func (*Deed) ProtoMessage() {}
 
 func (x *Deed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1414,7 @@ func (x *Deed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deed.ProtoReflect.Descriptor instead.
 func (*Deed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Deed) GetService() uint32 {
@@ -1365,6 +1427,13 @@ func (x *Deed) GetService() uint32 {
 func (x *Deed) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *Deed) GetSuccessions() []*Succession {
+	if x != nil {
+		return x.Successions
 	}
 	return nil
 }
@@ -1382,7 +1451,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1463,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1476,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Access) GetTenant() string {
@@ -1452,7 +1521,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1533,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1546,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Quota) GetTenant() string {
@@ -1527,7 +1596,7 @@ type QuotaUse struct {
 
 func (x *QuotaUse) Reset() {
 	*x = QuotaUse{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1608,7 @@ func (x *QuotaUse) String() string {
 func (*QuotaUse) ProtoMessage() {}
 
 func (x *QuotaUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1621,7 @@ func (x *QuotaUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaUse.ProtoReflect.Descriptor instead.
 func (*QuotaUse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QuotaUse) GetTenant() string {
@@ -1592,7 +1661,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1673,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1686,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TenantRecord) GetQuota() *Quota {
@@ -1682,7 +1751,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1763,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1776,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Retire) GetGroup() uint32 {
@@ -1750,7 +1819,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1831,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1844,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Flush) GetAsker() uint32 {
@@ -1804,7 +1873,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1885,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1898,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Module) GetHash() []byte {
@@ -1862,7 +1931,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1943,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1956,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Migrate) GetService() uint32 {
@@ -1951,7 +2020,7 @@ type Migrated struct {
 
 func (x *Migrated) Reset() {
 	*x = Migrated{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2032,7 @@ func (x *Migrated) String() string {
 func (*Migrated) ProtoMessage() {}
 
 func (x *Migrated) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2045,7 @@ func (x *Migrated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrated.ProtoReflect.Descriptor instead.
 func (*Migrated) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Migrated) GetService() uint32 {
@@ -2017,7 +2086,7 @@ type ModuleReady struct {
 
 func (x *ModuleReady) Reset() {
 	*x = ModuleReady{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2098,7 @@ func (x *ModuleReady) String() string {
 func (*ModuleReady) ProtoMessage() {}
 
 func (x *ModuleReady) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2111,7 @@ func (x *ModuleReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleReady.ProtoReflect.Descriptor instead.
 func (*ModuleReady) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ModuleReady) GetHash() []byte {
@@ -2062,7 +2131,7 @@ type DropModule struct {
 
 func (x *DropModule) Reset() {
 	*x = DropModule{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2143,7 @@ func (x *DropModule) String() string {
 func (*DropModule) ProtoMessage() {}
 
 func (x *DropModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2156,7 @@ func (x *DropModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropModule.ProtoReflect.Descriptor instead.
 func (*DropModule) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DropModule) GetHash() []byte {
@@ -2108,7 +2177,7 @@ type ModuleGone struct {
 
 func (x *ModuleGone) Reset() {
 	*x = ModuleGone{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2189,7 @@ func (x *ModuleGone) String() string {
 func (*ModuleGone) ProtoMessage() {}
 
 func (x *ModuleGone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2202,7 @@ func (x *ModuleGone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleGone.ProtoReflect.Descriptor instead.
 func (*ModuleGone) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ModuleGone) GetHash() []byte {
@@ -2162,7 +2231,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2243,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2256,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Begin) GetMove() uint64 {
@@ -2229,7 +2298,7 @@ type Begun struct {
 
 func (x *Begun) Reset() {
 	*x = Begun{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2310,7 @@ func (x *Begun) String() string {
 func (*Begun) ProtoMessage() {}
 
 func (x *Begun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2323,7 @@ func (x *Begun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begun.ProtoReflect.Descriptor instead.
 func (*Begun) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Begun) GetMove() uint64 {
@@ -2296,7 +2365,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2377,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2390,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Expect) GetModule() []byte {
@@ -2411,7 +2480,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2492,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2505,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Pace) GetMove() uint64 {
@@ -2492,7 +2561,7 @@ type Ready struct {
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2573,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2586,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ready) GetMove() uint64 {
@@ -2546,7 +2615,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2627,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2640,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Mirror) GetMove() uint64 {
@@ -2614,7 +2683,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2695,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2708,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Changes) GetMove() uint64 {
@@ -2717,7 +2786,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2798,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2811,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Held) GetMove() uint64 {
@@ -2779,7 +2848,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2860,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2873,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Seal) GetSourceIndex() uint64 {
@@ -2845,7 +2914,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2926,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2939,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Frozen) GetMove() uint64 {
@@ -2891,7 +2960,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2972,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +2985,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -2951,7 +3020,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3032,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3045,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -3010,7 +3079,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3091,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3104,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -3062,7 +3131,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3143,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3156,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -3114,7 +3183,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3195,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3208,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -3160,7 +3229,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3241,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3254,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -3217,7 +3286,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3298,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3311,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -3334,15 +3403,17 @@ type Observations struct {
 	NoGateway bool `protobuf:"varint,71,opt,name=no_gateway,json=noGateway,proto3" json:"no_gateway,omitempty"`
 	// By how many percent small moves to and from this group should take longer, for the sake of its callers.
 	Slowdown *uint32 `protobuf:"varint,490,opt,name=slowdown,proto3,oneof" json:"slowdown,omitempty"`
-	// What keys the services' random bytes from now on.
-	Secret        []byte `protobuf:"bytes,362,opt,name=secret,proto3" json:"secret,omitempty"`
+	// What keys the services' random bytes from now on. The registry makes its keys for deeds from it.
+	Secret []byte `protobuf:"bytes,362,opt,name=secret,proto3" json:"secret,omitempty"`
+	// How many shards the leader can run side by side. 0 is like 1.
+	Cores         uint32 `protobuf:"varint,370,opt,name=cores,proto3" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Observations) Reset() {
 	*x = Observations{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3425,7 @@ func (x *Observations) String() string {
 func (*Observations) ProtoMessage() {}
 
 func (x *Observations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3438,7 @@ func (x *Observations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observations.ProtoReflect.Descriptor instead.
 func (*Observations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Observations) GetCut() uint64 {
@@ -3566,6 +3637,13 @@ func (x *Observations) GetSecret() []byte {
 	return nil
 }
 
+func (x *Observations) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
 // Overtime is time that a service has taken beyond what it was charged.
 type Overtime struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3580,7 +3658,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3670,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3683,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -3649,7 +3727,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3739,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3752,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -3763,7 +3841,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3853,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3866,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplicaStatus) GetWritePrice() uint32 {
@@ -4075,7 +4153,7 @@ type Canvass struct {
 
 func (x *Canvass) Reset() {
 	*x = Canvass{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4165,7 @@ func (x *Canvass) String() string {
 func (*Canvass) ProtoMessage() {}
 
 func (x *Canvass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4178,7 @@ func (x *Canvass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
 func (*Canvass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Canvass) GetStep() Canvass_Step {
@@ -4131,7 +4209,7 @@ type Delay struct {
 
 func (x *Delay) Reset() {
 	*x = Delay{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4221,7 @@ func (x *Delay) String() string {
 func (*Delay) ProtoMessage() {}
 
 func (x *Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4234,7 @@ func (x *Delay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delay.ProtoReflect.Descriptor instead.
 func (*Delay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Delay) GetCpuNanos() int64 {
@@ -4204,7 +4282,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4294,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4307,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -4258,7 +4336,7 @@ type SlowReplica struct {
 
 func (x *SlowReplica) Reset() {
 	*x = SlowReplica{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4348,7 @@ func (x *SlowReplica) String() string {
 func (*SlowReplica) ProtoMessage() {}
 
 func (x *SlowReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4361,7 @@ func (x *SlowReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowReplica.ProtoReflect.Descriptor instead.
 func (*SlowReplica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SlowReplica) GetReplica() uint32 {
@@ -4325,7 +4403,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4415,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4428,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -4380,7 +4458,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4392,7 +4470,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4405,7 +4483,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -4454,7 +4532,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4544,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4557,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -4732,7 +4810,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4744,7 +4822,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4757,7 +4835,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Asker) GetAccount() string {
@@ -4792,7 +4870,7 @@ type FateQuestion struct {
 
 func (x *FateQuestion) Reset() {
 	*x = FateQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4804,7 +4882,7 @@ func (x *FateQuestion) String() string {
 func (*FateQuestion) ProtoMessage() {}
 
 func (x *FateQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4817,7 +4895,7 @@ func (x *FateQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion.ProtoReflect.Descriptor instead.
 func (*FateQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FateQuestion) GetService() uint32 {
@@ -4844,7 +4922,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4856,7 +4934,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4869,7 +4947,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -4898,7 +4976,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4910,7 +4988,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4923,7 +5001,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -4959,7 +5037,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4971,7 +5049,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4984,7 +5062,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -5034,7 +5112,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5046,7 +5124,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5059,7 +5137,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -5141,7 +5219,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5153,7 +5231,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5166,7 +5244,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -5188,7 +5266,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5200,7 +5278,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5213,7 +5291,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -5251,7 +5329,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5263,7 +5341,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5276,7 +5354,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -5330,7 +5408,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5342,7 +5420,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5355,7 +5433,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -5378,7 +5456,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5390,7 +5468,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5403,7 +5481,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -5444,7 +5522,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5456,7 +5534,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5469,7 +5547,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -5496,7 +5574,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5508,7 +5586,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5521,7 +5599,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -5552,7 +5630,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5564,7 +5642,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5577,7 +5655,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -5636,7 +5714,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5726,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5739,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -5723,7 +5801,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5735,7 +5813,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5748,7 +5826,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Report) GetError() string {
@@ -5887,7 +5965,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5899,7 +5977,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5912,7 +5990,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Health) GetZone() string {
@@ -6089,7 +6167,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6101,7 +6179,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6114,7 +6192,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6155,7 +6233,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6167,7 +6245,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6180,7 +6258,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6210,7 +6288,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6222,7 +6300,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6235,7 +6313,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6309,7 +6387,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6321,7 +6399,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6334,7 +6412,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -6531,7 +6609,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6543,7 +6621,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6556,7 +6634,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -6599,7 +6677,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6611,7 +6689,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6624,7 +6702,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -6703,7 +6781,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6715,7 +6793,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6728,7 +6806,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -6771,7 +6849,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6783,7 +6861,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6796,7 +6874,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -6833,7 +6911,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6845,7 +6923,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6858,7 +6936,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Refused) GetAddress() string {
@@ -6901,7 +6979,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6913,7 +6991,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6926,7 +7004,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -6964,7 +7042,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6976,7 +7054,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6989,7 +7067,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7048,7 +7126,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7060,7 +7138,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7073,7 +7151,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -7179,7 +7257,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7191,7 +7269,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7204,7 +7282,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -7283,7 +7361,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7295,7 +7373,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7308,7 +7386,7 @@ func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion_Call.ProtoReflect.Descriptor instead.
 func (*FateQuestion_Call) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *FateQuestion_Call) GetCaller() []byte {
@@ -7406,13 +7484,19 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x120\n" +
 	"\x06access\x18\x14 \x01(\v2\x18.meridian.control.AccessR\x06access\x12\x17\n" +
 	"\x06owners\x18\xf2\x02 \x03(\rR\x06owners\x12\x13\n" +
-	"\x04deed\x18\xf3\x02 \x01(\fR\x04deed\"E\n" +
+	"\x04deed\x18\xf3\x02 \x01(\fR\x04deed\"\x85\x01\n" +
 	"\x06Owners\x12)\n" +
 	"\x04rows\x18\x01 \x03(\v2\x15.meridian.control.RowR\x04rows\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\">\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12>\n" +
+	"\vsuccessions\x18\x03 \x03(\v2\x1c.meridian.control.SuccessionR\vsuccessions\"<\n" +
+	"\n" +
+	"Succession\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"~\n" +
 	"\x04Deed\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"u\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12>\n" +
+	"\vsuccessions\x18\x03 \x03(\v2\x1c.meridian.control.SuccessionR\vsuccessions\"u\n" +
 	"\x06Access\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1e\n" +
 	"\vopen_to_all\x18\x02 \x01(\bR\topenToAll\x12\x17\n" +
@@ -7567,7 +7651,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\xe7\a\n" +
+	"\x06STAGED\x10\xac\x02\"\xfe\a\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -7602,7 +7686,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"no_gateway\x18G \x01(\bR\tnoGateway\x12 \n" +
 	"\bslowdown\x18\xea\x03 \x01(\rH\x01R\bslowdown\x88\x01\x01\x12\x17\n" +
-	"\x06secret\x18\xea\x02 \x01(\fR\x06secretB\a\n" +
+	"\x06secret\x18\xea\x02 \x01(\fR\x06secret\x12\x15\n" +
+	"\x05cores\x18\xf2\x02 \x01(\rR\x05coresB\a\n" +
 	"\x05_wallB\v\n" +
 	"\t_slowdownJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"\"u\n" +
@@ -8019,7 +8104,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                 // 0: meridian.control.Strain
 	(Fate)(0),                   // 1: meridian.control.Fate
@@ -8033,187 +8118,190 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*Rows)(nil),                // 9: meridian.control.Rows
 	(*Row)(nil),                 // 10: meridian.control.Row
 	(*Owners)(nil),              // 11: meridian.control.Owners
-	(*Deed)(nil),                // 12: meridian.control.Deed
-	(*Access)(nil),              // 13: meridian.control.Access
-	(*Quota)(nil),               // 14: meridian.control.Quota
-	(*QuotaUse)(nil),            // 15: meridian.control.QuotaUse
-	(*TenantRecord)(nil),        // 16: meridian.control.TenantRecord
-	(*Retire)(nil),              // 17: meridian.control.Retire
-	(*Flush)(nil),               // 18: meridian.control.Flush
-	(*Module)(nil),              // 19: meridian.control.Module
-	(*Migrate)(nil),             // 20: meridian.control.Migrate
-	(*Migrated)(nil),            // 21: meridian.control.Migrated
-	(*ModuleReady)(nil),         // 22: meridian.control.ModuleReady
-	(*DropModule)(nil),          // 23: meridian.control.DropModule
-	(*ModuleGone)(nil),          // 24: meridian.control.ModuleGone
-	(*Begin)(nil),               // 25: meridian.control.Begin
-	(*Begun)(nil),               // 26: meridian.control.Begun
-	(*Expect)(nil),              // 27: meridian.control.Expect
-	(*Pace)(nil),                // 28: meridian.control.Pace
-	(*Ready)(nil),               // 29: meridian.control.Ready
-	(*Mirror)(nil),              // 30: meridian.control.Mirror
-	(*Changes)(nil),             // 31: meridian.control.Changes
-	(*Held)(nil),                // 32: meridian.control.Held
-	(*Seal)(nil),                // 33: meridian.control.Seal
-	(*Frozen)(nil),              // 34: meridian.control.Frozen
-	(*Prepared)(nil),            // 35: meridian.control.Prepared
-	(*Left)(nil),                // 36: meridian.control.Left
-	(*Settled)(nil),             // 37: meridian.control.Settled
-	(*Release)(nil),             // 38: meridian.control.Release
-	(*Abort)(nil),               // 39: meridian.control.Abort
-	(*Failed)(nil),              // 40: meridian.control.Failed
-	(*Progress)(nil),            // 41: meridian.control.Progress
-	(*Observations)(nil),        // 42: meridian.control.Observations
-	(*Overtime)(nil),            // 43: meridian.control.Overtime
-	(*DiskCredit)(nil),          // 44: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),       // 45: meridian.control.ReplicaStatus
-	(*Canvass)(nil),             // 46: meridian.control.Canvass
-	(*Delay)(nil),               // 47: meridian.control.Delay
-	(*Ping)(nil),                // 48: meridian.control.Ping
-	(*SlowReplica)(nil),         // 49: meridian.control.SlowReplica
-	(*Squeeze)(nil),             // 50: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),         // 51: meridian.control.SpaceAdvice
-	(*Question)(nil),            // 52: meridian.control.Question
-	(*Asker)(nil),               // 53: meridian.control.Asker
-	(*FateQuestion)(nil),        // 54: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),     // 55: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),         // 56: meridian.control.LogQuestion
-	(*LogPage)(nil),             // 57: meridian.control.LogPage
-	(*LogRecord)(nil),           // 58: meridian.control.LogRecord
-	(*UsageQuestion)(nil),       // 59: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),         // 60: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),        // 61: meridian.control.ServiceUsage
-	(*Lives)(nil),               // 62: meridian.control.Lives
-	(*TimelineQuestion)(nil),    // 63: meridian.control.TimelineQuestion
-	(*Timeline)(nil),            // 64: meridian.control.Timeline
-	(*Addresses)(nil),           // 65: meridian.control.Addresses
-	(*LoadQuestion)(nil),        // 66: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),      // 67: meridian.control.ExportQuestion
-	(*Report)(nil),              // 68: meridian.control.Report
-	(*Health)(nil),              // 69: meridian.control.Health
-	(*Clock)(nil),               // 70: meridian.control.Clock
-	(*GatewayClock)(nil),        // 71: meridian.control.GatewayClock
-	(*Backlog)(nil),             // 72: meridian.control.Backlog
-	(*Load)(nil),                // 73: meridian.control.Load
-	(*ApplyTotals)(nil),         // 74: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),          // 75: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 76: meridian.control.LongWait
-	(*Pool)(nil),                // 77: meridian.control.Pool
-	(*Refused)(nil),             // 78: meridian.control.Refused
-	(*CalendarLead)(nil),        // 79: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 80: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 81: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 82: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),   // 83: meridian.control.FateQuestion.Call
-	(*v1.Exported)(nil),         // 84: meridian.v1.Exported
-	(*v1.SnapshotRequest)(nil),  // 85: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),   // 86: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil), // 87: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),  // 88: meridian.v1.InspectResponse
+	(*Succession)(nil),          // 12: meridian.control.Succession
+	(*Deed)(nil),                // 13: meridian.control.Deed
+	(*Access)(nil),              // 14: meridian.control.Access
+	(*Quota)(nil),               // 15: meridian.control.Quota
+	(*QuotaUse)(nil),            // 16: meridian.control.QuotaUse
+	(*TenantRecord)(nil),        // 17: meridian.control.TenantRecord
+	(*Retire)(nil),              // 18: meridian.control.Retire
+	(*Flush)(nil),               // 19: meridian.control.Flush
+	(*Module)(nil),              // 20: meridian.control.Module
+	(*Migrate)(nil),             // 21: meridian.control.Migrate
+	(*Migrated)(nil),            // 22: meridian.control.Migrated
+	(*ModuleReady)(nil),         // 23: meridian.control.ModuleReady
+	(*DropModule)(nil),          // 24: meridian.control.DropModule
+	(*ModuleGone)(nil),          // 25: meridian.control.ModuleGone
+	(*Begin)(nil),               // 26: meridian.control.Begin
+	(*Begun)(nil),               // 27: meridian.control.Begun
+	(*Expect)(nil),              // 28: meridian.control.Expect
+	(*Pace)(nil),                // 29: meridian.control.Pace
+	(*Ready)(nil),               // 30: meridian.control.Ready
+	(*Mirror)(nil),              // 31: meridian.control.Mirror
+	(*Changes)(nil),             // 32: meridian.control.Changes
+	(*Held)(nil),                // 33: meridian.control.Held
+	(*Seal)(nil),                // 34: meridian.control.Seal
+	(*Frozen)(nil),              // 35: meridian.control.Frozen
+	(*Prepared)(nil),            // 36: meridian.control.Prepared
+	(*Left)(nil),                // 37: meridian.control.Left
+	(*Settled)(nil),             // 38: meridian.control.Settled
+	(*Release)(nil),             // 39: meridian.control.Release
+	(*Abort)(nil),               // 40: meridian.control.Abort
+	(*Failed)(nil),              // 41: meridian.control.Failed
+	(*Progress)(nil),            // 42: meridian.control.Progress
+	(*Observations)(nil),        // 43: meridian.control.Observations
+	(*Overtime)(nil),            // 44: meridian.control.Overtime
+	(*DiskCredit)(nil),          // 45: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),       // 46: meridian.control.ReplicaStatus
+	(*Canvass)(nil),             // 47: meridian.control.Canvass
+	(*Delay)(nil),               // 48: meridian.control.Delay
+	(*Ping)(nil),                // 49: meridian.control.Ping
+	(*SlowReplica)(nil),         // 50: meridian.control.SlowReplica
+	(*Squeeze)(nil),             // 51: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),         // 52: meridian.control.SpaceAdvice
+	(*Question)(nil),            // 53: meridian.control.Question
+	(*Asker)(nil),               // 54: meridian.control.Asker
+	(*FateQuestion)(nil),        // 55: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),     // 56: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),         // 57: meridian.control.LogQuestion
+	(*LogPage)(nil),             // 58: meridian.control.LogPage
+	(*LogRecord)(nil),           // 59: meridian.control.LogRecord
+	(*UsageQuestion)(nil),       // 60: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),         // 61: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),        // 62: meridian.control.ServiceUsage
+	(*Lives)(nil),               // 63: meridian.control.Lives
+	(*TimelineQuestion)(nil),    // 64: meridian.control.TimelineQuestion
+	(*Timeline)(nil),            // 65: meridian.control.Timeline
+	(*Addresses)(nil),           // 66: meridian.control.Addresses
+	(*LoadQuestion)(nil),        // 67: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),      // 68: meridian.control.ExportQuestion
+	(*Report)(nil),              // 69: meridian.control.Report
+	(*Health)(nil),              // 70: meridian.control.Health
+	(*Clock)(nil),               // 71: meridian.control.Clock
+	(*GatewayClock)(nil),        // 72: meridian.control.GatewayClock
+	(*Backlog)(nil),             // 73: meridian.control.Backlog
+	(*Load)(nil),                // 74: meridian.control.Load
+	(*ApplyTotals)(nil),         // 75: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),          // 76: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 77: meridian.control.LongWait
+	(*Pool)(nil),                // 78: meridian.control.Pool
+	(*Refused)(nil),             // 79: meridian.control.Refused
+	(*CalendarLead)(nil),        // 80: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 81: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 82: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 83: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),   // 84: meridian.control.FateQuestion.Call
+	(*v1.Exported)(nil),         // 85: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),  // 86: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),   // 87: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil), // 88: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),  // 89: meridian.v1.InspectResponse
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	9,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	19, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	22, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	25, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	26, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	27, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	29, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	31, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	35, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	36, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	37, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	38, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	39, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	40, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	41, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	28, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	17, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	18, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	20, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	23, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	26, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	27, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	28, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	30, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	32, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	36, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	37, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	38, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	39, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	40, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	41, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	42, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	29, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	18, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	19, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
 	11, // 18: meridian.control.Message.owners:type_name -> meridian.control.Owners
-	12, // 19: meridian.control.Message.deed:type_name -> meridian.control.Deed
-	30, // 20: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	32, // 21: meridian.control.Message.held:type_name -> meridian.control.Held
-	23, // 22: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	24, // 23: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
-	14, // 24: meridian.control.Message.quota:type_name -> meridian.control.Quota
-	15, // 25: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
-	20, // 26: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
-	21, // 27: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
+	13, // 19: meridian.control.Message.deed:type_name -> meridian.control.Deed
+	31, // 20: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	33, // 21: meridian.control.Message.held:type_name -> meridian.control.Held
+	24, // 22: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	25, // 23: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	15, // 24: meridian.control.Message.quota:type_name -> meridian.control.Quota
+	16, // 25: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
+	21, // 26: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
+	22, // 27: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
 	10, // 28: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	13, // 29: meridian.control.Row.access:type_name -> meridian.control.Access
+	14, // 29: meridian.control.Row.access:type_name -> meridian.control.Access
 	10, // 30: meridian.control.Owners.rows:type_name -> meridian.control.Row
-	14, // 31: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	84, // 32: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	2,  // 33: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	33, // 34: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	33, // 35: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	33, // 36: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	3,  // 37: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	41, // 38: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	0,  // 39: meridian.control.Observations.strain:type_name -> meridian.control.Strain
-	34, // 40: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	44, // 41: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	43, // 42: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	41, // 43: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	44, // 44: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	47, // 45: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	48, // 46: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	51, // 47: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	50, // 48: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	46, // 49: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
-	4,  // 50: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	47, // 51: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	65, // 52: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	66, // 53: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	67, // 54: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	85, // 55: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	62, // 56: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	63, // 57: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	59, // 58: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	56, // 59: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	55, // 60: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	54, // 61: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	53, // 62: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	83, // 63: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	86, // 64: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	61, // 65: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	5,  // 66: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	9,  // 67: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	69, // 68: meridian.control.Report.health:type_name -> meridian.control.Health
-	73, // 69: meridian.control.Report.load:type_name -> meridian.control.Load
-	82, // 70: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	87, // 71: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	64, // 72: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	60, // 73: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	57, // 74: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	88, // 75: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	1,  // 76: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	72, // 77: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	70, // 78: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	71, // 79: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	76, // 80: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	49, // 81: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	49, // 82: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	76, // 83: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	70, // 84: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	81, // 85: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	80, // 86: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	79, // 87: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	77, // 88: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	77, // 89: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	77, // 90: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	78, // 91: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	76, // 92: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	75, // 93: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	74, // 94: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	6,  // 95: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	7,  // 96: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	12, // 31: meridian.control.Owners.successions:type_name -> meridian.control.Succession
+	12, // 32: meridian.control.Deed.successions:type_name -> meridian.control.Succession
+	15, // 33: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	85, // 34: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	2,  // 35: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	34, // 36: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	34, // 37: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	34, // 38: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	3,  // 39: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	42, // 40: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	0,  // 41: meridian.control.Observations.strain:type_name -> meridian.control.Strain
+	35, // 42: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	45, // 43: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	44, // 44: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	42, // 45: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	45, // 46: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	48, // 47: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	49, // 48: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	52, // 49: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	51, // 50: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	47, // 51: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
+	4,  // 52: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	48, // 53: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	66, // 54: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	67, // 55: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	68, // 56: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	86, // 57: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	63, // 58: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	64, // 59: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	60, // 60: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	57, // 61: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	56, // 62: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	55, // 63: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	54, // 64: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	84, // 65: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	87, // 66: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	62, // 67: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	5,  // 68: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	9,  // 69: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	70, // 70: meridian.control.Report.health:type_name -> meridian.control.Health
+	74, // 71: meridian.control.Report.load:type_name -> meridian.control.Load
+	83, // 72: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	88, // 73: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	65, // 74: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	61, // 75: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	58, // 76: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	89, // 77: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	1,  // 78: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	73, // 79: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	71, // 80: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	72, // 81: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	77, // 82: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	50, // 83: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	50, // 84: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	77, // 85: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	71, // 86: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	82, // 87: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	81, // 88: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	80, // 89: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	78, // 90: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	78, // 91: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	78, // 92: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	79, // 93: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	77, // 94: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	76, // 95: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	75, // 96: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	6,  // 97: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	7,  // 98: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -8257,10 +8345,10 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Message_Migrated)(nil),
 		(*Message_Slowdown)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[34].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[37].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[44].OneofWrappers = []any{
+	file_internal_protocol_control_control_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[35].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[38].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[45].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -8275,17 +8363,17 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Inspect)(nil),
 		(*Question_Fate)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[50].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[58].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[65].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[68].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[51].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[59].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[66].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[69].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   76,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

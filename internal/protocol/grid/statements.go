@@ -26,3 +26,11 @@ func RetirementStatement(group GroupID) []byte {
 func DeedStatement(service ServiceID, group GroupID) []byte {
 	return fmt.Appendf(nil, "Meridian: group %d has had service %d", group, service)
 }
+
+// SuccessionStatement says that the registry has a new key for deeds. The key before it signs that.
+func SuccessionStatement(key []byte) []byte {
+	return fmt.Appendf(nil, "Meridian: deeds are now signed by %x", key)
+}
+
+// Successions is how many of those go with a deed. A group that has missed more waits for the registry's rows.
+const Successions = 16

@@ -20,6 +20,7 @@ const deedSpace store.SpaceID = 370
 // The first byte of a key in deedSpace.
 const (
 	registryKeyTag = "k"
+	successionsTag = "s"
 	ownersTag      = "o" // and a service
 	deedTag        = "d" // and a service
 	unprovenTag    = "u" // and a place in the order of arrival
@@ -74,18 +75,50 @@ func (h *Host) onOwners(m *control.Owners) {
 		h.deeds.key = slices.Clone(m.Key)
 		h.env.Store.Set(deedSpace, []byte(registryKeyTag), m.Key)
 	}
+	if len(m.Successions) > 0 {
+		h.value = h.value[:0]
+		for _, s := range m.Successions {
+			h.value = wire.Bytes(wire.Bytes(h.value, s.Key), s.Signature)
+		}
+		h.env.Store.Set(deedSpace, []byte(successionsTag), h.value)
+	}
 }
 
 // showDeed answers a group that has asked. There is no deed for the group that a service was deployed on: any row names that.
 func (h *Host) showDeed(to grid.GroupID, id grid.ServiceID) {
 	if signature, ok := h.env.Store.Get(deedSpace, deedSpaceKey(deedTag, id)); ok {
-		h.env.Tell(to, &control.Message{Kind: &control.Message_Deed{Deed: &control.Deed{Service: uint32(id), Signature: signature}}})
+		deed := &control.Deed{Service: uint32(id), Signature: slices.Clone(signature)}
+		successions, _ := h.env.Store.Get(deedSpace, []byte(successionsTag))
+		for r := wire.Read(slices.Clone(successions)); r.More(); {
+			deed.Successions = append(deed.Successions, &control.Succession{Key: r.Bytes(), Signature: r.Bytes()})
+		}
+		h.env.Tell(to, &control.Message{Kind: &control.Message_Deed{Deed: deed}})
 	}
+}
+
+// signed reports whether a group's deed is signed by the registry's key, or by a later one that we have yet to be told of.
+// Such a key is not kept: only the registry's own word comes behind the rows that replace the earlier deeds.
+func (d *deeds) signed(group grid.GroupID, m *control.Deed) bool {
+	key, statement := d.key, grid.DeedStatement(grid.ServiceID(m.Service), group)
+	if ed25519.Verify(key, statement, m.Signature) {
+		return true
+	}
+	later := m.Successions[:min(len(m.Successions), grid.Successions)]
+	later = later[1+slices.IndexFunc(later, func(s *control.Succession) bool { return slices.Equal(s.Key, d.key) }):]
+	for _, s := range later {
+		if len(s.Key) != ed25519.PublicKeySize || !ed25519.Verify(key, grid.SuccessionStatement(s.Key), s.Signature) {
+			return false
+		}
+		if key = s.Key; ed25519.Verify(key, statement, m.Signature) {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *Host) onDeed(from grid.GroupID, m *control.Deed) {
 	id := grid.ServiceID(m.Service)
-	if h.deeds.key != nil && !h.hasHad(from, id) && ed25519.Verify(h.deeds.key, grid.DeedStatement(id, from), m.Signature) {
+	if h.deeds.key != nil && !h.hasHad(from, id) && h.deeds.signed(from, m) {
 		h.env.Note("deed believed")
 		h.noteOwners(id, uint32(from))
 		h.deliverProven()

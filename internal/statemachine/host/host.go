@@ -212,6 +212,7 @@ func (h *Host) Advance(observations *control.Observations) grid.Time {
 	}
 	h.storeBehind, h.roll.noGateway = observations.GetStoreBehind(), observations.GetNoGateway()
 	h.writePrice = uint16(observations.GetWritePrice())
+	h.tenants.cores = int(observations.GetCores())
 	h.ringAlarms()
 	h.recheckHeld()
 	budget := max(fuel(h.limits.DefaultWork.Get()), int64(observations.GetWorkMicros())*sandbox.FuelPerMicrosecond)

@@ -60,3 +60,28 @@ func TestATenantNearItsQuotaOfBytesKeepsItsShareOfTime(t *testing.T) {
 		t.Errorf("the tenants have had %v", had)
 	}
 }
+
+// H1403. The tight tenant's fuel takes the time of one core, and its neighbour's is spread over all.
+func TestATenantNearItsQuotaOfBytesTakesNoneOfItsNeighboursTime(t *testing.T) {
+	for _, cores := range []int64{2, 4} {
+		g := newBench(t)
+		g.deployFor("acme", 10, 20)
+		g.deployFor("zeta", 30, 20)
+		g.setQuota(&control.Quota{Bytes: 1 << 20})
+		g.observations = &control.Observations{Cores: uint32(cores)}
+		var calls [][]byte
+		for n := range uint64(4000) {
+			calls = append(calls, call(10+grid.ServiceID(n%40), n+1, 0, "slow"))
+		}
+		for g.stream(1, calls...); g.custody() > 2500; {
+			g.wait(time.Millisecond)
+		}
+		had := map[string]int64{}
+		for s := range g.host.services {
+			had[s.tenant.name] += s.meter.fuel
+		}
+		if tight, other := had["acme"], had["zeta"]/cores; 10*tight < 9*other || 10*other < 9*tight {
+			t.Errorf("on %d cores the tight tenant has had the time of %d fuel, and the other of %d", cores, tight, other)
+		}
+	}
+}

@@ -86,6 +86,7 @@ func (h *Host) planRound(budget int64) {
 		t.tight = h.tightFor(t, budget)
 	}
 	h.tenants.inOrder = active[0].runsInOrder()
+	h.tenants.price = h.tenants.priceOfRound()
 	level := active[0].served + max(budget/int64(len(active)), fuel(h.limits.TurnWork.Get()), 1)
 	for _, t := range active {
 		part := min(level-t.served, budget)
@@ -105,11 +106,26 @@ func (h *Host) planRound(budget int64) {
 		}
 		for i, w := range h.shards {
 			if sh := &t.shares[i]; weights[i] > 0 {
-				sh.budget = max(1, part*weights[i]/total)
+				sh.budget = max(1, part*weights[i]/total/h.tenants.price)
 				w.plan, w.budget = append(w.plan, sh), w.budget+sh.budget
 			}
 		}
 	}
+}
+
+// priceOfRound is 1, unless the round's shards run one after another. It then takes the time of as many cores as the
+// tenants that wait for it would use.
+func (ts *tenants) priceOfRound() int64 {
+	if !ts.inOrder {
+		return 1
+	}
+	waiting := 0
+	for i := range store.Parts {
+		if slices.ContainsFunc(ts.active, func(t *tenant) bool { return t.shares[i].listed && !t.runsInOrder() }) {
+			waiting++
+		}
+	}
+	return int64(max(1, min(waiting, ts.cores)))
 }
 
 // activeTenants returns those that have work, the least served first, and counts that work.
@@ -143,7 +159,7 @@ func (h *Host) activeTenants() []*tenant {
 func (h *Host) settleRound(w *shard) (most int64) {
 	for _, sh := range w.plan {
 		t := sh.tenant
-		h.tenants.serve(t, sh.spent, h.round.budget)
+		h.tenants.serve(t, sh.spent*h.tenants.price, h.round.budget)
 		if most = max(most, t.served); sh.used != 0 || sh.grown != 0 {
 			h.chargeQuota(t, sh.used, sh.grown)
 		}

@@ -54,7 +54,9 @@ type tenants struct {
 	floor  int64     // see shares.go
 	active []*tenant // scratch for planRound
 
-	inOrder bool // the round at hand is for those whose shards run one after another
+	inOrder bool  // the round at hand is for those whose shards run one after another
+	price   int64 // how many times its fuel counts as served
+	cores   int   // the leader's, as the entry at hand has them
 
 	// reporting saves a look at every tenant in every entry, and is not saved. So it must decide nothing: it has, by name,
 	// at least all whose use is worth reporting to a grid of reportingFor groups.

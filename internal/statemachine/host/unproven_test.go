@@ -120,3 +120,32 @@ func TestAGroupCannotSpeakForAServiceThatLeftItLongAgo(t *testing.T) {
 		t.Error("the forged call has run")
 	}
 }
+
+// successions lead from one signer to each of the next.
+func successions(first, last byte) (all []*control.Succession) {
+	for seed := first; seed < last; seed++ {
+		key := signer(seed + 1).Public().(ed25519.PublicKey)
+		all = append(all, &control.Succession{Key: key, Signature: ed25519.Sign(signer(seed), grid.SuccessionStatement(key))})
+	}
+	return all
+}
+
+// H1400. The registry's keys have been those of the seeds 1 to 4.
+func TestADeedIsBelievedUnlessTheGroupKnowsThatItsKeyHasEnded(t *testing.T) {
+	short := []*control.Succession{{Key: []byte("short"), Signature: ed25519.Sign(signer(1), grid.SuccessionStatement([]byte("short")))}}
+	for known := byte(1); known <= 4; known++ {
+		for signed, shown := range map[byte][]*control.Succession{
+			1: successions(1, 4), 2: successions(1, 4), 3: successions(1, 4), 4: successions(1, 4), 7: short, 9: successions(8, 9),
+		} {
+			g := newWaryBench(t)
+			owners := &control.Owners{Key: signer(known).Public().(ed25519.PublicKey), Successions: successions(1, known)}
+			g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Owners{Owners: owners}}).Encode())
+			g.restart()
+			deed := &control.Deed{Service: uint32(far), Signature: ed25519.Sign(signer(signed), grid.DeedStatement(far, 2)), Successions: shown}
+			g.stream(2, call(a, 1, 0, "set"), (&control.Message{Kind: &control.Message_Deed{Deed: deed}}).Encode())
+			if ran, want := len(g.ran) > 0, known <= signed && signed <= 4; ran != want {
+				t.Errorf("the group has key %d, and key %d has signed: the call has run: %v", known, signed, ran)
+			}
+		}
+	}
+}

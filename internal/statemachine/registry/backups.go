@@ -71,6 +71,7 @@ func (r *Registry) Restored(restore machine.Restore) {
 		}
 	}
 	r.state.Replicas, r.state.Rollout = nil, nil
+	r.state.DeedKeyEnds = 0
 	r.state.DirectoryVersion++
 	r.forgetTokens(func(*apiv1.Token) bool { return true })
 	r.audit(new(request.Command), 0, "restore", "the grid was restored to this moment, and all its tokens ended")

@@ -13,15 +13,41 @@ import (
 // A group is believed only about services that it has had. The registry lists those groups in each row, and signs a deed for each
 // new owner. host/deeds.go has the rest.
 
-// beginDeeds makes the registry's key from the first secret that a leader logs. An earlier build may have moved services, whose
-// messages may still be with any of their owners. So each group is told of all those before it gets the key.
-func (r *Registry) beginDeeds(secret []byte) {
-	if len(secret) == 0 || len(r.state.DeedKey) > 0 {
+// renewDeedKey makes the registry's key from a secret that its leader has logged, and that no state holds. A backup copies the
+// key, so that ends with the entry that makes the cut, and with a restored grid's first.
+//
+// A group gets the new key behind all rows so far. So it needs no deed that an earlier key has signed, and believes none.
+func (r *Registry) renewDeedKey(secret []byte) {
+	s, former := r.state, r.state.DeedKey
+	if len(secret) == 0 || r.env.Streams.Cut < s.DeedKeyEnds {
 		return
 	}
 	r.sendRows()
-	seed := sha256.Sum256(append([]byte("deeds:"), secret...))
-	r.state.DeedKey = ed25519.NewKeyFromSeed(seed[:])
+	seed := sha256.Sum256(slices.Concat([]byte("deeds:"), secret, former))
+	s.DeedKey, s.DeedKeyEnds = ed25519.NewKeyFromSeed(seed[:]), r.env.Streams.Cut+1
+	if len(former) == 0 {
+		r.tellEarlierOwners()
+	} else {
+		r.env.Note("key for deeds replaced")
+		key := r.publicDeedKey()
+		s.Successions = append(s.Successions, slices.Concat(key, ed25519.Sign(former, grid.SuccessionStatement(key))))
+		s.Successions = s.Successions[max(0, len(s.Successions)-grid.Successions):]
+	}
+	for _, g := range s.Groups {
+		if !g.Retired {
+			r.sendMissedRows(g)
+			r.tellDeedKey(g.Id)
+		}
+	}
+}
+
+func (r *Registry) publicDeedKey() []byte {
+	return ed25519.PrivateKey(r.state.DeedKey).Public().(ed25519.PublicKey)
+}
+
+// tellEarlierOwners comes before the first key. An earlier build may have moved services, whose messages may still be with any
+// of their owners.
+func (r *Registry) tellEarlierOwners() {
 	var moved []*control.Row
 	for _, s := range r.services {
 		if s.Epoch == 1 {
@@ -40,16 +66,19 @@ func (r *Registry) beginDeeds(secret []byte) {
 		for rows := range slices.Chunk(moved, max(1, r.limits.RowsPerMessage.Clamp(len(moved)))) {
 			r.tell(g.Id, &control.Message{Kind: &control.Message_Owners{Owners: &control.Owners{Rows: rows}}})
 		}
-		r.tellDeedKey(g.Id)
 	}
 }
 
 // tellDeedKey is for a group that has been sent the owners of every service.
 func (r *Registry) tellDeedKey(group uint32) {
-	if len(r.state.DeedKey) > 0 {
-		key := ed25519.PrivateKey(r.state.DeedKey).Public().(ed25519.PublicKey)
-		r.tell(group, &control.Message{Kind: &control.Message_Owners{Owners: &control.Owners{Key: key}}})
+	if len(r.state.DeedKey) == 0 {
+		return
 	}
+	owners := &control.Owners{Key: r.publicDeedKey()}
+	for _, s := range r.state.Successions {
+		owners.Successions = append(owners.Successions, &control.Succession{Key: s[:ed25519.PublicKeySize], Signature: s[ed25519.PublicKeySize:]})
+	}
+	r.tell(group, &control.Message{Kind: &control.Message_Owners{Owners: owners}})
 }
 
 // grantDeed records that a service has changed its owner, if it has, and returns the new owner's deed.

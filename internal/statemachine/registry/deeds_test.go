@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -87,5 +89,69 @@ func TestOnlyAGroupThatHasServedATenantCanUseItsQuota(t *testing.T) {
 	}
 	if last.GetBytesElsewhere() != 7 {
 		t.Errorf("the groups are told %v", last)
+	}
+}
+
+func (h *harness) lastDeedKey() (last *control.Owners) {
+	for _, m := range h.told {
+		if m.to == 0 && m.GetOwners().GetKey() != nil {
+			last = m.GetOwners()
+		}
+	}
+	return last
+}
+
+// H1400. A backup copies the registry's checkpoint whole, as it is before the entry that makes the cut.
+func TestWhatABackupCopiesOfTheRegistryHasNoKeyThatIsStillBelieved(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(1, 1)
+	h.logSecret("the secret")
+	for cut := range uint64(grid.Successions + 2) {
+		former := h.lastDeedKey().Key
+		h.leader.restart(t)
+		_, saved, err := h.leader.store.Saved()
+		must(0, err)(t)
+		h.observations = &control.Observations{Secret: []byte("the secret"), Cut: cut + 1}
+		h.apply(nil)
+		h.observations = nil
+		h.acknowledge()
+		told := h.lastDeedKey()
+		for i := range len(saved) - ed25519.SeedSize + 1 {
+			if ed25519.PublicKey(told.Key).Equal(ed25519.NewKeyFromSeed(saved[i : i+ed25519.SeedSize]).Public()) {
+				t.Fatal("the checkpoint holds the private key for deeds")
+			}
+		}
+		n := len(told.Successions)
+		if n != min(int(cut)+1, grid.Successions) || !ed25519.Verify(former, grid.SuccessionStatement(told.Key), told.Successions[n-1].Signature) {
+			t.Fatalf("after cut %d the group is told %v", cut+1, told)
+		}
+	}
+}
+
+func TestARestoredRegistryTakesANewKeyForDeeds(t *testing.T) {
+	h := newHarness(t, false)
+	h.found(1, 1)
+	h.logSecret("first")
+	former := h.lastDeedKey().Key
+	h.leader.Restored(machine.Restore{Origin: new(apiv1.BackupOrigin)})
+	if h.logSecret("second"); slices.Equal(former, h.lastDeedKey().Key) {
+		t.Fatal("the restored grid goes on with the backup's key")
+	}
+}
+
+func TestAGroupLearnsTheRowsThatItMissedBeforeANewKey(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(3, 3)
+	h.logSecret("first")
+	h.down[2] = true
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), defaults.Registry.MaxBacklogBytes.Get()+1)))))
+	h.pass(defaults.Registry.SilentAfter.Get())
+	must(0, h.do(deployOne("callee", 0, []byte("code")), nil))(t)
+	h.heard(2)
+	h.observations = &control.Observations{Secret: []byte("first"), Cut: 1}
+	h.apply(nil)
+	h.told = h.told[:1+slices.IndexFunc(h.told, func(m told) bool { return m.to == 2 && m.GetOwners().GetKey() != nil })]
+	if got := h.heard(2); got != "callee " {
+		t.Errorf("before a new key it was told of %q", got)
 	}
 }

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"slices"
 	"testing"
@@ -65,24 +64,5 @@ func TestATenantCannotGrowTheTablesHistoryWithoutEnd(t *testing.T) {
 	})
 	if rows >= changes {
 		t.Errorf("the history has a row for each of %d changes, and %d bytes", changes, bytes)
-	}
-}
-
-// A backup copies the registry's checkpoint whole.
-func TestWhatABackupCopiesOfTheRegistryHasNoPrivateKey(t *testing.T) {
-	if knownbug.Open(t, "H1400", `holds the private key`) {
-		return
-	}
-	h := newHarness(t, false)
-	h.found(1, 1)
-	h.logSecret("first")
-	public := h.told[slices.IndexFunc(h.told, func(m told) bool { return m.GetOwners().GetKey() != nil })].GetOwners().Key
-	h.leader.restart(t)
-	_, saved, err := h.leader.store.Saved()
-	must(0, err)(t)
-	for i := range len(saved) - ed25519.SeedSize + 1 {
-		if ed25519.PublicKey(public).Equal(ed25519.NewKeyFromSeed(saved[i : i+ed25519.SeedSize]).Public()) {
-			t.Fatal("the checkpoint holds the private key for deeds")
-		}
 	}
 }

@@ -145,7 +145,7 @@ func (r *Registry) Advance(observations *control.Observations) grid.Time {
 	r.tick()
 	r.noteCredit(observations.GetDisk())
 	r.noteAcks()
-	r.beginDeeds(observations.GetSecret())
+	r.renewDeedKey(observations.GetSecret())
 	r.sendRows()
 	r.advancePending()
 	timed := r.moves.Advance()

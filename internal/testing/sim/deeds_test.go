@@ -9,6 +9,20 @@ import (
 
 // The callee's group hears of neither move from the registry, and the caller's former groups can't tell it.
 func TestAServiceThatHasMovedCallsAGroupThatIsCutOffFromTheRegistry(t *testing.T) {
+	callAGroupThatIsCutOff(t, func(*simulation) {})
+}
+
+// H1400.
+func TestAGroupThatHasMissedTheRegistrysNewKeysBelievesATrueCall(t *testing.T) {
+	callAGroupThatIsCutOff(t, func(s *simulation) {
+		b := s.newBackups()
+		b.mustTake()
+		b.mustTake()
+		s.expectEvent("key for deeds replaced")
+	})
+}
+
+func callAGroupThatIsCutOff(t *testing.T, beforeTheMoves func(*simulation)) {
 	shape := calm(4, 3)
 	shape.deeds = true
 	scenario(t, shape, func(s *simulation) {
@@ -17,6 +31,7 @@ func TestAServiceThatHasMovedCallsAGroupThatIsCutOffFromTheRegistry(t *testing.T
 		for _, from := range []grid.GroupID{grid.Registry, 0, 1} {
 			defer s.cutLinks(from, 3)()
 		}
+		beforeTheMoves(s)
 		s.move(caller, 1)
 		s.move(caller, 2)
 		task := relay(callee, 1)

@@ -38,7 +38,9 @@ type State struct {
 	Backups          *v1.BackupStatus       `protobuf:"bytes,340,opt,name=backups,proto3" json:"backups,omitempty"`
 	OrderedAsOf      uint64                 `protobuf:"varint,60,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"` // of the latest order that has spoken for every service: see overtaking.go
 	Slowdowns        []*Slowdown            `protobuf:"bytes,490,rep,name=slowdowns,proto3" json:"slowdowns,omitempty"`
-	DeedKey          []byte                 `protobuf:"bytes,370,opt,name=deed_key,json=deedKey,proto3" json:"deed_key,omitempty"` // private, of Ed25519: see registry/deeds.go
+	DeedKey          []byte                 `protobuf:"bytes,370,opt,name=deed_key,json=deedKey,proto3" json:"deed_key,omitempty"`                // private, of Ed25519: see registry/deeds.go
+	DeedKeyEnds      uint64                 `protobuf:"varint,371,opt,name=deed_key_ends,json=deedKeyEnds,proto3" json:"deed_key_ends,omitempty"` // the first cut that copies it, or 0 if it has come from a backup
+	Successions      [][]byte               `protobuf:"bytes,372,rep,name=successions,proto3" json:"successions,omitempty"`                       // of the last few such keys, each a public key and its signature: see control.Succession
 	LastMove         uint64                 `protobuf:"varint,9,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
 	LastOrder        uint64                 `protobuf:"varint,10,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	LastAudit        uint64                 `protobuf:"varint,11,opt,name=last_audit,json=lastAudit,proto3" json:"last_audit,omitempty"`
@@ -180,6 +182,20 @@ func (x *State) GetSlowdowns() []*Slowdown {
 func (x *State) GetDeedKey() []byte {
 	if x != nil {
 		return x.DeedKey
+	}
+	return nil
+}
+
+func (x *State) GetDeedKeyEnds() uint64 {
+	if x != nil {
+		return x.DeedKeyEnds
+	}
+	return 0
+}
+
+func (x *State) GetSuccessions() [][]byte {
+	if x != nil {
+		return x.Successions
 	}
 	return nil
 }
@@ -1941,7 +1957,7 @@ var File_internal_statemachine_registry_record_record_proto protoreflect.FileDes
 
 const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xb4\t\n" +
+	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xfc\t\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1955,7 +1971,9 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12\"\n" +
 	"\rordered_as_of\x18< \x01(\x04R\vorderedAsOf\x128\n" +
 	"\tslowdowns\x18\xea\x03 \x03(\v2\x19.meridian.record.SlowdownR\tslowdowns\x12\x1a\n" +
-	"\bdeed_key\x18\xf2\x02 \x01(\fR\adeedKey\x12\x1b\n" +
+	"\bdeed_key\x18\xf2\x02 \x01(\fR\adeedKey\x12#\n" +
+	"\rdeed_key_ends\x18\xf3\x02 \x01(\x04R\vdeedKeyEnds\x12!\n" +
+	"\vsuccessions\x18\xf4\x02 \x03(\fR\vsuccessions\x12\x1b\n" +
 	"\tlast_move\x18\t \x01(\x04R\blastMove\x12\x1d\n" +
 	"\n" +
 	"last_order\x18\n" +
