@@ -132,4 +132,5 @@ Once, outside the tests, `meridian call` and `curl` each waited 11 minutes for s
 4. D20 wants the reply in the second run and "no reply" in the third. No rule can give both.
 
 Excusing a link's time too only moves the edge, or else never ends a forgotten reply. A finer watch lowers the 62 ms, at the price of a ticker in every leader. It would take as many more pauses to lose the same time.
-Today at least 1,000 pauses are needed to take one minute from a reply, and the service has a turn after each.
+Today it takes at least 1,000 pauses of its own group to cost a reply one minute. About 21 do that in a group which it doesn't call.
+A second reader agreed only that `Defer` can't be exact. Those longer pauses could be seen, so that fix is still left to try.

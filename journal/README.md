@@ -344,6 +344,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S812](S812-a-leader-that-could-not-verify.md): a leader that could commit, and not get its entries verified, never gave way.
 - [S813](S813-a-leader-with-a-slow-store.md): a leader with a slow store held its services to that speed, and never gave way.
 - [S962](S962-the-lead-went-round-for-late-answers.md): the lead went round while another group's answers were only late.
+- [S1460](S1460-a-slow-leader-with-a-small-cache.md): with a small cache, a leader whose store was slow no longer gave way.
 
 ### A node acted on an old view of the grid
 
@@ -629,6 +630,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S931](S931-a-timer-for-the-time-0-starves-others.md): a timer that calls kept setting for the time 0 starved all others.
 - [P811](P811-a-migration-overtook-clients.md): a migration overtook the clients' calls that were waiting.
 - [L1421](L1421-a-queued-schedule-lost-its-place.md): a schedule whose first step was queued lost its place to a later timer.
+- [P1463](P1463-outcomes-pass-those-put-off.md): later outcomes pass those that full disks have put off.
 
 ### What was needed after a restart was only in memory
 

@@ -9,6 +9,7 @@
 One slow gateway of two, with one slow replica, did the same. So a tie among gateways is broken in the same way: the half that is far before the log's time doesn't count.
 
 **Open: replicas that are behind by less than the outage.** The group sees just the same after a shorter outage, if those replicas are right and the other clocks are ahead. Then it must not follow, since a service's time can't go back. No rule can serve both, so it keeps the earlier time, and `status` names the clocks.
+A second reader found that this holds only if the gateways and the registry have restarted too. Otherwise they could time the outage, which is left to try.
 
 **The tests,** in `sim`, are `TestSlowReplicasDoNotHoldAGroupBackAfterAnOutage` and `TestOneSlowReplicaAndOneSlowGatewayOfTwoDoNotHoldAGroupBack`. `TestReplicasThatAreBehindByLessThanTheOutageDoNotHoldAGroupBack` is expected to fail.
 

@@ -22,3 +22,5 @@ The seed then took another course and passed, but the test below still failed, s
 To wait for those too was not tried. One slow machine would then set the pace of every move to its group.
 
 **The test.** `sim`: `TestAFollowerWhoseCopiesTakeManySecondsBecomesReadyAmidMoves`, with the tag `slow`, is expected to fail. A rare wide seed may fail so too, in the trials "divergences" and "old disks".
+
+Wide seeds 310019 and 310179, at `e09a5528`, end in a like state: replicas still fetch states or copies after a minute, while moves arrive. They have not been traced.

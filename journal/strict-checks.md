@@ -48,7 +48,7 @@ Linux shares the processors among sessions. So these ran beside 5 to 8 busy loop
 
 | test | what showed | now |
 |---|---|---|
-| `TestTheLastReleasesBackupsAndExportsAreOfUse/restore` | The same timeout, in 3 of 10 restores. A restored grid is ready before it has compiled its modules, and `status` said that the first call waited for that | A call's 30 s count from when `status` last said so |
+| `TestTheLastReleasesBackupsAndExportsAreOfUse/restore` | The same timeout, in 3 of 10 restores. A restored grid is ready before it has compiled its modules, and `status` said that the first call waited for that | Unchanged. Leaving that time out was tried, and a second reader found it weaker |
 | `TestSmoke` | The same refusals. Its calls need 0.8 of a core. | It runs in a session of its own, and not in that of all `go test ./...`. Beside 60 busy loops there and one elsewhere it passed twice, where the old form failed. With less than that core it still fails |
 | `TestADeadCallee` | Neighbours were refused, and a move aborted. Nodes that had no CPU were a main cause of the waits | Unchanged |
 | `TestAHandlerThatMissesTheProcessorsCacheDoesNotHoldUpItsGroup` | A wait of 3.7 s in 1 of 2 runs, and of 0.1 s with no load | Unchanged |

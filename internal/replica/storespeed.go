@@ -46,10 +46,10 @@ func (s *storeSpeed) checkpointTime(now time.Duration) time.Duration {
 	return max(s.usual, s.present(now))
 }
 
-// measureStoreWait takes calls to have waited for as long as the leader's store has been behind, up to one window.
+// measureStoreWait takes calls to have waited for as long as the leader's store has been behind, or has made writes dearer, up to one window.
 func (l *leader) measureStoreWait() time.Duration {
 	s, now := &l.succession, l.r.world.Elapsed()
-	if !l.proposer.storeBehind || !l.r.delays.store.writing() {
+	if !l.proposer.storeBehind && l.r.state.writePrice == 0 || !l.r.delays.store.writing() {
 		s.storeKeptUpAt = now
 	}
 	return min(now-cmp.Or(s.storeKeptUpAt, l.since), l.r.limits.DelayWindow.Get())

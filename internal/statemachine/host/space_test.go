@@ -12,6 +12,7 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/testing/knownbug"
 )
 
 const testReserve = 64 << 20
@@ -61,6 +62,35 @@ func TestOutcomesWaitForDiskSpaceAndAreNotLost(t *testing.T) {
 	g.settle()
 	s := g.host.rows[a].service
 	g.expect(fmt.Sprint(s.data.Keys, s.outgoing.Len(), s.outgoing.CalleeCount(), s.outgoing.Unanswered(), g.host.unansweredPool().Used, g.host.parkedBytes), "100 0 0 {0 0} 0 0")
+}
+
+func TestNoOutcomePassesThoseThatFullDisksHavePutOff(t *testing.T) {
+	if knownbug.Open(t, "P1463", `the outcomes were stored in the order`) {
+		return
+	}
+	g := newBench(t)
+	var order []byte
+	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+		if m.Kind != sandbox.KindOutcome {
+			return h.Call([]byte("far"), []byte("ask"), nil, []byte("store"), m.Body, 0)
+		} else if err = h.Put(m.Context, make([]byte, 1000)); err == nil {
+			order = append(order, m.Context...)
+		}
+		return err
+	}
+	var outcomes [][]byte
+	for n := uint64(1); n <= 8; n++ {
+		g.client(n, g.now, "ask")
+		outcomes = append(outcomes, outcomeFromFar(n, grid.Replied, nil))
+	}
+	g.grant(diskspace.Write, -1)
+	g.stream(1, outcomes[:4]...)
+	g.host.rows[a].service.restUntil = g.now.Add(time.Second / 2) // so that the others are waiting when there is space
+	g.stream(1, outcomes[4:]...)
+	g.grant(diskspace.Write, 1<<20)
+	if g.settle(); string(order) != "12345678" {
+		t.Errorf("the outcomes were stored in the order %s", order)
+	}
 }
 
 // The handlers ignore ErrNoRoom, so each would lose its call or its reply if a full disk were given that name.

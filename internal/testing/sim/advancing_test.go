@@ -10,6 +10,7 @@ import (
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -133,9 +134,16 @@ func TestTheLeadDoesNotGoRoundForTheSakeOfDeadReplicas(t *testing.T) {
 // S813: with only one caller, the leader's cache never gets so full that its machine stops.
 func TestALeaderGivesWayOnlyIfItsStoreAloneHoldsWritersUp(t *testing.T) {
 	t.Parallel()
-	for _, alone := range []bool{true, false} {
-		t.Run(fmt.Sprint("alone ", alone), func(t *testing.T) {
-			shape := calm(1, 3)
+	for _, c := range []struct{ alone, smallCache bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			shape, alone := calm(1, 3), c.alone
+			if c.smallCache { // S1460
+				shape.tuning = func() replica.Tuning {
+					t := smallTuning()
+					t.CacheBytes = 512 << 10
+					return t
+				}
+			}
 			shape.limits = func(l *limits.Set) {
 				l.Replica.MaxDirtyBytes.Set(256 << 10)
 				l.Host.WriteBurst.Set(time.Second)

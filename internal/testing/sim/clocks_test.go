@@ -301,7 +301,9 @@ func TestSlowReplicasDoNotHoldAGroupBackAfterAnOutage(t *testing.T) {
 
 func TestOneSlowReplicaAndOneSlowGatewayOfTwoDoNotHoldAGroupBack(t *testing.T) {
 	expectOnTimeAfterAnHoursOutage(t, twoDays, func(s *simulation) []*simworld.Hardware {
-		return append(clocksOf(s.groups[0].members[0]), &s.gateways[0].hardware)
+		s.setClocks(-twoDays, &s.gateways[0].hardware)
+		s.pass(believed)
+		return clocksOf(s.groups[0].members[0])
 	})
 }
 
@@ -318,7 +320,6 @@ func expectOnTimeAfterAnHoursOutage(t *testing.T, behind time.Duration, slow fun
 		c, g := s.deployOn(0)[0], s.groups[0]
 		restart := s.cutPower(g.members)
 		s.setClocks(-behind, slow(s)...)
-		s.pass(believed)
 		s.Leap(time.Hour)
 		restart()
 		s.pass(believed)

@@ -3,16 +3,10 @@
 package upgrade
 
 import (
-	"context"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
-
-	"connectrpc.com/connect"
-
-	apiv1 "meridian/api/v1"
 )
 
 // These tests begin with the last release, which needs no bridge.
@@ -56,9 +50,6 @@ func TestTheLastReleasesBackupsAndExportsAreOfUse(t *testing.T) {
 
 	t.Run("restore", func(t *testing.T) {
 		restored := startGrid(t, builds{release: g.present, present: g.present}, "restore --no-wait --port 0 "+backup)
-		for address := range h.calls {
-			restored.awaitCompiled(address)
-		}
 		h.audit(restored)
 		(&ledgers{restored, l.addresses, l.sums}).audit()
 	})
@@ -87,22 +78,4 @@ func TestThisProgramChangesNothingOnAnOlderGrid(t *testing.T) {
 	g.run(g.present, "status --check")
 	g.rollOut()
 	g.run(g.present, "token create kiosk --service menu")
-}
-
-// awaitCompiled is for a restored grid, which is ready before it has compiled its modules. That can outlast a call's 30 s on a busy machine.
-// So here those count from when status last said that some service waits for its module.
-func (g *oldGrid) awaitCompiled(address string) {
-	g.Helper()
-	compiling := time.Now()
-	g.waitUntil(address+" answers", func() bool {
-		ctx, cancel := context.WithTimeout(g.Context(), 5*time.Second)
-		defer cancel()
-		_, err := g.api.Call(ctx, connect.NewRequest(&apiv1.CallRequest{Address: address, Method: "get", Body: []byte("calls")}))
-		if connect.CodeOf(err) != connect.CodeDeadlineExceeded || time.Since(compiling) > 30*time.Second {
-			g.must(err)
-		} else if strings.Contains(strings.Join(ask(g, g.api.Status, new(apiv1.StatusRequest)).Stuck, "\n"), "to compile or load") {
-			compiling = time.Now()
-		}
-		return err == nil
-	})
 }
