@@ -736,6 +736,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L26](L26-cache-size-changes-answers.md): a small `cache_bytes` brought back an overwritten value, and a large one panicked.
 - [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
 - [L801](L801-rehearsal-cut-live-tables.md): a rollout cut the live tables of a state that was mounted by itself.
+- [L1441](L1441-a-migration-that-waited-through-the-rollout.md): a migration that waited through the rollout runs again after a revival (open).
+- [L1442](L1442-a-stalled-revive-puts-old-code-on-a-live-service.md): a paused `revive` puts the backup's code on a live service (open).
 - [S270](S270-a-panic-that-a-request-swallowed.md): a panic of a gateway's router could leave it running, deaf and silent.
 - [S431](S431-a-hanging-gateway-stopped-exports.md): while the first gateway hung, `export`, `replace` and `add-group` always failed.
 - [S730](S730-first-runtimes-raced.md): a replica that opened its first modules at once raced in the engine.
@@ -773,6 +775,9 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P77](P77-two-tests-rested-on-speed.md): tests on real processes that rested on the machine's speed.
 - [P111](P111-a-test-that-heard-the-wrong-group.md): a test took the registry's frame for a group's answer.
 - [P114](P114-an-election-that-no-call-waited-for.md): a test planted an election that its call didn't wait for.
+- [P1440](P1440-revive-does-not-name-an-imports-migration.md): `revive` doesn't name the migration of a service that was imported after the backup (open).
+- [P1443](P1443-a-quota-of-cpu-fails-a-repeated-revive.md): a tenant's quota of CPU makes `revive` fail (open).
+- [P1444](P1444-no-wait-after-a-slow-backup.md): `restore --no-wait` doesn't wait after a backup that took over a minute (open).
 
 ### Suspicions, and what became of each
 
