@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"meridian/internal/identity/topology"
@@ -21,6 +22,7 @@ import (
 	"meridian/internal/statemachine/host"
 	"meridian/internal/storage/disk"
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/wal"
 )
 
 const (
@@ -113,6 +115,9 @@ func (k *keeper) reclaim() error {
 	if err := k.marks.claim(); err != nil {
 		data.Close()
 		return err
+	}
+	if err := wal.Prefer(vfs.Default, filepath.Join(data.Name(), replica.LogFolder), string(k.folder)); err != nil {
+		k.log.Error("the folder under the mount may still hold a replica, which must never run: empty it", "error", err)
 	}
 	k.data.Close()
 	k.data = data

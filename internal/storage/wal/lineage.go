@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 
@@ -61,6 +63,21 @@ func (d *disk) supersedeOthers() error {
 	}
 	n.own, n.latest = next, next
 	return nil
+}
+
+// Prefer is for a log that has been mounted over another. If both count, then from now on only this one does.
+// It has one step, which the next Open records in the home folder.
+func Prefer(fs vfs.FS, dir, home string) error {
+	d := &disk{fs: fs}
+	own, err := d.serial(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	latest, homeErr := d.serial(home)
+	if err = errors.Join(err, homeErr); err != nil || own != latest {
+		return err
+	}
+	return d.renumber(dir, own, own+1)
 }
 
 func (d *disk) serialPath(dir string, serial uint64) string {

@@ -113,3 +113,17 @@ func TestAPowerCutNeverLeavesTwoLogsThatCount(t *testing.T) {
 		}
 	}
 }
+
+// L1461: an earlier release has left two whole logs.
+func TestOnlyALogThatCountsIsPreferredWhenItIsMounted(t *testing.T) {
+	m := newMachine(t, vfs.NewMem())
+	l := m.open("under")
+	extend(t, l, 1)
+	must(t, l.Close())
+	for _, mounted := range []string{"empty", "disk", "under"} {
+		must(t, Prefer(m.fs, mounted, "home"))
+		if !m.counts("disk") || m.counts("under") != (mounted == "empty") {
+			t.Errorf("once %s is mounted, the disk counts: %v, and the log under it: %v", mounted, m.counts("disk"), m.counts("under"))
+		}
+	}
+}
