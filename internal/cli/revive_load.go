@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -67,15 +68,23 @@ func (v *revival) moveOn(ctx context.Context, s *apiv1.Service, tried map[uint32
 }
 
 func (v *revival) load(ctx context.Context, s *apiv1.Service, catalog backup.Catalog) error {
+	before, err := ask(ctx, v.remote, v.api.ListMoves, &apiv1.ListMovesRequest{Limit: 1}) // first, so that our upgrade can't undo one that follows another run's load
+	if err != nil {
+		return err
+	}
+	upgrade := func(ctx context.Context, r *connect.Request[apiv1.UpgradeRequest]) (*connect.Response[apiv1.UpgradeResponse], error) {
+		r.Header().Set(apiv1.AsOfHeader, strconv.FormatUint(before.Sequence, 10))
+		return v.api.Upgrade(ctx, r)
+	}
 	if state, err := v.step(ctx, s, grid.MethodRevive); err != nil || state != grid.RevivalLoading {
 		return err
 	}
 	saved, _ := v.find(catalog, s)
-	_, err := saved.Send(ctx, s.Module, func(method string, page []byte) error {
+	_, err = saved.Send(ctx, s.Module, func(method string, page []byte) error {
 		_, err := ask(ctx, v.remote, v.api.Import, &apiv1.ImportRequest{Address: s.Address, Page: page, Revival: method == grid.MethodRevive})
 		return err
 	}, func(old *apiv1.Module) error {
-		_, err := ask(ctx, v.remote, v.api.Upgrade, &apiv1.UpgradeRequest{Address: s.Address, Module: old, Revival: true})
+		_, err := ask(ctx, v.remote, upgrade, &apiv1.UpgradeRequest{Address: s.Address, Module: old, Revival: true})
 		return err
 	})
 	return err
