@@ -116,8 +116,10 @@ func (k *keeper) reclaim() error {
 		data.Close()
 		return err
 	}
-	if err := wal.Prefer(vfs.Default, filepath.Join(data.Name(), replica.LogFolder), string(k.folder)); err != nil {
-		k.log.Error("the folder under the mount may still hold a replica, which must never run: empty it", "error", err)
+	if log := filepath.Join(data.Name(), replica.LogFolder); exists(log) {
+		if err := wal.Prefer(vfs.Default, log, string(k.folder)); err != nil {
+			k.log.Error("the folder under the mount may still hold a replica, which must never run: empty it", "error", err)
+		}
 	}
 	k.data.Close()
 	k.data = data
