@@ -122,7 +122,7 @@ func newRoute(c *Client) *route {
 		if err != nil {
 			return nil, err
 		}
-		return &sniffer{Conn: conn, onlyHTTP1: &r.onlyHTTP1}, nil
+		return &sniffer{Conn: conn, onlyHTTP1: &r.onlyHTTP1, sniffed: make(chan struct{})}, nil
 	}
 	return r
 }
@@ -152,6 +152,7 @@ type sniffer struct {
 	net.Conn
 	onlyHTTP1 *atomic.Bool
 	begun     bool
+	sniffed   chan struct{} // closed after the first read
 }
 
 func (s *sniffer) Read(p []byte) (int, error) {
@@ -159,6 +160,21 @@ func (s *sniffer) Read(p []byte) (int, error) {
 	if !s.begun && bytes.HasPrefix(p[:n], []byte("HTTP/1")) {
 		s.onlyHTTP1.Store(true)
 	}
-	s.begun = s.begun || n > 0
+	if !s.begun && (n > 0 || err != nil) {
+		s.begun = true
+		close(s.sniffed)
+	}
+	return n, err
+}
+
+// Write may fail because such a server has answered and hung up. That answer must be read before the connection is given up.
+func (s *sniffer) Write(p []byte) (int, error) {
+	n, err := s.Conn.Write(p)
+	if err != nil {
+		select {
+		case <-s.sniffed:
+		case <-time.After(time.Second):
+		}
+	}
 	return n, err
 }

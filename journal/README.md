@@ -762,6 +762,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1123](P1123-sdktest-and-missing-keys.md): `sdktest` gave a missing key a value, and let a handler survive a broken limit.
 - [S1300](S1300-a-page-passed-its-stripe.md): a page of a copy could go beyond its stripe.
 - [P1126](P1126-a-request-lost-part-of-its-body.md): a large request that went on to the next gateway lost part of its body.
+- [P1302](P1302-a-refused-preface-was-not-read.md): a first request to a server of HTTP/1 could fail.
 
 ### A test or its tools rested on timing
 
