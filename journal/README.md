@@ -736,7 +736,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L26](L26-cache-size-changes-answers.md): a small `cache_bytes` brought back an overwritten value, and a large one panicked.
 - [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
 - [L801](L801-rehearsal-cut-live-tables.md): a rollout cut the live tables of a state that was mounted by itself.
-- [L1441](L1441-a-migration-that-waited-through-the-rollout.md): a migration that waited through the rollout runs again after a revival (open).
+- [L1441](L1441-a-migration-that-waited-through-the-rollout.md): a migration that waited through the rollout runs again after a revival.
 - [L1442](L1442-a-stalled-revive-puts-old-code-on-a-live-service.md): a paused `revive` puts the backup's code on a live service (open).
 - [S270](S270-a-panic-that-a-request-swallowed.md): a panic of a gateway's router could leave it running, deaf and silent.
 - [S431](S431-a-hanging-gateway-stopped-exports.md): while the first gateway hung, `export`, `replace` and `add-group` always failed.

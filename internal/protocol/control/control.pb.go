@@ -2014,6 +2014,7 @@ type Migrated struct {
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Failure       []byte                 `protobuf:"bytes,3,opt,name=failure,proto3,oneof" json:"failure,omitempty"`
 	RanBefore     bool                   `protobuf:"varint,4,opt,name=ran_before,json=ranBefore,proto3" json:"ran_before,omitempty"`
+	Recorded      bool                   `protobuf:"varint,5,opt,name=recorded,proto3" json:"recorded,omitempty"` // the service's own record has the run. It hasn't if the order was given, or taken, before format 26
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2072,6 +2073,13 @@ func (x *Migrated) GetFailure() []byte {
 func (x *Migrated) GetRanBefore() bool {
 	if x != nil {
 		return x.RanBefore
+	}
+	return false
+}
+
+func (x *Migrated) GetRecorded() bool {
+	if x != nil {
+		return x.Recorded
 	}
 	return false
 }
@@ -7540,13 +7548,14 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06method\x18\x04 \x01(\tR\x06method\x122\n" +
 	"\tdelete_if\x18\x05 \x01(\v2\x15.meridian.v1.ExportedR\bdeleteIf\x12\x10\n" +
 	"\x03run\x18\x06 \x01(\x06R\x03run\x12'\n" +
-	"\x0funless_recorded\x18\a \x01(\bR\x0eunlessRecorded\"\x86\x01\n" +
+	"\x0funless_recorded\x18\a \x01(\bR\x0eunlessRecorded\"\xa2\x01\n" +
 	"\bMigrated\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
 	"\afailure\x18\x03 \x01(\fH\x00R\afailure\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"ran_before\x18\x04 \x01(\bR\tranBeforeB\n" +
+	"ran_before\x18\x04 \x01(\bR\tranBefore\x12\x1a\n" +
+	"\brecorded\x18\x05 \x01(\bR\brecordedB\n" +
 	"\n" +
 	"\b_failure\"!\n" +
 	"\vModuleReady\x12\x12\n" +

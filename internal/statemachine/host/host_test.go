@@ -43,6 +43,7 @@ type bench struct {
 	handler      func(sandbox.Host, *sandbox.Message) error // in place of the usual one
 	answers      []grid.Answer
 	sent         []grid.Message
+	toRegistry   []*control.Message
 }
 
 const a, b, far grid.ServiceID = 1, 2, 3
@@ -166,8 +167,11 @@ func (g *bench) apply(in machine.Inputs) {
 	for _, u := range out.Streams {
 		for _, slice := range u.Slices {
 			for r := wire.Read(slice.Data); r.More(); {
-				if m := new(grid.Message); m.Decode(r.Bytes()) == nil {
+				message := r.Bytes()
+				if m := new(grid.Message); m.Decode(message) == nil {
 					g.sent = append(g.sent, *m)
+				} else if m, err := control.Decode(message); err == nil && u.Peer == grid.Registry {
+					g.toRegistry = append(g.toRegistry, m)
 				}
 			}
 		}

@@ -88,7 +88,7 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 	before, order := s.module, decodeMigration(m.Body)
 	result := &control.Migrated{Service: uint32(s.id), Number: m.Number}
 	if s.module = order.module; order.unlessRecorded && before == s.module && grid.RepeatsMigration(s.migrationRuns(), order.run) {
-		result.RanBefore, w.migrated = true, append(w.migrated, result)
+		result.RanBefore, result.Recorded, w.migrated = true, true, append(w.migrated, result)
 		return 0
 	}
 	e := w.run(w.prepare(s, fromMail, sandbox.KindMigration, order.method, nil))
@@ -99,7 +99,7 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 		w.env.Note("migrated")
 	}
 	if !e.Verdict.Undone() {
-		if e.Err == nil && order.run != 0 {
+		if result.Recorded = e.Err == nil && order.run != 0; result.Recorded {
 			s.recordMigration(order.run)
 		}
 		w.migrated = append(w.migrated, result)

@@ -145,3 +145,17 @@ func TestAMigrationOfFormat25StillDecodes(t *testing.T) {
 		t.Errorf("got %+v", order)
 	}
 }
+
+// L1441.
+func TestTheRegistryHearsWhetherAMigrationWasRecorded(t *testing.T) {
+	g, hash := newBench(t), sha256.Sum256([]byte("code"))
+	g.orderMigration(a, hash, 0)
+	g.orderMigration(a, hash, 1)
+	var recorded []bool
+	for _, m := range g.toRegistry {
+		if answer := m.GetMigrated(); answer != nil {
+			recorded = append(recorded, answer.Recorded)
+		}
+	}
+	g.expect(recorded, "[false true]")
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/moves"
 	"meridian/internal/statemachine/registry/record"
@@ -178,13 +179,13 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 	if u.Migration != "" && !hasMigrated(s, u) {
 		return nil, nil, cmp.Or(r.vetMigration(s, u), errMigrateFirst)
 	}
-	return r.switchModule(c, s), owners, nil
+	return r.switchModule(c, s, nil), owners, nil
 }
 
-func (r *Registry) switchModule(c *request.Command, s *record.Service) *apiv1.UpgradeResponse {
+func (r *Registry) switchModule(c *request.Command, s *record.Service, ran *control.Migrated) *apiv1.UpgradeResponse {
 	u, previous := c.GetUpgrade(), s.Module
 	repeated := hasMigrated(s, u)
-	r.noteMigrations(s, u)
+	r.noteMigrations(s, u, ran)
 	r.moves.Unstage(s.Id, "the service was upgraded")
 	r.audit(c, 0, "upgrade", "%s from module %.6x to %.6x", s.Address, s.Module, u.Module.Hash)
 	r.state.Version++

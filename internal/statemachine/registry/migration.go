@@ -68,11 +68,14 @@ func mayHaveMigrated(s *record.Service) bool {
 	return s.Upgraded != 0 && !s.AlwaysListed && !s.ModuleListed
 }
 
-// noteMigrations comes before a service gets the module of an upgrade that has succeeded.
-func (r *Registry) noteMigrations(s *record.Service, u *apiv1.UpgradeRequest) {
+// noteMigrations comes before a service gets the module of an upgrade that has succeeded. If its owner was not asked, ran is nil.
+func (r *Registry) noteMigrations(s *record.Service, u *apiv1.UpgradeRequest, ran *control.Migrated) {
 	s.AlwaysListed = s.AlwaysListed || s.Upgraded == 0
 	if !bytes.Equal(s.Module, u.Module.Hash) {
 		s.Migrated, s.ModuleListed = nil, s.ModuleListed || u.Migration != ""
+	}
+	if ran != nil && !ran.Recorded { // it has waited through the rollout, and counts as an upgrade of the earlier release
+		s.AlwaysListed, s.ModuleListed = false, false
 	}
 	if u.Migration != "" && !hasMigrated(s, u) {
 		if s.Migrated = append(s.Migrated, migrationRun(u)); r.limits.MaxMigrationRuns.Exceeded(len(s.Migrated)) {
@@ -142,7 +145,7 @@ func (r *Registry) onMigrated(from uint32, m *control.Migrated) {
 		r.decide(p, request.NewResponse(r.markDeleted(c, s), nil), []uint32{s.Owner})
 	default:
 		p, c := r.endMigration(s)
-		upgraded := r.switchModule(c, s)
+		upgraded := r.switchModule(c, s, m)
 		upgraded.MigratedBefore = m.RanBefore
 		r.decide(p, request.NewResponse(upgraded, nil), []uint32{s.Owner})
 	}

@@ -29,7 +29,7 @@ func (h *harness) begin(c *request.Command) (id uint64, orders []told) {
 // migrated answers for a service's owner.
 func (h *harness) migrated(order told, failure []byte) {
 	m, before := order.GetMigrate(), len(h.told)
-	h.apply(h.slice(nil, order.to, &control.Message{Kind: &control.Message_Migrated{Migrated: &control.Migrated{Service: m.Service, Number: m.Number, Failure: failure}}}))
+	h.apply(h.slice(nil, order.to, &control.Message{Kind: &control.Message_Migrated{Migrated: &control.Migrated{Service: m.Service, Number: m.Number, Failure: failure, Recorded: failure == nil && m.Run != 0}}}))
 	h.compile(before)
 	h.acknowledge()
 }

@@ -68,3 +68,35 @@ func TestNoBudgetKeepsARevivedServiceFromItsBackupsCode(t *testing.T) {
 	h.expectRefusal(do(`upgrade{address:"s2" module{code:"prev"} revival:true}`), "no room")
 	must(0, do(`upgrade{address:"s1" module{code:"prev"} revival:true}`))(t)
 }
+
+// L1441.
+func TestAMigrationThatItsOwnerHasNotRecordedNeedsALabelAfterARevival(t *testing.T) {
+	for _, code := range []string{"code", "other code"} {
+		h := newHarness(t, true)
+		h.found(2, 1)
+		migrate := func() *request.Command {
+			c := upgradeOf(1, &apiv1.Module{Code: []byte(code)})
+			c.GetUpgrade().Migration = "cents"
+			return c
+		}
+		_, orders := h.begin(migrate())
+		orders[0].GetMigrate().Run = 0 // as an earlier release gives the order, or takes it
+		h.migrated(orders[0], nil)
+		must(0, h.do(migrate(), nil))(t)
+		must(0, h.reviveGroup0())(t)
+		id, orders := h.begin(migrate())
+		if len(orders) > 0 {
+			t.Fatalf("with %q, the migration was ordered again", code)
+		}
+		_, err := request.Decode(h.responses[id][0], nil)
+		h.expectRefusal(err, "add --again")
+	}
+}
+
+func (h *harness) operate(text string) error {
+	return h.do(parse(h.t, "operator:true "+text, new(request.Command)), nil)
+}
+
+func (h *harness) reviveGroup0() error {
+	return errors.Join(h.operate(`revival_backup:"b" condemn_group:0`), h.operate(`retire_group{dead:true backup:"b"}`))
+}
