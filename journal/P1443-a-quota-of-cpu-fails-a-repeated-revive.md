@@ -1,13 +1,15 @@
 # P1443: a tenant's quota of CPU makes `revive` fail
 
-This bug is open.
-
 **Who found it.** A model that tested backups and had written none of the code.
 
 **How it showed.** One of a tenant's two revived services was resumed, and kept the tenant at its quota. `revive --resume` then exited with 1, and so did a repeated `revive --yes`. By reading, the other services are still loaded and resumed, but the backup's mark is not released.
 
 **Cause.** The command sends its step to every revived service. `withinCPU` spares an operator's call only while the service awaits its backup or its resumption.
 
-**Fix.** None has been tried. One idea: spare an operator's steps of a revival in every phase.
+**Fix.** An operator's steps of a revival are admitted in every phase. They run no handler.
 
-**Test.** None yet.
+**The same mistake.** A service that was being revived still waited until its tenant had paid its debt of CPU, and its pages added to that debt. Now it neither waits nor is charged for them.
+
+**What is left.** The repeated step of a service that runs again, or awaits its import, takes its turn behind the tenant's accepted work. If that outlasts `--timeout`, the command fails, though it has dealt with all other services.
+
+**Tests.** `TestAQuotaOfCPURefusesNoRepeatedStepOfARevival` and `TestARevivalDoesNotWaitForItsTenantsDebtOfCPU`, in `host`.

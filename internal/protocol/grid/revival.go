@@ -16,3 +16,8 @@ const (
 
 	RevivalImporting = "importing" // in place of the last two, for an import that the backup has not seen end
 )
+
+// StepsRevival reports whether a method is a step of a revival. Those run no handler.
+func StepsRevival(method []byte) bool {
+	return string(method) == MethodRevive || string(method) == MethodResume
+}

@@ -9,6 +9,8 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/record"
+	"meridian/internal/storage/store"
 )
 
 // H804.
@@ -95,4 +97,35 @@ func TestAQuotaOfCPUDoesNotRefuseARevivalsSteps(t *testing.T) {
 		c := grid.ClientCall{To: 10, Epoch: 1, Caller: grid.NewCaller("acme", "ann", operator), Session: grid.SessionID{uint64(i)}, Number: 1, FirstSent: g.now, Method: []byte(grid.MethodRevive)}
 		g.expect(g.host.withinCPU(s, c.Append(nil)), fmt.Sprint(operator))
 	}
+}
+
+// P1443. The command sends its steps to every revived service, however far that has come.
+func TestAQuotaOfCPURefusesNoRepeatedStepOfARevival(t *testing.T) {
+	g := newBench(t)
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 10})
+	s := g.host.rows[10].service
+	g.host.rows[10].Revivals, s.loaded, s.tenant.quota.paidAt = 1, loadedPartOfImport, g.now.Add(time.Hour)
+	admits := func(operator bool, method string) bool {
+		c := grid.ClientCall{To: 10, Epoch: 1, Caller: grid.NewCaller("acme", "ann", operator), Number: 1, FirstSent: g.now, Method: []byte(method)}
+		return g.host.withinCPU(s, c.Append(nil))
+	}
+	for _, s.importing = range []bool{true, false} {
+		g.expect([]bool{admits(true, grid.MethodRevive), admits(true, grid.MethodResume), admits(true, "set"), admits(false, grid.MethodResume)}, "[true true false false]")
+	}
+}
+
+// P1443.
+func TestARevivalDoesNotWaitForItsTenantsDebtOfCPU(t *testing.T) {
+	g := newBench(t)
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 10})
+	s, paidAt, operator := g.host.rows[10].service, g.now.Add(time.Hour), grid.NewCaller("", "olga", true)
+	s.importing, g.host.rows[10].Revivals, s.tenant.quota.paidAt = true, 1, paidAt
+	g.callAs(operator, 10, grid.MethodImport, string(store.AppendPair(nil, []byte{record.TagData, 'k'}, make([]byte, 1000))))
+	lost := head{module: s.module}
+	lost.data = s.data
+	g.callAs(operator, 10, grid.MethodRevive, string(store.AppendPair(nil, headKey, lost.appendValue(nil))))
+	g.callAs(operator, 10, grid.MethodResume, "")
+	g.expect([]any{s.phase() == running, s.data.Keys, s.tenant.quota.paidAt.Sub(paidAt)}, "[true 1 0s]")
 }

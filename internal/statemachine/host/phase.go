@@ -33,5 +33,11 @@ func (s *service) phase() servicePhase {
 	return awaitingImport
 }
 
+// beingRevived reports whether the service waits for a step of its revival. None of its own code runs meanwhile.
+func (s *service) beingRevived() bool {
+	phase := s.phase()
+	return phase == awaitingBackup || phase == awaitingResume
+}
+
 // partial reports whether the service has only part of its state.
 func (d *head) partial() bool { return d.importing && d.loaded != loadedAll }

@@ -209,7 +209,7 @@ func (h *Host) withinCPU(s *service, message []byte) bool {
 	}
 	if known, _ := s.sessions.Get(sessions.ID(c.Session)); c.Number <= known.Ran {
 		return true
-	} else if phase := s.phase(); c.Caller.Operator() && (phase == awaitingBackup || phase == awaitingResume) { // all backups wait for a revival
+	} else if c.Caller.Operator() && (s.beingRevived() || grid.StepsRevival(c.Method)) { // all backups wait for a revival
 		return true
 	}
 	h.env.Note("over the quota of CPU")
@@ -228,11 +228,14 @@ func (s *service) overCPU() bool {
 // waitsForQuota reports whether the work that a tenant has had accepted, such as timers, is by itself more than its quota of CPU.
 func (s *service) waitsForQuota() bool {
 	debt := s.tenant.quota.paidAt.Sub(s.shard.env.Now)
-	return debt > 0 && s.shard.limits.CPUBurst.Exceeded(debt/2) && !s.deleted
+	return debt > 0 && s.shard.limits.CPUBurst.Exceeded(debt/2) && !s.deleted && !s.beingRevived()
 }
 
 // quotaWaitEnds returns when waitsForQuota ends, unless the tenant is charged more.
 func (s *service) quotaWaitEnds() grid.Time {
+	if s.beingRevived() {
+		return 0
+	}
 	return s.tenant.quota.paidAt.Add(-2 * s.shard.limits.CPUBurst.Get())
 }
 

@@ -232,7 +232,7 @@ func (h *Host) Revivals() (known uint64, unloaded []string) {
 func (h *Host) describeRevivals() []string {
 	waiting := 0
 	for s := range h.services {
-		if phase := s.phase(); (phase == awaitingBackup || phase == awaitingResume) && !s.deleted {
+		if s.beingRevived() && !s.deleted {
 			waiting++
 		}
 	}

@@ -26,7 +26,9 @@ func (s *service) countUsage(call bool, fuel int64) {
 		s.usage.calls++
 	}
 	s.usage.fuel += fuel
-	s.share.used += fuel
+	if s.phase() != awaitingBackup { // loading a backup is not the tenant's work
+		s.share.used += fuel
+	}
 }
 
 func (s *service) saveUsage() {
