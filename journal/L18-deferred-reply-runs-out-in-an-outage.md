@@ -132,5 +132,35 @@ Once, outside the tests, `meridian call` and `curl` each waited 11 minutes for s
 4. D20 wants the reply in the second run and "no reply" in the third. No rule can give both.
 
 Excusing a link's time too only moves the edge, or else never ends a forgotten reply. A finer watch lowers the 62 ms, at the price of a ticker in every leader. It would take as many more pauses to lose the same time.
-Today it takes at least 1,000 pauses of its own group to cost a reply one minute. About 21 do that in a group which it doesn't call.
-A second reader agreed only that `Defer` can't be exact. Those longer pauses could be seen, so that fix is still left to try.
+It takes at least 1,000 pauses of its own group to cost a reply one minute.
+A second reader agreed only that `Defer` can't be exact. The longer pauses of other groups could be seen, and now are.
+
+## Pauses of other groups
+
+**How it showed.** A group that the service doesn't call was paused 92 times for 0.9 s, and the reply ended, though that group had been up for only 37 s.
+
+**The cause.** The [roll call](L251-a-call-back-through-an-outage.md) finds only a group that is silent for over a second after it was asked. Only callees named their shorter pauses.
+
+**The fix** ([`host/hitches.go`](../internal/statemachine/host/hitches.go)). Each group that hears the roll called has a pulse, and names in its answer the spans in which that was late.
+A step forward of its wall time counts as such a span too, since steady time stands still while all replicas are down. The group that asked gives the union of all spans back to its tickets, at the next pulses.
+That replaces the callees' own hitches, which were passed up chains of calls and lost 62 ms at each hop.
+
+In the simulation, with 150 s of pauses in all:
+
+| pauses | all groups were up for | before, the reply ended after | now so much counts |
+|---|---|---|---|
+| 500 of 0.3 s | 50 s | 298 pauses | 53 s |
+| 166 of 0.9 s | 66 s | 92 | 17 s |
+| 214 of 0.7 s, two groups in turn | 64 s | 120 | 21 s |
+| 214 of 0.7 s, every fourth in its own group | 64 s | 162 | 35 s |
+
+With no fault, a forgotten reply ended after 121 s in six groups, idle or called, with delays of 0 to 75 ms on every link.
+
+Two simpler rules were weighed, and not built. Excusing each span as it comes loses those that come after a later one of another group. Adding up the groups' totals counts one machine's pause once for each group on it.
+
+**What it costs.** While any service has a deferred reply, every group that has had a service makes two more entries a second if it is idle. A hitch anywhere now delays "no reply" everywhere, by up to a second more than it lasted.
+
+**What is left.** Pauses of under 62 ms still count, in any group. So do cuts of a link and pauses of the registry that are too short for the roll call, and another service's freezes of under a second.
+And a sixteenth of the time is never given back, so that a slow group can't keep all forgotten replies for ever. So half an hour of short pauses with hardly a break still ends a reply.
+
+**The tests** are `TestShortStopsOfOtherGroupsDoNotUseUpTheTimeForAReply` in `sim`, and `host/hitches_test.go`. The tests of callees' hitches keep their limits, and now carry the roll call too.

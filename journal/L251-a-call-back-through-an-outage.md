@@ -19,7 +19,7 @@ Eight older tests of `host` let a reply's time run out beside a group that ackno
 **What it costs.** While any group is down and not retired, or has one of those troubles, no forgotten reply ends anywhere: its caller waits, and its ticket counts against the service's share. That includes a group which always takes over a second to acknowledge.
 A group with tickets sends each other group a small message every second or two, which is an entry for an idle one. While a group is down that message waits for it, for which `status` used to call the sender `degraded` ([P140](P140-degraded-for-a-roll-call.md)). `savedFormat`, `entryFormat` and the protocol's version change.
 
-**What is left.** A pause of under 2 or 3 s of a group that the service doesn't call may be missed, and then counts in full. That is the limit of L18.
+**What is left.** A pause of under 2 or 3 s of a group that the service doesn't call may be missed. The group now [names it afterwards](L18-deferred-reply-runs-out-in-an-outage.md#pauses-of-other-groups).
 
 The time also runs while a client that is to bring the reply is itself down, or can't reach any of the gateways that are up. No fix is possible: the grid sees exactly what it sees of a client that will never call, and then the reply must end.
 

@@ -20,13 +20,13 @@ var simulated = strings.Fields("gateway/router replica replica/consensus replica
 var fixed = map[string]string{
 	"backups': a layout, a check of a request, or a hint": `machine.cutSpace calls.IncarnationBits host.incarnationGap replica.maxBackupPageBytes replica.splitBytes replica.awaitedCheckpoints
 		replica.usualEntries replica.usualQuestions replica.backupSilence`,
-	"a name, a version or part of a format": `consensus.learnerIDs sessions.Deferred host.lookupSpace host.migrationSpace host.secretSpace host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
+	"a name, a version or part of a format": `consensus.learnerIDs sessions.Deferred host.lookupSpace host.migrationSpace host.secretSpace host.watchSpace host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		sessions.eraLength sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
 		host.shed host.spilledCall host.spilledOutcome host.spillSpace host.deedSpace replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `consensus.dealRations host.maxFactor host.recordKinds moves.View replica.link replica.onLost replica.due replica.gatherObservations
 		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
-	"the size of a buffer":               `host.gatheredTurns host.keptBufferBytes host.messageStart machine.foreseenMessages host.keptHitches mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
+	"the size of a buffer":               `host.gatheredTurns host.keptBufferBytes host.messageStart machine.foreseenMessages mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
 	"it shapes only what is reported": `transfer.accountIntervals host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.send
 		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,

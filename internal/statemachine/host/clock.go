@@ -102,7 +102,7 @@ func (h *Host) setAlarm(s *service, a alarm) {
 
 // nextAlarm returns the steady time of the first alarm.
 func (h *Host) nextAlarm() grid.Time {
-	return min(h.steadyAlarms.first().at, h.env.SteadyAt(h.wallAlarms.first().at))
+	return min(h.steadyAlarms.first().at, h.env.SteadyAt(h.wallAlarms.first().at), h.nextWatch())
 }
 
 func (h *Host) ringAlarms() {

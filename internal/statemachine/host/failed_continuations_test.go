@@ -29,6 +29,9 @@ func (g *bench) passSeconds(d time.Duration) {
 func (g *bench) stayUp(d time.Duration) {
 	for end := g.now.Add(d); g.now < end; {
 		next := end
+		if pulse := g.host.nextWatch(); pulse > g.now {
+			next = min(next, pulse)
+		}
 		for s := range g.host.services {
 			if pulse := s.nextPulse(); pulse != grid.Never && pulse.Add(-s.shift) > g.now {
 				next = min(next, pulse.Add(-s.shift))

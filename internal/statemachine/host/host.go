@@ -72,6 +72,7 @@ type Host struct {
 	tasksChanged    bool
 	tidied          int
 	savedMigrations bool // the store has some
+	savedWatch      bool // likewise
 	meters          meters
 	logs            Logs
 	blocked         blockedServices
@@ -122,6 +123,7 @@ type replicated struct {
 	migrations []waitingMigration
 	secret     string
 	roll       roll
+	watch      watch
 	residences residences
 	affinity   affinity
 	compiling  map[moduleHash]struct{}
@@ -213,6 +215,7 @@ func (h *Host) Advance(observations *control.Observations) grid.Time {
 	h.storeBehind, h.roll.noGateway = observations.GetStoreBehind(), observations.GetNoGateway()
 	h.writePrice = uint16(observations.GetWritePrice())
 	h.tenants.cores = int(observations.GetCores())
+	h.lookForHitch()
 	h.ringAlarms()
 	h.recheckHeld()
 	budget := max(fuel(h.limits.DefaultWork.Get()), int64(observations.GetWorkMicros())*sandbox.FuelPerMicrosecond)

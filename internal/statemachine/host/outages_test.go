@@ -276,7 +276,7 @@ func expectNoReplyAmongLateEntries(t *testing.T, observations *control.Observati
 }
 
 // A line is several groups. In each, a has put off a reply, and another of its handlers has called a in the next group, which it knows
-// as "next". To that one it is "far". Only the questions after callees and their answers are carried.
+// as "next". To that one it is "far". Only the questions after callees, roll calls and their answers are carried.
 type line struct {
 	groups []*bench
 	paused *bench
@@ -290,6 +290,7 @@ type carried struct {
 	at      grid.Time
 	from    grid.GroupID
 	message []byte
+	caller  *bench // of the roll
 }
 
 const next grid.ServiceID = 4
@@ -298,7 +299,7 @@ const next grid.ServiceID = 4
 func newLine(t *testing.T, length int, circle bool, link time.Duration) *line {
 	l := &line{circle: circle, link: link, ways: map[*bench][]carried{}}
 	for i := range length {
-		g := newBenchWithoutRoll(t)
+		g := newBench(t)
 		g.rows(&control.Row{Service: uint32(next), Address: "next", Owner: 2, Epoch: 1})
 		g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
 			switch string(m.Method) {
@@ -327,7 +328,13 @@ func (l *line) pass(d time.Duration) {
 				continue
 			}
 			for g.now = l.now; len(l.ways[g]) > 0 && l.ways[g][0].at <= l.now; l.ways[g] = l.ways[g][1:] {
-				g.stream(l.ways[g][0].from, l.ways[g][0].message)
+				c, sent := l.ways[g][0], len(g.sent)
+				g.stream(c.from, c.message)
+				for _, m := range g.sent[sent:] {
+					if m.To == 0 && m.Kind == grid.KindStandsStill {
+						l.carry(c.caller, 2, &m, nil)
+					}
+				}
 			}
 			if g.host.nextAlarm() <= l.now {
 				g.apply(nil)
@@ -336,18 +343,30 @@ func (l *line) pass(d time.Duration) {
 			if g.acknowledgeAll(1); after != l.paused {
 				g.acknowledgeAll(2)
 			}
+			if slices.ContainsFunc(g.sent, func(m grid.Message) bool { return m.To == 0 && m.Kind == grid.KindAskAfter }) {
+				for _, other := range slices.Concat(l.groups[:i], l.groups[i+1:]) {
+					l.carry(other, 1, &grid.Message{Kind: grid.KindAskAfter, Body: wire.Uint(nil, 1)}, g)
+				}
+			}
 			for _, m := range g.sent {
+				if m.To == 0 {
+					continue
+				}
 				switch m.To, m.From = a, far; m.Kind {
 				case grid.KindAskAfter:
-					l.ways[after] = append(l.ways[after], carried{l.now.Add(l.link), 1, m.Append(nil)})
+					l.carry(after, 1, &m, nil)
 				case grid.KindStandsStill:
 					m.From = next
-					l.ways[before] = append(l.ways[before], carried{l.now.Add(l.link), 2, m.Append(nil)})
+					l.carry(before, 2, &m, nil)
 				}
 			}
 			g.sent = nil
 		}
 	}
+}
+
+func (l *line) carry(to *bench, from grid.GroupID, m *grid.Message, caller *bench) {
+	l.ways[to] = append(l.ways[to], carried{l.now.Add(l.link), from, m.Append(nil), caller})
 }
 
 // hitch pauses the last group so many times, and has it up for a tenth of a second after each.
@@ -378,7 +397,7 @@ func TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply(t *testing.T) {
 		first.expect(first.told(), "2 no reply")
 		l.pass(grid.MaxReplyWait / 12)
 		for _, g := range l.groups {
-			g.expect(g.host.rows[a].service.nextPulse() == grid.Never, "true")
+			g.expect(g.host.rows[a].service.nextPulse() == grid.Never && g.host.nextWatch() == grid.Never, "true")
 		}
 	}
 }
@@ -397,7 +416,7 @@ func TestAForgottenReplyEndsThoughItsCalleesAlwaysHaveHitches(t *testing.T) {
 	g := newBenchWithoutRoll(t)
 	g.farIsUp = true
 	g.client(1, g.now, "defer")
-	word := grid.Message{Kind: grid.KindStandsStill, To: a, Epoch: 1, From: far, Body: wire.Uint(wire.Uint(nil, time.Hour), 0)}
+	word := grid.Message{Kind: grid.KindStandsStill, Body: wire.Uint(wire.Uint(nil, time.Hour), 0)}
 	for range grid.MaxReplyWait * 13 / 12 / (defaults.Host.ReplyGap.Get() / momentsPerGap) {
 		g.stayUp(time.Second)
 		g.stream(1, word.Append(nil))

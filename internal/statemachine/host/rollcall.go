@@ -13,7 +13,8 @@ import (
 
 // A deferred reply may wait for a call back, from a client or by way of any services, and nothing ties that call to its ticket. So
 // the time of all tickets stands still while anything in the grid does. A group with tickets calls the roll once in each
-// ReplyGap. A group that is down leaves that unacknowledged, and one that is up answers only if something is held up in it.
+// ReplyGap. A group that is down leaves that unacknowledged, and one that is up answers only if something is held up in it,
+// or if it has had a hitch (hitches.go).
 //
 // A group speaks only of what it sees itself, and none of that waits for a ticket. So no circle keeps the time from running.
 
@@ -38,8 +39,8 @@ func (h *Host) callRoll() {
 		return
 	}
 	h.roll.calledAt = h.env.Now
-	if h.holdsUp() {
-		h.roll.stillUntil = h.env.Now.Add(h.standstill())
+	if h.keepWatch(); h.holdsUp() {
+		h.standStill()
 	}
 	for _, group := range h.roll.groups {
 		h.sendToGroup(group, &grid.Message{Kind: grid.KindAskAfter, Body: wire.Uint(nil, h.env.Group)})
@@ -55,8 +56,30 @@ func (h *Host) sendToGroup(group grid.GroupID, m *grid.Message) {
 
 func (h *Host) onRollCall(m *grid.Message) {
 	r := wire.Read(m.Body)
-	if group := r.Uint(); group < grid.MaxGroups && h.env.Streams.HasTaken(grid.GroupID(group)) && h.holdsUp() {
+	group := r.Uint()
+	if group >= grid.MaxGroups || !h.env.Streams.HasTaken(grid.GroupID(group)) {
+		return
+	}
+	if h.keepWatch(); h.holdsUp() {
 		h.sendToGroup(grid.GroupID(group), &grid.Message{Kind: grid.KindStandsStill})
+	} else if ages := h.ownHitches(); ages != nil {
+		h.sendToGroup(grid.GroupID(group), &grid.Message{Kind: grid.KindStandsStill, Body: ages})
+	}
+}
+
+func (h *Host) onRollAnswer(m *grid.Message) {
+	if len(m.Body) == 0 {
+		h.standStill()
+	} else {
+		h.takeHitches(m.Body)
+	}
+}
+
+// standStill stops the time of all tickets, at their next pulses.
+func (h *Host) standStill() {
+	h.roll.stillUntil = h.env.Now.Add(h.standstill())
+	if h.lookForHitch(); h.watch.until != 0 {
+		h.watch.settled.add(h.env.Now.Add(-gapsBefore*h.limits.ReplyGap.Get()), h.roll.stillUntil)
 	}
 }
 

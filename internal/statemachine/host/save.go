@@ -68,6 +68,7 @@ func (h *Host) Save() (parts [][]byte) {
 	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.routes.Version), h.pumpedAt), h.overdrawn))
 	h.saveTenants()
 	h.saveMigrations()
+	h.saveWatch()
 	h.saveServices(0, func(int) bool { return false })
 	for s := range h.services {
 		b = s.appendState(wire.Uint(b, s.id))
@@ -204,6 +205,7 @@ func (h *Host) load(saved []byte) error {
 	h.doubts = readDoubts(&r)
 	h.loadLookups()
 	h.loadMigrations()
+	h.loadWatch()
 	h.loadSecret()
 	h.loadDeeds()
 	h.roll.read(&r)
@@ -237,14 +239,15 @@ func (s *service) appendState(b []byte) []byte {
 	parts := &s.shard.host.savedParts
 	b = wire.Int(s.mail.AppendQueues(wire.Int(appendSum(wire.Uint(b, s.space), s.sum), s.debt), parts), s.clientsAhead)
 	b = s.deletion.append(s.conduct.append(wire.Uint(wire.Uint(b, s.account.StrandedBytes), s.wokenTurns)))
-	return s.mail.AppendRest(s.hitches.append(b), parts)
+	return s.mail.AppendRest(append(b, 0, 0), parts) // see readState
 }
 
 func (s *service) readState(r *wire.Reader) {
 	s.sum, s.debt = readSum(r), r.Int()
 	s.mail.ReadQueues(r)
 	s.clientsAhead, s.account.StrandedBytes, s.wokenTurns = r.Int(), int(r.Uint()), int(r.Uint())
-	s.conduct, s.deletion, s.hitches = readConduct(r), readDeletion(r), readHitches(r)
+	s.conduct, s.deletion = readConduct(r), readDeletion(r)
+	_, _ = r.Uint(), readHitches(r) // earlier builds kept a watch for each service
 	s.shard.slowUntil = max(s.shard.slowUntil, s.slowUntil)
 	s.mail.ReadRest(r, &s.shard.limits.MaxHeldAttempts)
 	for l := range s.mail.Lines {

@@ -45,7 +45,6 @@ type service struct {
 	meter        meter              // this replica's own
 	firstRead    executor.FirstRead // likewise
 	conduct
-	hitches
 	lookup   lookup
 	space    store.SpaceID
 	sum      store.Sum // of the whole space

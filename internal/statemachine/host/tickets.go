@@ -25,15 +25,15 @@ import (
 //   - Any outcome may be the one that brings the reply. So the time also stands still while the service waits for disk space, or for a callee
 //     that can't run. It asks after its callees at each pulse. A group that is down leaves the question unacknowledged, and one that is up
 //     answers only if the callee stands still, and says for how much longer. That only shrinks as it is passed on, so no circle keeps it up.
-//   - A hitch of a callee is too short for either. So a service that is asked after has a pulse too, and answers with its latest hitches (hitches.go).
 //   - It also stands still while an outcome that has been given is held up on its way, in a group that either end has left, and while
 //     the callee's group would still send one that way. Neither waits for any service, so neither can be part of a circle.
 //   - A reply may also come by a call back, from anywhere. So the time stands still while any group of the grid does (rollcall.go).
+//     The time of a pause that is too short for that is given back afterwards (hitches.go).
 //   - The calls and timers of the handler that put a reply off serve its ticket, and so do those of their handlers. The ticket
 //     doesn't expire while such a call has yet to be heard of, or such a timer is overdue, and it gets that time back. A callee's
 //     ticket is younger than the one that waits for it, so no two wait for each other.
 //
-// A pause of under a moment still counts, and so does some of another group's. A ticket with a timeout of its own (timers.go) depends on none of this.
+// A pause of under a moment still counts. A ticket with a timeout of its own (timers.go) depends on none of this.
 
 // replyClock is what tickets' deadlines are in.
 func (s *service) replyClock() grid.Time { return max(s.clock, s.countedTo).Add(-s.stoodStill) }
@@ -58,6 +58,8 @@ const (
 // standstill is for how long a service stands still once its trouble has been found.
 func (h *Host) standstill() time.Duration { return gapsAfter * h.limits.ReplyGap.Get() }
 
+func (h *Host) moment() time.Duration { return h.limits.ReplyGap.Get() / momentsPerGap }
+
 // standStill excuses the span around some trouble, of which so much is left.
 func (s *service) standStill(left time.Duration) {
 	to := s.shard.env.Now.Add(s.shift + left)
@@ -65,7 +67,7 @@ func (s *service) standStill(left time.Duration) {
 }
 
 func (s *service) nextPulse() grid.Time {
-	if s.account.Held(budgets.Tickets) == 0 && s.clock >= s.askedUntil || s.deleted {
+	if s.account.Held(budgets.Tickets) == 0 || s.deleted {
 		return grid.Never
 	} else if s.afterElection() {
 		return s.countedTo
@@ -77,11 +79,15 @@ func (s *service) nextPulse() grid.Time {
 // pulses returns the times of the pulses around the service's last step. They are the same steady times for all services, so that
 // those share an entry. Each is at a random point of its period, so that no rhythm of pauses falls between them.
 func (s *service) pulses() (last, next grid.Time) {
-	p := &s.shard.pulses
-	if at := s.clock.Add(-s.shift); at < p.last || at >= p.next {
-		*p = pulsesAround(at, grid.Time(s.shard.limits.ReplyGap.Get()/2))
-	}
+	p := s.shard.pulsesAround(s.clock.Add(-s.shift))
 	return p.last.Add(s.shift), p.next.Add(s.shift)
+}
+
+func (w *shard) pulsesAround(at grid.Time) pulses {
+	if at < w.pulses.last || at >= w.pulses.next {
+		w.pulses = pulsesAround(at, grid.Time(w.limits.ReplyGap.Get()/2))
+	}
+	return w.pulses
 }
 
 // pulses are two that follow each other, in steady time.
@@ -102,16 +108,15 @@ func pulsesAround(at, period grid.Time) pulses {
 // so that a pause counts for nothing, and a group that is always busy still ends a forgotten reply.
 func (s *service) excuseLateness(clock grid.Time) {
 	last, pulse := s.pulses()
-	late, moment := clock.Sub(pulse), s.shard.limits.ReplyGap.Get()/momentsPerGap
-	if late > moment {
-		s.noteHitch(last, clock)
-	}
+	late, moment := clock.Sub(pulse), s.shard.host.moment()
 	switch {
 	case s.afterElection() || s.shard.limits.ReplyGap.Exceeded(late):
 		s.excuse(s.clock, clock)
 	case late > moment:
 		s.shard.env.Note("pulse late")
 		s.excuse(min(max(last, s.countedTo).Add(moment), s.shard.env.RanUntil.Add(s.shift), clock), clock)
+	case s.tickets.Len() > 0 && !s.frozen():
+		s.stoodStill += min(s.shard.host.watch.refund, max(clock.Sub(s.countedTo), 0))
 	}
 }
 
@@ -173,7 +178,7 @@ func (h *Host) onAskAfter(message []byte) {
 		h.onRollCall(&m)
 		return
 	}
-	left, hitches := h.standstill(), []byte(nil)
+	left := h.standstill()
 	if !h.knows(m.From) || m.CallersEpoch > h.rows[m.From].Epoch { // this group has yet to hear where outcomes should go
 		r := wire.Read(m.Body)
 		if group := r.Uint(); group < grid.MaxGroups && h.env.Streams.HasTaken(grid.GroupID(group)) && h.flows(m.To, grid.GroupID(group)) {
@@ -193,11 +198,10 @@ func (h *Host) onAskAfter(message []byte) {
 			return
 		case r.service != nil && !r.service.frozen() && !r.service.misses(m.From, m.Number):
 			left = r.service.countedTo.Sub(h.env.Now.Add(r.service.shift)) - h.limits.ReplyGap.Get()/hopsPerGap
-			hitches = r.service.askedAfter()
 		}
 	}
-	if (left > 0 || hitches != nil) && h.flows(m.To, h.rows[m.From].Owner) {
-		h.desk().send(&grid.Message{Kind: grid.KindStandsStill, To: m.From, From: m.To, Number: uint64(max(left, 0)), Body: hitches})
+	if left > 0 && h.flows(m.To, h.rows[m.From].Owner) {
+		h.desk().send(&grid.Message{Kind: grid.KindStandsStill, To: m.From, From: m.To, Number: uint64(left)})
 	}
 }
 
@@ -211,14 +215,11 @@ func (h *Host) onStandsStill(message []byte) {
 	var m grid.Message
 	if m.Decode(message) != nil {
 		return
-	} else if m.To == 0 { // the answer to a roll call
-		h.roll.stillUntil = h.env.Now.Add(h.standstill())
-	} else if h.knows(m.To) && h.rows[m.To].service != nil {
-		s := h.rows[m.To].service
-		if s.excuseHitches(m.Body); m.Number > 0 {
-			h.env.Note("callee stands still")
-			s.standStill(time.Duration(min(m.Number, uint64(h.standstill()))))
-		}
+	} else if m.To == 0 {
+		h.onRollAnswer(&m)
+	} else if h.knows(m.To) && h.rows[m.To].service != nil && m.Number > 0 {
+		h.env.Note("callee stands still")
+		h.rows[m.To].service.standStill(time.Duration(min(m.Number, uint64(h.standstill()))))
 	}
 }
 
