@@ -10,6 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
 )
@@ -21,15 +24,12 @@ func (l *ledgers) holdMovesInEachPhase() (ids []uint64) {
 		return ask(l.oldGrid, l.api.Order, &apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: address, Group: to}}, BytesPerSecond: rate}).Moves
 	}
 	l.cutGroupsApart(2)
-	order("first", 2, 0) // it waits for the module to be compiled there
 	endless := order(l.addresses[1], 1, 1)[0].Id
 	caught := map[apiv1.Phase]uint64{}
 	l.waitUntil("moves are queued, copying, following, frozen and committed", func() bool {
 		l.cutGroupsApart(2)
-		for _, address := range l.addresses {
-			order(address, 1-l.where(address).Group, 0)
-			time.Sleep(rand.N(10 * time.Millisecond)) // so that they are not in step
-		}
+		order("first", 2, 0) // it waits for the module to be compiled there, until that group's silence aborts it
+		l.orderAllAcross()
 		l.cutGroupsApart(0, 1, 2, grid.Registry)
 		clear(caught)
 		for _, move := range ask(l.oldGrid, l.api.ListMoves, &apiv1.ListMovesRequest{Active: true}).Moves {
@@ -43,14 +43,35 @@ func (l *ledgers) holdMovesInEachPhase() (ids []uint64) {
 	return ids
 }
 
-// cutGroupsApart cuts every replica off from these groups, except for its own.
+// orderAllAcross orders each ledger to the other group. No order waits for another, so that the moves overlap on a slow machine too.
+func (l *ledgers) orderAllAcross() {
+	var across []*apiv1.Placement
+	for _, address := range l.addresses {
+		across = append(across, &apiv1.Placement{Address: address, Group: 1 - l.where(address).Group})
+	}
+	var orders errgroup.Group
+	gap := time.Millisecond << rand.N(5) // so that they are not in step
+	for _, placement := range across {
+		orders.Go(func() error {
+			_, err := l.api.Order(l.Context(), connect.NewRequest(&apiv1.OrderRequest{Moves: []*apiv1.Placement{placement}}))
+			return err
+		})
+		time.Sleep(gap)
+	}
+	l.must(orders.Wait())
+}
+
+// cutGroupsApart cuts every replica off from these groups, except for its own. It cuts all at once: each cut
+// waits for the disk, and most moves would end meanwhile.
 func (g *oldGrid) cutGroupsApart(groups ...grid.GroupID) {
+	var cuts errgroup.Group
 	for _, n := range g.local.Nodes() {
 		others := slices.DeleteFunc(slices.Clone(groups), func(id grid.GroupID) bool { return id == n.ID.Group })
 		if n.ID.Group != grid.Gateways && len(others) > 0 {
-			g.must(n.Cut(others...))
+			cuts.Go(func() error { return n.Cut(others...) })
 		}
 	}
+	g.must(cuts.Wait())
 }
 
 func (g *oldGrid) move(id uint64) *apiv1.Move {
