@@ -8,4 +8,4 @@
 
 **Fix.** `revival.load` reads the sequence before the step that says `loading`, and sends it with the upgrade. That costs one read of the registry for each service.
 
-**Test.** The project has none yet. The case that showed it was run again, and the service kept its new code.
+**Test.** `TestAPausedRevivalDoesNotUndoALaterUpgrade` in `e2e`. The case that showed it was run again, and the service kept its new code.

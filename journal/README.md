@@ -776,7 +776,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P77](P77-two-tests-rested-on-speed.md): tests on real processes that rested on the machine's speed.
 - [P111](P111-a-test-that-heard-the-wrong-group.md): a test took the registry's frame for a group's answer.
 - [P114](P114-an-election-that-no-call-waited-for.md): a test planted an election that its call didn't wait for.
-- [P1440](P1440-revive-does-not-name-an-imports-migration.md): `revive` doesn't name the migration of a service that was imported after the backup (open).
+- [P1440](P1440-revive-does-not-name-an-imports-migration.md): `revive` doesn't name the migration of a service that was imported after the backup.
 - [P1443](P1443-a-quota-of-cpu-fails-a-repeated-revive.md): a tenant's quota of CPU makes `revive` fail.
 - [P1444](P1444-no-wait-after-a-slow-backup.md): `restore --no-wait` doesn't wait after a backup that took over a minute (open).
 

@@ -200,16 +200,18 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 		}
 		mu.Lock()
 		defer mu.Unlock()
+		name := s.Address
 		if timers, calls, replies = timers+estate.Timers, calls+estate.Calls, replies+estate.Replies; estate.Partial() {
-			partial = append(partial, s.Address)
+			partial, name = append(partial, s.Address), name+" (after its import)"
 		} else if !found {
 			absent = append(absent, s.Address)
-		} else if old != nil {
-			upgraded = append(upgraded, fmt.Sprintf("%s, from module %x to %x", s.Address, s.Module, old))
-		} else if lastUpgrade[s.Id] > 0 && m.Version == 0 {
-			undated = append(undated, s.Address)
+		}
+		if old != nil {
+			upgraded = append(upgraded, fmt.Sprintf("%s, from module %x to %x", name, s.Module, old))
+		} else if found && lastUpgrade[s.Id] > 0 && m.Version == 0 {
+			undated = append(undated, name)
 		} else if lastUpgrade[s.Id] > m.Version {
-			upgraded = append(upgraded, s.Address+", which keeps its module, but loses any migration since")
+			upgraded = append(upgraded, name+", which keeps its module, but loses any migration since")
 		}
 		return nil
 	}); err != nil {
