@@ -20,7 +20,6 @@ import (
 
 func restoreCommand() *cobra.Command {
 	var id string
-	var noWait bool
 	var spec provision.Spec
 	var local localgrid.Options
 	elsewhere := provisionCommandFor(&spec)
@@ -60,11 +59,11 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 			if spec.Groups = m.GroupNumbers(); !f.Changed("replicas") {
 				spec.Replicas = m.Replicas
 			}
-			sinceSeen := time.Since(lastSeenRunning(cmd.Context(), from, m))
+			sinceSeen := time.Since(backup.LastSeenRunning(cmd.Context(), from, m))
 			if sinceSeen < -time.Second {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: this machine's clock is at least %s behind the old grid's. If the new grid's clocks are too, a lost call may run again.\n", durationText(-sinceSeen))
 			}
-			lead := restoreWait(sinceSeen, noWait)
+			lead := backup.RestoreWait(sinceSeen)
 			lostUntil := time.Now().Add(lead)
 			spec.Furnish = func(plan *provision.Plan) error {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restoring %s and %s from backup %s, which began at %s.\n",
@@ -94,9 +93,7 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 	}
 	f := cmd.Flags()
 	addBackupIDFlag(cmd, &id)
-	// Gains up to a minute. Off, since a lost call whose stamp is ahead could run again. Give it if the old grid has been down
-	// for over a minute. See journal/lost-calls-on-a-new-group.md.
-	f.BoolVar(&noWait, "no-wait", false, "the old grid has been down for over a minute, so wait only until its last backup is a minute old")
+	f.Bool("no-wait", false, "has no effect, and is accepted for older scripts")
 	f.IntVar(&local.Gateways, "gateways", 1, "gateways of a grid on this machine")
 	f.BoolVar(&local.Detach, "detach", true, "leave a grid on this machine running, and return")
 	elsewhere.Flags().VisitAll(func(flag *pflag.Flag) {

@@ -32,6 +32,7 @@ type backups struct {
 	onStep        func(*apiv1.SnapshotRequest) // likewise
 	restoreOn     build
 	restorersSkew time.Duration // of the clock of the machine that restores
+	restoredAfter time.Duration // more than a second after the old grid's end, by the new grid's clocks
 }
 
 // A takenBackup is a finished one, with what had been confirmed when it began.
@@ -133,7 +134,7 @@ func (b *backups) checkRestore(plot func(restored *simulation)) {
 	s := newSimulation(old.seed, old.log)
 	s.setup, s.coverage, s.reached, s.interruption, s.load = old.setup, old.coverage, old.reached, old.interruption, old.load
 	s.setup.weather, s.setup.groups, s.origin = simworld.Calm, b.last.GroupNumbers(), b
-	s.Leap(old.TrueTime().Sub(s.TrueTime()) + time.Second)
+	s.Leap(old.TrueTime().Sub(s.TrueTime()) + time.Second + b.restoredAfter)
 	result := s.play(func() {
 		s.inherit(old)
 		s.boot()

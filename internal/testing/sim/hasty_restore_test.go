@@ -4,13 +4,25 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/backup"
 	"meridian/internal/testing/knownbug"
 )
 
-// The backup is too old to show that the grid has only just stopped, so `restore --no-wait` doesn't wait.
-func TestALostCallExpiresThoughNoWaitWasGivenTooSoon(t *testing.T) {
+// lostJustBefore is the old grid's last call. The restore begins at once, on machines whose clocks are all so far behind. Its backup is
+// too old to show either.
+func lostJustBefore(behind time.Duration) lostCall {
+	const age = 2 * time.Minute
+	return lostCall{afterBackup: age, lead: 50 * time.Second, restoredAfter: backup.RestoreWait(age-behind) - behind}
+}
+
+// P1444.
+func TestALostCallExpiresThoughItsGridHasOnlyJustStopped(t *testing.T) {
+	resendAfterRestore(t, lostJustBefore(0))
+}
+
+func TestALostCallExpiresThoughAllNewClocksAreSlow(t *testing.T) {
 	if knownbug.Open(t, "L1320", `the resend was told (?i:repl)`) {
 		return
 	}
-	resendAfterRestore(t, lostCall{afterBackup: 2 * time.Minute, lead: 50 * time.Second})
+	resendAfterRestore(t, lostJustBefore(time.Minute))
 }

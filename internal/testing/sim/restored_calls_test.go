@@ -14,6 +14,7 @@ type lostCall struct {
 	afterBackup   time.Duration
 	lead          time.Duration // of its stamp
 	restorersSkew time.Duration
+	restoredAfter time.Duration
 	withEra       bool
 }
 
@@ -24,7 +25,7 @@ func resendAfterRestore(t *testing.T, c lostCall) {
 		s.load = engine.Load
 		address, b := s.create(module, 0)[0].address, s.newBackups()
 		s.await(waitLimit, s.operator.pending)
-		s.services, b.restorersSkew = nil, c.restorersSkew // it keeps no diary
+		s.services, b.restorersSkew, b.restoredAfter = nil, c.restorersSkew, c.restoredAfter // it keeps no diary
 		b.mustTake()
 		s.pass(c.afterBackup)
 		lost := router.Call{Address: []byte(address), Method: []byte("deposit"), Body: []byte("ann 5"), Session: grid.SessionID{1}, Number: 1, FirstSent: s.TrueTime().Add(c.lead)}
