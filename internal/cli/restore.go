@@ -69,8 +69,13 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restoring %s and %s from backup %s, which began at %s.\n",
 					counted(m.Total().Services, "service"), sizeText(m.Total().Bytes), m.ID, timeText(m.Began))
 				return node.Restore(cmd.Context(), plan, from, m, lostUntil, func() error {
-					if release(); time.Until(lostUntil) <= 0 {
-						return nil
+					if release(); !onHosts {
+						if err := node.CompileRestored(cmd.Context(), plan); err != nil && cmd.Context().Err() == nil {
+							fmt.Fprintf(cmd.ErrOrStderr(), "Warning: first calls may have to wait, since not all modules could be compiled: %v\n", err)
+						}
+					}
+					if time.Until(lostUntil) <= 0 {
+						return cmd.Context().Err()
 					}
 					fmt.Fprintf(cmd.ErrOrStderr(), "Waiting %s, so that no call of the old grid can pass for a new one: its client's clock may be ahead.\n", durationText(time.Until(lostUntil)))
 					return pause(cmd.Context(), time.Until(lostUntil))

@@ -248,13 +248,22 @@ func (u user) keepBackups(place string) {
 	u.mentions("backup prune "+place+" --keep 1", "Removed 1 backup, kept 1")
 	u.mentions("backup verify "+place, second.ID, "whole")
 
-	r := newUser(u.T)
+	r, module := newUser(u.T), decoded[struct{ Module string }](u, "inspect visits").Module
 	r.mentions("restore "+place+" --port 0 --no-wait", "2 groups of 3")
+	r.checkCompiled(module)
 	r.prints("call visits get", "5")
 	r.run("move visits --to 2")
 	r.prints("call visits count 63", "64")
 	r.mentions("add-group", "3")
 	r.run("down")
+}
+
+// checkCompiled demands that the grid's cache has a module already. See P1560.
+func (u user) checkCompiled(module string) {
+	u.Helper()
+	if files, _ := filepath.Glob(filepath.Join(u.gridDir(), "cache", module+"-*.v2")); len(files) == 0 {
+		u.Errorf("the grid is ready, and has yet to compile module %s", module)
+	}
 }
 
 func TestALostGroupsServicesAreRevived(t *testing.T) {
