@@ -564,7 +564,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [K57](K57-a-burst-passes-a-quota-of-bytes.md): a burst passes a quota of bytes.
 - [P1124](P1124-a-burst-of-new-connections.md): after a short stall, a gateway closed new clients' connections under calls that then ran.
 - [K60](K60-long-handlers-hold-up-their-neighbours.md): handlers that nobody knew to be long hold up their neighbours.
-- [H1263](H1263-a-tenant-grows-the-tables-history.md): a tenant can grow the table's history without end.
+- [H1263](H1263-a-tenant-grows-the-tables-history.md): a tenant could grow the table's history without end.
 
 ### A token or a key was trusted with too much, or for too long
 

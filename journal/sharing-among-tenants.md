@@ -42,7 +42,7 @@ None of these was measured. The scripts of H800 and H801, and the test below, we
 | | answers for requests and for keys, and the audit trail | `record.Ring` |
 | | addresses, tokens, modules in use, a group's budget for modules | a part of what is left, as before |
 | | modules that no service uses | the sender that has most loses its oldest: `registry/spare_modules.go` |
-| | the history of the table | **no bound** but the disks' credit. Each `open` or `upgrade` adds a row ([H1263](H1263-a-tenant-grows-the-tables-history.md)) |
+| | the history of the table | the last 32 rows of `open`, `close` and `upgrade` for each service ([H1263](H1263-a-tenant-grows-the-tables-history.md)) |
 
 The rows in bold have no share by tenant yet.
 

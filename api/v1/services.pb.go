@@ -478,13 +478,14 @@ func (x *WhereRequest) GetAtVersion() uint64 {
 }
 
 type WhereResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // of the table that was read
-	Service       *Service               `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`  // as of that version; pinned and move are as of now
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Group            uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Epoch            uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Version          uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`                                           // of the table that was read
+	Service          *Service               `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`                                            // as of that version; pinned and move are as of now
+	DetailsForgotten bool                   `protobuf:"varint,5,opt,name=details_forgotten,json=detailsForgotten,proto3" json:"details_forgotten,omitempty"` // service has no module or audience, since those have changed 32 times or more since that version
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WhereResponse) Reset() {
@@ -543,6 +544,13 @@ func (x *WhereResponse) GetService() *Service {
 		return x.Service
 	}
 	return nil
+}
+
+func (x *WhereResponse) GetDetailsForgotten() bool {
+	if x != nil {
+		return x.DetailsForgotten
+	}
+	return false
 }
 
 type DeployRequest struct {
@@ -1729,12 +1737,13 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\"\n" +
 	"\n" +
 	"at_version\x18\x02 \x01(\x04H\x00R\tatVersion\x88\x01\x01B\r\n" +
-	"\v_at_version\"\x85\x01\n" +
+	"\v_at_version\"\xb2\x01\n" +
 	"\rWhereResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
-	"\aservice\x18\x04 \x01(\v2\x14.meridian.v1.ServiceR\aservice\"\x83\x01\n" +
+	"\aservice\x18\x04 \x01(\v2\x14.meridian.v1.ServiceR\aservice\x12+\n" +
+	"\x11details_forgotten\x18\x05 \x01(\bR\x10detailsForgotten\"\x83\x01\n" +
 	"\rDeployRequest\x12+\n" +
 	"\x06module\x18\x01 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x123\n" +
 	"\bservices\x18\x02 \x03(\v2\x17.meridian.v1.NewServiceR\bservices\x12\x10\n" +

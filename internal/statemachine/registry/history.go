@@ -4,8 +4,31 @@ import (
 	"sort"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
+
+// keptEdits is how many edits of a service the history has. An edit changes only its module or its audience, and a tenant
+// may make any number. The rows that begin or end a service, or change its owner, are kept for good.
+const keptEdits = 32
+
+// historyKey sorts a service's versions newest first, so that a seek finds the one in force.
+func historyKey(service uint32, version uint64) []byte {
+	return record.Key(record.HistoryKeys, uint64(service), ^version)
+}
+
+func (r *Registry) addToHistory(s *record.Service, edit bool) {
+	edits := s.Edits
+	s.Edits = nil // only the present row needs them
+	r.records.Put(historyKey(s.Id, s.Version), s)
+	if s.Edits = edits; edit {
+		s.Edits = append(edits, s.Version)
+	}
+	if len(s.Edits) > keptEdits {
+		r.records.Delete(historyKey(s.Id, s.Edits[0]))
+		s.Edits, s.EditsFrom = s.Edits[1:], s.Edits[1]
+	}
+}
 
 // maxFormerOwners is how many moves back a service's log is read.
 const maxFormerOwners = 32

@@ -78,6 +78,7 @@ func (r *Registry) whereFor(c *request.Command, q *apiv1.WhereRequest) (*apiv1.W
 	response, err := r.where(q, s)
 	if err == nil {
 		response.Service = &apiv1.Service{Address: s.Address, Id: s.Id, Group: response.Group, Epoch: response.Epoch}
+		response.DetailsForgotten = false
 	}
 	return response, err
 }

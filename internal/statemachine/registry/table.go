@@ -26,10 +26,11 @@ func (r *Registry) publish(s *record.Service, former uint32) *control.Row {
 	if s.Migration != 0 && (s.Deleted || s.Owner != former) {
 		r.refuseMigration(s, "the service was deleted, or its group was lost, before its migration had ended")
 	}
+	edit := s.Version != 0 && s.Version != r.state.Version && s.Owner == former && !s.Deleted
 	s.Version, r.group(former).OwnedUntil = r.state.Version, r.state.Version
 	deed := r.grantDeed(s, former)
+	r.addToHistory(s, edit)
 	r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
-	r.records.Put(historyKey(s.Id, s.Version), s)
 	r.use.Update(s)
 	row := rowOf(s)
 	if row.Deed = deed; s.Migration != 0 {
@@ -37,11 +38,6 @@ func (r *Registry) publish(s *record.Service, former uint32) *control.Row {
 	}
 	r.unsent = append(r.unsent, change{row: row, version: s.Version, former: former})
 	return row
-}
-
-// historyKey sorts a service's versions newest first, so that a seek finds the one in force.
-func historyKey(service uint32, version uint64) []byte {
-	return record.Key(record.HistoryKeys, uint64(service), ^version)
 }
 
 // sendRows tells every group what has changed. A group that has long been away is sent only the rows that
@@ -173,7 +169,11 @@ func (r *Registry) where(q *apiv1.WhereRequest, now *record.Service) (*apiv1.Whe
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.WhereResponse{Group: s.Owner, Epoch: s.Epoch, Version: version, Service: r.describe(s)}, nil
+	where := &apiv1.WhereResponse{Group: s.Owner, Epoch: s.Epoch, Version: version, Service: r.describe(s)}
+	if version < now.EditsFrom {
+		where.DetailsForgotten, where.Service.Module, where.Service.Audience = true, nil, nil
+	}
+	return where, nil
 }
 
 func (r *Registry) asOf(now *record.Service, address string, version uint64) (*record.Service, error) {

@@ -751,6 +751,8 @@ type Service struct {
 	Migrated      []uint64               `protobuf:"fixed64,421,rep,packed,name=migrated,proto3" json:"migrated,omitempty"`                         // the migrations that it has run since it got its module: see migrationRun
 	AlwaysListed  bool                   `protobuf:"varint,422,opt,name=always_listed,json=alwaysListed,proto3" json:"always_listed,omitempty"`     // it was first upgraded by a build that keeps that list
 	ModuleListed  bool                   `protobuf:"varint,423,opt,name=module_listed,json=moduleListed,proto3" json:"module_listed,omitempty"`     // it has got a module by a migration of such a build, and has not been revived since
+	Edits         []uint64               `protobuf:"varint,1600,rep,packed,name=edits,proto3" json:"edits,omitempty"`                               // the versions of its latest upgrades and audiences, oldest first: see registry/history.go
+	EditsFrom     uint64                 `protobuf:"varint,1601,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`             // its module and audience before this version are forgotten
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,20 @@ func (x *Service) GetModuleListed() bool {
 		return x.ModuleListed
 	}
 	return false
+}
+
+func (x *Service) GetEdits() []uint64 {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+func (x *Service) GetEditsFrom() uint64 {
+	if x != nil {
+		return x.EditsFrom
+	}
+	return 0
 }
 
 type Tenant struct {
@@ -2038,7 +2054,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\xd3\x06\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\x8a\a\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
 	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x17\n" +
@@ -2069,7 +2085,10 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\tmigration\x18\xa4\x03 \x01(\x04R\tmigration\x12\x1b\n" +
 	"\bmigrated\x18\xa5\x03 \x03(\x06R\bmigrated\x12$\n" +
 	"\ralways_listed\x18\xa6\x03 \x01(\bR\falwaysListed\x12$\n" +
-	"\rmodule_listed\x18\xa7\x03 \x01(\bR\fmoduleListed\"\x95\x02\n" +
+	"\rmodule_listed\x18\xa7\x03 \x01(\bR\fmoduleListed\x12\x15\n" +
+	"\x05edits\x18\xc0\f \x03(\x04R\x05edits\x12\x1e\n" +
+	"\n" +
+	"edits_from\x18\xc1\f \x01(\x04R\teditsFrom\"\x95\x02\n" +
 	"\x06Tenant\x12'\n" +
 	"\x04view\x18\x01 \x01(\v2\x13.meridian.v1.TenantR\x04view\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x128\n" +
