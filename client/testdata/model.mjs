@@ -193,6 +193,18 @@ await {
     want(await finish(connect(Infinity).text("s", "m", "1")), "1");
   },
 
+  // S1581: the service has 5 s of work. As a gateway does, this one refuses a call that would not begin within half of its caller's time.
+  async backlog() {
+    const service = new Service();
+    globalThis.fetch = async (_, request) => {
+      const timeout = +request.headers["Meridian-Timeout"], wait = Math.max(0, 5000 - now);
+      if (request.body && 2 * wait > Math.max(timeout, request.headers["Meridian-Patience"] ?? 0)) return respond(refusal("overloaded"));
+      await sleep(Math.min(timeout, wait));
+      return respond(wait > timeout ? refusal("busy") : service.serve(request));
+    };
+    want(await finish(connect().text("s", "m", "1")), "1");
+  },
+
   // The token's rate is 1, and one call is lost. A call whose timeout is too short to end that doubt leaves less for the next.
   async lowRate() {
     for (const [timeoutMs, wanted] of [[10_000, "2,3,4"], [500, "refusal rate_limited,3,4"]]) {

@@ -71,6 +71,7 @@ const idleMs = 4 * 60_000; // a service remembers a session for 10 minutes
 const doubtMs = 60 * 60_000; // by then a stray attempt is far too old to run
 const firstAttemptMs = 2000; // each further attempt gets twice as long,
 const longestAttemptMs = 64_000; // up to this
+const longestPatienceMs = 180_000; // a gateway allows for no more
 const answerMs = 1000; // for the gateway's own timeout to arrive
 const slowestBytesPerMs = 16; // of the bodies on their way to a gateway that is alive
 const probeMs = 750; // between the requests that show that
@@ -264,6 +265,7 @@ export class Client {
           "Meridian-Call": request.identity,
           "Meridian-Received": `${request.received}`,
           "Meridian-Timeout": `${timeout}`,
+          "Meridian-Patience": `${Math.max(timeout, Math.ceil(Math.min(end - performance.now(), longestPatienceMs)))}`,
           ...(request.withdrawn && { "Meridian-Deadline": "1" }),
         },
       });

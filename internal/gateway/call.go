@@ -90,7 +90,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	}
 	ended := make(chan router.Outcome, 1)
 	call := b.routed(c, session.id)
-	if lent {
+	if call.Punctual = true; lent {
 		call.Eras = router.RoutersEra
 	}
 	g.cfg.Router.Call([]router.Call{call}, func(o router.Outcome) {
@@ -259,6 +259,9 @@ func parseRequestHeaders(header http.Header, c *pipeline.Call) *denial {
 	}
 	if !parseNumber(header.Get("Meridian-Timeout"), &c.Timeout) {
 		return &denial{outcome.Malformed, "Meridian-Timeout is a number of milliseconds"}
+	}
+	if !parseNumber(header.Get("Meridian-Patience"), &c.Patience) {
+		return &denial{outcome.Malformed, "Meridian-Patience is a number of milliseconds"}
 	}
 	return nil
 }

@@ -120,6 +120,7 @@ func TestBadCallsAreRefusedAndHoldNoRoom(t *testing.T) {
 		{target: "s/add", headers: []string{"Meridian-Call", "x/1/1800000000000000000"}, code: "bad_stamp"},
 		{target: "s/add", headers: []string{"Meridian-Call", "x/1/1", "Meridian-Received", "1"}, code: "malformed"},
 		{target: "s/add", headers: []string{"Meridian-Timeout", "soon"}, code: "malformed"},
+		{target: "s/add", headers: []string{"Meridian-Patience", "long"}, code: "malformed"},
 	} {
 		if got := gateway.post(c.target, ada, c.body, c.headers...); got != "refusal "+c.code {
 			t.Errorf("%.20s %v: got %q, want %s", c.target, c.headers, got, c.code)

@@ -40,7 +40,7 @@ func (t *tracker) waitSoFar(s *service) (wait time.Duration) {
 		switch {
 		case t.now < c.onwardUntil:
 			wait = max(wait, t.now-c.arrived)
-		case c.wasTaken || c.state == closing || c.state == parked:
+		case !c.needsTurn() || c.state == closing || c.state == parked:
 		case s.window.Limited():
 			// It may have timed out and been resent. Only its stamp shows that, and the client's clock may be wrong,
 			// so the stamp is believed only for the time in which the service has been overloaded.
@@ -92,10 +92,10 @@ func (r *Router) Backlogs(done func([]Backlog)) {
 	r.do(func() {
 		var backlogs []Backlog
 		for _, s := range r.resolver.byID {
-			if len(s.held) == 0 && s.refused.total == 0 {
+			if s.heldWork == 0 && s.refused.total == 0 {
 				continue
 			}
-			b := Backlog{Address: s.address, Service: s.id, Held: len(s.held), Window: s.window.Size, Refused: s.refused.total}
+			b := Backlog{Address: s.address, Service: s.id, Held: s.heldWork, Window: s.window.Size, Refused: s.refused.total}
 			b.Owner, b.RefusedLately = s.route.Owner, s.refused.lastSecond(r.now)
 			if s.window.Limited() {
 				b.Wait = s.queue.Wait(r.now, s.backlog())

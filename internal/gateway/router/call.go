@@ -36,8 +36,9 @@ type waiter struct {
 	done      func(Outcome)
 	tag       uint64
 	joined    bool          // the call was under way when it came
+	punctual  bool          // see Call.Punctual
 	until     time.Duration // its timeout
-	waitLimit time.Duration // the latest to which that may be put off in a backlog
+	waitLimit time.Duration // the end of its patience
 	deferred  time.Duration // its timeout for a call that the service has taken
 }
 
@@ -103,8 +104,11 @@ type call struct {
 	links  [listKinds]link
 }
 
-// inWindow reports whether a call counts in its service's window. One that was taken before costs the service little.
-func (c *call) inWindow() bool { return c.state == flying && !c.wasTaken }
+// needsTurn reports whether a call has yet to be run. An acknowledgement, or a call that was taken before, costs its service little.
+func (c *call) needsTurn() bool { return !c.ack && !c.wasTaken }
+
+// inWindow reports whether a call counts in its service's window.
+func (c *call) inWindow() bool { return c.state == flying && c.needsTurn() }
 
 // expectedQueue returns the overloaded queue to which the call will probably lead, or nil.
 func (c *call) expectedQueue() *groupQueue { return c.service.lead.expected(c.payload[:c.methodLen]) }
@@ -131,10 +135,13 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 		return
 	}
 	s.noteSubject(in.Session.Subject())
-	s.kind = kindOf(in.Method)
+	ack := in.Received == in.Number
+	if !ack {
+		s.kind = kindOf(in.Method)
+	}
 	if c == nil {
 		above, resent := f.above(in.Number), t.leftInDoubt(id, in.Number)
-		old := (in.InDoubt || resent || above != nil) && t.claims.honours(in.Session.Subject(), t.now)
+		old := !ack && (in.InDoubt || resent || above != nil) && t.claims.honours(in.Session.Subject(), t.now)
 		awaited := above != nil && (old || t.overtakesFew(above.number, in.Number))
 		if o, refused := t.turnAway(id, in, old, awaited || resent); refused {
 			if o.Tag, o.TurnedAway = in.Tag, true; o.Code == outcome.Overloaded {
@@ -168,7 +175,7 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 		s.setState(c, held)
 	}
 	f.received = max(f.received, in.Received)
-	w := waiter{done, in.Tag, len(c.waiters) > 0, t.now + in.Timeout, t.now + max(in.Timeout, in.Patience), t.now + in.DeferredTimeout}
+	w := waiter{done, in.Tag, len(c.waiters) > 0, in.Punctual, t.now + in.Timeout, t.now + max(in.Timeout, in.Patience), t.now + in.DeferredTimeout}
 	if len(in.Method)+len(in.Body) < len(c.payload) {
 		// It is no true resend. Its caller has counted fewer bytes than the call holds, so it may not keep the call here.
 		last := c.waiters[len(c.waiters)-1]
@@ -176,8 +183,8 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 	}
 	c.waiters = append(c.waiters, w)
 	t.reviewBy(c, w.until)
-	if c.ack && c.state == held && s.pause > 0 && s.reachable() {
-		t.send(c) // it passes a queue that stands, perhaps for want of it
+	if c.ack && c.state == held && s.reachable() {
+		t.send(c) // it passes the queue, which may stand for want of it
 	}
 	t.release(s)
 }
@@ -336,7 +343,7 @@ func (t *tracker) review(c *call) {
 	served := s.window.Limited() && s.pause == 0 && !t.links.down(s.group)
 	for i := range c.waiters {
 		w := &c.waiters[i]
-		if served && w.until <= t.now {
+		if served && !w.punctual && w.until <= t.now {
 			w.until = min(w.waitLimit, t.now+t.limits.StandingWait.Get())
 		}
 		if c.takenAt != 0 && w.until <= t.now {

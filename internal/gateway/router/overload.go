@@ -56,8 +56,8 @@ func (t *tracker) overloaded(s *service, in *Call, old bool) (excess time.Durati
 	}
 	wait := t.expectedWait(s, s.backlog())
 	if t.admitter.noteDelay(s.groupQueue, s.kind, wait); !old && s.overloaded() {
-		held := t.expectedWait(s, len(s.held))
-		unmeasured := s.shedding && len(s.held) > 0 && t.now-s.queue.Since < t.limits.DelayTarget.Get()
+		held := t.expectedWait(s, s.heldWork)
+		unmeasured := s.shedding && s.heldWork > 0 && t.now-s.queue.Since < t.limits.DelayTarget.Get()
 		if s.shedding = unmeasured || t.limits.DelayTarget.Exceeded(held); s.shedding {
 			if !s.owesTurn || t.claims.overdrawn(in.Session.Subject(), t.now) {
 				return held, true

@@ -23,7 +23,7 @@ func (t *tracker) takeRoom(c *call) bool {
 	if !s.window.Limited() || !s.overloaded() || t.links.down(s.group) {
 		return true
 	}
-	if t.expectedWait(s, len(s.held)) > time.Duration(times)*t.limits.DelayTarget.Get() {
+	if t.expectedWait(s, s.heldWork) > time.Duration(times)*t.limits.DelayTarget.Get() {
 		return false
 	}
 	s.owesTurn = true

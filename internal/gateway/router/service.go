@@ -22,6 +22,7 @@ type service struct {
 	flying list // in the order of their latest attempts
 	held   heldCalls
 	sent   int  // calls that are flying or taken
+	work   int  // calls that are no mere acknowledgements
 	bytes  int  // of all calls' methods and bodies
 	listed bool // in Router.active
 
@@ -59,7 +60,9 @@ func (t *tracker) enqueue(s *service, c, next *call) {
 		next = nil
 	}
 	s.place(c, next)
-	s.bytes += len(c.payload)
+	if s.bytes += len(c.payload); !c.ack {
+		s.work++
+	}
 	if !s.listed {
 		s.listed = true
 		t.active = append(t.active, s)
@@ -79,8 +82,10 @@ func (s *service) place(c, next *call) {
 
 func (s *service) remove(c *call) {
 	s.setState(c, outside)
-	s.bytes -= len(c.payload)
-	if s.calls.remove(byArrival, c); s.calls.first == nil {
+	if s.bytes -= len(c.payload); !c.ack {
+		s.work--
+	}
+	if s.calls.remove(byArrival, c); s.calls.first == nil || s.work == 0 && !c.ack {
 		s.load = load{}
 	}
 }
@@ -89,7 +94,9 @@ func (s *service) remove(c *call) {
 func (s *service) setState(c *call, state callState) {
 	switch c.state {
 	case held:
-		heap.Remove(&s.held, c.heldAt)
+		if heap.Remove(&s.held, c.heldAt); !c.ack {
+			s.heldWork--
+		}
 	case flying:
 		s.flying.remove(bySending, c)
 		c.uncount()
@@ -101,7 +108,9 @@ func (s *service) setState(c *call, state callState) {
 	}
 	switch c.state = state; state {
 	case held:
-		heap.Push(&s.held, c)
+		if heap.Push(&s.held, c); !c.ack {
+			s.heldWork++
+		}
 	case flying:
 		s.flying.insert(bySending, c, nil)
 		if s.sent++; c.inWindow() {
@@ -114,7 +123,7 @@ func (s *service) setState(c *call, state callState) {
 	if c.hasParked {
 		c.noteUnsent()
 	}
-	if (state == held || state == flying) && !c.wasTaken {
+	if (state == held || state == flying) && c.needsTurn() {
 		c.ticket.waitIn(s.groupQueue)
 	} else {
 		c.ticket.waitIn(nil)

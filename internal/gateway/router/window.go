@@ -9,7 +9,12 @@ import (
 // A service that can't keep up has about QueueTarget of work in its group. The router holds the rest, where waiting costs least.
 
 // load is what the router knows of a service's backlog: the calls that are held, and those in the window.
+//
+// An acknowledgement alone is no part of it. That runs no handler, and each reply may bring one. If they counted, a queue that
+// drains would seem to stand, and a level one to grow. See journal/S1580-acknowledgements-counted-as-a-backlog.md.
 type load struct {
+	heldWork int // the held calls, without acknowledgements
+
 	window admission.Window
 	queue  admission.Queue // it is measured only while the window is limited
 	// shedding says that it has had calls refused for its group's overload. That goes on after a move, until its backlog has gone.
@@ -32,9 +37,12 @@ func (s *service) noteSubject(subject uint32) {
 
 func (s *service) overloaded() bool { return s.groupQueue.overloaded() || s.shedding }
 
-func (s *service) backlog() int { return len(s.held) + s.window.Out }
+func (s *service) backlog() int { return s.heldWork + s.window.Out }
 
 func (t *tracker) shrink(s *service, least int) {
+	if s.work == 0 {
+		return
+	}
 	if !s.window.Limited() {
 		s.queue.Begin(t.now)
 	}
@@ -49,10 +57,10 @@ func (t *tracker) pace(s *service, wait time.Duration, first bool) {
 	}
 	t.admitter.noteDelay(s.groupQueue, s.kind, wait)
 	lasts := wait > min(s.group.answerTime.least(), t.limits.DelayTolerance.Get()) // until a call that is sent now can be there
-	if lasts && t.limits.QueueTarget.Exceeded(wait) && s.calls.first != nil {
+	if lasts && t.limits.QueueTarget.Exceeded(wait) {
 		t.shrink(s, 1)
-	} else if first && (len(s.held) > 0 || !s.groupQueue.overloaded()) { // else only refusals have left it nothing to hold
-		s.window.Grow(len(s.held))
+	} else if first && (s.heldWork > 0 || !s.groupQueue.overloaded()) { // else only refusals have left it nothing to hold
+		s.window.Grow(s.heldWork)
 	}
 }
 
@@ -68,7 +76,7 @@ func (t *tracker) backAway(s *service) {
 // resumeGently gives a service a window after a long outage. Its backlog may be many seconds of work, and a leader that
 // was only paused still has the first attempts.
 func (t *tracker) resumeGently(s *service) {
-	if c := s.calls.first; c != nil && t.now-c.arrived >= t.limits.LongSilence.Get() && len(s.held) > t.limits.FirstWindow.Get() && !s.window.Limited() {
+	if c := s.calls.first; c != nil && t.now-c.arrived >= t.limits.LongSilence.Get() && s.heldWork > t.limits.FirstWindow.Get() && !s.window.Limited() {
 		t.shrink(s, t.limits.FirstWindow.Use())
 	}
 }
