@@ -26,7 +26,7 @@ func compileTypeScript(t *testing.T) string {
 // L810, L890, S806, S816, S913, S915, P813, S941, P942, S943, S944, L1120, S1122.
 func TestTheTypeScriptClientAgainstAModel(t *testing.T) {
 	dir := compileTypeScript(t)
-	for _, scenario := range []string{"faults", "acknowledgements", "poll", "silence", "oddText", "slowReply", "slowBody", "manyBodies", "pausedInABody", "clock", "ownClock", "paused", "patience", "backlog", "lowRate", "clockAndWait", "shortLived", "sideBySide", "oldDoubt"} {
+	for _, scenario := range []string{"faults", "acknowledgements", "poll", "silence", "oddText", "slowReply", "slowBody", "manyBodies", "pausedInABody", "clock", "ownClock", "paused", "patience", "backlog", "resentBurst", "lowRate", "clockAndWait", "shortLived", "sideBySide", "oldDoubt"} {
 		for _, host := range []string{"node", "browser"} {
 			t.Run(scenario+" in "+host, func(t *testing.T) {
 				node := exec.CommandContext(t.Context(), "node", "model.mjs", scenario, host)

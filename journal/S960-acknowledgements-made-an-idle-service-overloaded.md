@@ -6,6 +6,6 @@
 
 **The cause.** An acknowledgement alone is answered with `expired`, and the gateway did not count that answer as work done. So while acknowledgements filled the service's queue, its window stayed at one call, and its measured rate fell toward zero.
 
-**The fix.** That answer paces the window like an outcome (`router/answers.go`). It costs nothing.
+**The fix.** At first that answer paced the window like an outcome. Since [S1580](S1580-acknowledgements-counted-as-a-backlog.md), acknowledgements are no part of a queue.
 
-**The tests.** `TestAnsweredAcknowledgementsShowThatAServiceIsWorking`, in `router`, and `TestEveryKindOfCallerGetsTheOutcomesOfItsAcceptedCalls`, in `client`.
+**The tests.** `TestUnansweredAcknowledgementsLeaveAnIdleServiceNoWindow`, in `router`, and `TestEveryKindOfCallerGetsTheOutcomesOfItsAcceptedCalls`, in `client`.

@@ -14,6 +14,7 @@ Models that tested the product, and had written none of it, left these with no s
 | A proxy's 404 | [P975](P975-a-go-proxys-404-passed-for-a-gateways.md), [L891](L891-a-missing-error-page-is-taken-for-a-refusal.md) |
 | `timeoutMs: Infinity` never ends | [S816](S816-typescript-client-hangs-in-a-silent-reply.md) |
 | A session is forgotten soon after a deferred reply | [P890](P890-a-session-is-forgotten-soon-after-a-deferred-reply.md) |
+| The TypeScript client is told `overloaded` for a wait of over 1 s | [S1581](S1581-a-typescript-call-was-refused-for-a-short-wait.md) |
 | Origins are not saved | [P814](P814-a-restarted-gateway-forgets-the-origins.md) |
 | The API's `Call` ignores `Meridian-Received`, and is told of gaps | [S805](S805-api-calls-are-never-acknowledged.md) |
 | A name's third address is never tried | [S810](S810-one-dead-name-server.md) |
@@ -39,7 +40,6 @@ None of these loses a call or gives a wrong reply.
 |---|---|
 | A replica that can't open its store is `unreachable` in `status` | Its log and `/readyz` say why. If it answered, every check that counts answering replicas would need a review. |
 | A `state` or `log` that is mounted by itself fills with no warning | Space is measured and reserved only in the data folder. The manual offers no such layout. |
-| The TypeScript client is told `overloaded` for a wait of over 1 s | Its first attempt has 2 s, and HTTP has no header for a longer patience. The refusal is true, but a Go client would have waited. |
 
 ## Neither shown nor ruled out
 

@@ -205,6 +205,13 @@ await {
     want(await finish(connect().text("s", "m", "1")), "1");
   },
 
+  // S1581: the calls of a burst all run out of their first attempt's time, and their resends look like a flood.
+  async resentBurst() {
+    const service = new Service(), refusals = ["busy", "overloaded"];
+    globalThis.fetch = async (_, request) => respond(refusals.length > 0 ? refusal(refusals.shift()) : service.serve(request));
+    want(await finish(connect().text("s", "m", "1")), "1");
+  },
+
   // The token's rate is 1, and one call is lost. A call whose timeout is too short to end that doubt leaves less for the next.
   async lowRate() {
     for (const [timeoutMs, wanted] of [[10_000, "2,3,4"], [500, "refusal rate_limited,3,4"]]) {

@@ -139,6 +139,7 @@ export class Client {
     else if (Date.now() - flow.usedAt > idleMs) this.restart(flow);
     // Once an attempt is in doubt, the identity must not change, or the call could run twice.
     let identity = "", inDoubt = false, unseen = false;
+    let waited = false; // for its service, so an overload that has begun since doesn't end it
     let refusal: Problem | undefined; // that is reported if a withdrawal shows it to be true
     for (let attempt = 0; ; attempt++) {
       if (!inDoubt && !unseen) identity = this.identify(flow, flow.used + 1);
@@ -152,8 +153,9 @@ export class Client {
       this.mendClock(identity, answer);
       inDoubt ||= problem.kind === "outcome_unknown";
       unseen ||= !lasting.includes(problem.code);
+      waited ||= problem.code === "busy";
       let again = problem.retryable;
-      if (!inDoubt && shedding.includes(problem.code)) {
+      if (!inDoubt && shedding.includes(problem.code) && !(waited && problem.code === "overloaded")) {
         refusal ??= problem;
         again = true;
       } else if (!inDoubt && !unseen && [...sessionLost, ...needsStamp].includes(problem.code)) {

@@ -24,6 +24,8 @@ import (
 const (
 	callPath       = "/v1/call/"
 	defaultTimeout = 30 * time.Second
+	// verdictTime is how long after a request's timeout the router has to say that its call was never sent.
+	verdictTime = 250 * time.Millisecond
 )
 
 // An ending is how a single call ended, in the terms that its client is told.
@@ -83,14 +85,14 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	var session pooledSession
 	if lent {
 		session = g.sessions.take(borrower{b.Tenant, b.Subject, address}, &b.Claims, began)
-		c.Session = session.name
+		c.Session, c.Patience = session.name, 0 // its client can't resend it
 		c.Number, c.Received, c.FirstSent = session.number+1, session.number, uint64(g.cfg.Router.Now().UnixMilli())
 	} else {
 		session.id = b.Session(c.Session)
 	}
 	ended := make(chan router.Outcome, 1)
 	call := b.routed(c, session.id)
-	if call.Punctual = true; lent {
+	if lent {
 		call.Eras = router.RoutersEra
 	}
 	g.cfg.Router.Call([]router.Call{call}, func(o router.Outcome) {
@@ -107,8 +109,14 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	})
 	c.Body = nil // the router makes its own copy, and only one is charged
 	e := ending{Outcome: router.Outcome{Code: outcome.Timeout}}
+	// In a backlog a patient call keeps its place, for its resend to join. But its client would take a longer silence for a dead gateway.
+	var overdue <-chan time.Time
+	if call.Patience > call.Timeout {
+		overdue = time.After(call.Timeout + verdictTime)
+	}
 	select {
 	case e.Outcome = <-ended:
+	case <-overdue:
 	case <-ctx.Done():
 	}
 	if e.Returned != nil && e.Code != outcome.Timeout {

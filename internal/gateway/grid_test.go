@@ -27,7 +27,7 @@ import (
 
 // A testGrid plays two groups and the registry, of one replica each, to real gateways. Every address that
 // begins with "s" is a service that replies with how many calls it has run. The method "reject" is rejected,
-// "echo" replies with its body, and "hang" is never answered.
+// "echo" replies with its body, "crowded" reports a long queue, and "hang" is never answered.
 type testGrid struct {
 	testing.TB
 	key token.Key
@@ -194,6 +194,8 @@ func (g *testGrid) deliver(group grid.GroupID, c grid.ClientCall, replies map[ui
 			a.Status, a.Body = grid.Rejected, []byte("no funds")
 		} else if string(c.Method) == "echo" {
 			a.Body = c.Body
+		} else if string(c.Method) == "crowded" {
+			a.Wait = time.Second
 		} else {
 			s.runs++
 			a.Body = strconv.AppendInt(nil, int64(s.runs), 10)

@@ -28,11 +28,3 @@ func TestALongTimeoutCountsOnlyForADeferredReply(t *testing.T) {
 		t.Errorf("the timeouts are %v and %v", got.Timeout, got.DeferredTimeout)
 	}
 }
-
-// S1581.
-func TestARequestCanStateItsCallersPatience(t *testing.T) {
-	c, _, _ := parseCall(callPath+"a/m", http.Header{"Meridian-Timeout": {"2000"}, "Meridian-Patience": {"60000"}})
-	if got := new(bearer).routed(&c, grid.SessionID{}); got.Timeout != 2*time.Second || got.Patience != time.Minute {
-		t.Errorf("the timeout is %v, and the patience %v", got.Timeout, got.Patience)
-	}
-}

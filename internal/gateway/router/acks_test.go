@@ -95,21 +95,3 @@ func TestUnansweredAcknowledgementsLeaveAnIdleServiceNoWindow(t *testing.T) {
 	s.wantAttempts("0/0@1[40 41 42]")
 	s.wantOutcomes("2:replied 3:replied")
 }
-
-// S1581.
-func TestAPunctualCallIsJudgedByItsPatienceAndAnsweredByItsTimeout(t *testing.T) {
-	s := newBacklog(t)
-	s.passLed(3 * time.Second)
-	var got outcome.Code
-	call := func(patience time.Duration) {
-		got = 0
-		s.Call([]Call{{Address: []byte("a"), Method: []byte("m"), Number: 10, Timeout: 2 * time.Second, Patience: patience, Punctual: true}}, func(o Outcome) { got = o.Code })
-		s.passLed(2500 * time.Millisecond)
-	}
-	if call(0); got != outcome.Overloaded {
-		t.Errorf("with no patience: %v", got)
-	}
-	if call(time.Minute); got != outcome.Busy {
-		t.Errorf("with patience: %v", got)
-	}
-}

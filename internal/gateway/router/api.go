@@ -25,8 +25,6 @@ type Call struct {
 	// Patience, if it is above Timeout, is how long the caller will go on resending. It decides whether the call would
 	// wait too long. While the call waits in a backlog that is being served, it takes the place of Timeout.
 	Patience time.Duration
-	// Punctual keeps Timeout in force there too. It is for a caller that has no other sign that its gateway is alive.
-	Punctual bool
 	// DeferredTimeout, if it is above Timeout, takes its place once the service has taken the call.
 	DeferredTimeout time.Duration
 	// InDoubt says that an attempt through another router, or an earlier one here, may have run. Its session stands still until it has an

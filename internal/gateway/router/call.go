@@ -36,9 +36,8 @@ type waiter struct {
 	done      func(Outcome)
 	tag       uint64
 	joined    bool          // the call was under way when it came
-	punctual  bool          // see Call.Punctual
 	until     time.Duration // its timeout
-	waitLimit time.Duration // the end of its patience
+	waitLimit time.Duration // the latest to which that may be put off in a backlog
 	deferred  time.Duration // its timeout for a call that the service has taken
 }
 
@@ -175,7 +174,7 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 		s.setState(c, held)
 	}
 	f.received = max(f.received, in.Received)
-	w := waiter{done, in.Tag, len(c.waiters) > 0, in.Punctual, t.now + in.Timeout, t.now + max(in.Timeout, in.Patience), t.now + in.DeferredTimeout}
+	w := waiter{done, in.Tag, len(c.waiters) > 0, t.now + in.Timeout, t.now + max(in.Timeout, in.Patience), t.now + in.DeferredTimeout}
 	if len(in.Method)+len(in.Body) < len(c.payload) {
 		// It is no true resend. Its caller has counted fewer bytes than the call holds, so it may not keep the call here.
 		last := c.waiters[len(c.waiters)-1]
@@ -343,7 +342,7 @@ func (t *tracker) review(c *call) {
 	served := s.window.Limited() && s.pause == 0 && !t.links.down(s.group)
 	for i := range c.waiters {
 		w := &c.waiters[i]
-		if served && !w.punctual && w.until <= t.now {
+		if served && w.until <= t.now {
 			w.until = min(w.waitLimit, t.now+t.limits.StandingWait.Get())
 		}
 		if c.takenAt != 0 && w.until <= t.now {
