@@ -716,6 +716,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S960](S960-acknowledgements-made-an-idle-service-overloaded.md): a burst of acknowledgements made an idle service `overloaded`.
 - [S1580](S1580-acknowledgements-counted-as-a-backlog.md): acknowledgements counted as a backlog.
 - [S1581](S1581-a-typescript-call-was-refused-for-a-short-wait.md): a TypeScript call was refused for a wait of a second.
+- [S1582](S1582-a-small-burst-was-taken-for-a-flood.md): a small burst was taken for a flood.
 - [S961](S961-a-backlog-crawled-to-a-slow-group.md): a backlog crawled to a group that was slow to answer.
 - [S1040](S1040-a-backlog-went-one-message-a-round-trip.md): with a very short stream, a backlog went at one message a round trip.
 - [S1220](S1220-a-flood-of-dear-calls-slips-in.md): a flood of dear calls was let in again after each move, until minutes of work waited.

@@ -36,7 +36,8 @@ type Controller struct {
 	peak   Sample // at the last rise, or when the count of those began
 	peakAt time.Duration
 	rises  int
-	floor  int // Waiting, when that count began
+	roseAt time.Duration // the first of them
+	floor  int           // Waiting, when that count began
 }
 
 // A State is what a Controller makes of its queue.
@@ -82,6 +83,9 @@ type Policy struct {
 const (
 	// A new peak is above the last by one in riseShare and by Policy.LeastRise.
 	riseShare = 8
+	// A queue of under burstRises times Policy.LeastRise must have risen for burstTolerances times Policy.Tolerance.
+	// Until then it may be one small burst, whose items don't all come in the same interval.
+	burstRises, burstTolerances = 16, 2
 	// A very long queue must shrink by one in shrinkShare in each period.
 	shrinkShare = 16
 	// An overload ends if less than one item is refused for so many that pass.
@@ -142,7 +146,9 @@ func (c *Controller) countFrom(now time.Duration, s Sample) {
 
 func (c *Controller) keepsGrowing(now time.Duration, s Sample, p *Policy) bool {
 	if rise := c.peak.Waiting/riseShare + p.LeastRise; s.Waiting >= c.peak.Waiting+rise && s.Open >= c.peak.Open+rise {
-		c.peak, c.peakAt, c.rises = s, now, c.rises+1
+		if c.peak, c.peakAt, c.rises = s, now, c.rises+1; c.rises == 1 {
+			c.roseAt = now
+		}
 	} else if !c.warned {
 		return false
 	}
@@ -157,7 +163,8 @@ func (c *Controller) keepsGrowing(now time.Duration, s Sample, p *Policy) bool {
 	if wary {
 		return 2*c.rises >= p.Rises && 2*s.Delay > p.Tolerance
 	}
-	return c.rises >= p.Rises && s.Waiting >= 2*c.floor && s.Delay > p.Tolerance
+	mayBeBurst := s.Waiting < burstRises*p.LeastRise && now-c.roseAt < burstTolerances*p.Tolerance
+	return !mayBeBurst && c.rises >= p.Rises && s.Waiting >= 2*c.floor && s.Delay > p.Tolerance
 }
 
 // flooded reports whether the kinds that flood have most of the waits.
