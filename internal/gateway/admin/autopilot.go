@@ -81,13 +81,7 @@ func (a *autopilot) step(ctx context.Context) bool {
 		clear(a.watches)
 		clear(a.baselines)
 	case len(overloaded) > 0:
-		if err := a.relieve(ctx, overloaded, survey.Autopilot.LastOrder); err != nil {
-			a.cfg.Log.Warn("the autopilot gave no order", "overloaded", overloaded, "reason", err)
-			process.Sleep(ctx, a.retryAfter) // at first none: the loads of a surge's first half second are rough
-			a.failedAt, a.retryAfter = time.Now(), min(2*a.retryAfter+lookEvery, longestRetry)
-		}
-		clear(a.watches)
-		clear(a.baselines)
+		a.tried(ctx, overloaded, a.relieve(ctx, overloaded, survey.Autopilot.LastOrder))
 	case time.Since(a.preparedAt) >= prepareEvery && (len(warm) > 0 || survey.MovesStaged > 0):
 		a.preparedAt = time.Now()
 		if err := a.prepare(ctx, warm, survey.Autopilot.LastOrder); err != nil {
@@ -95,6 +89,20 @@ func (a *autopilot) step(ctx context.Context) bool {
 		}
 	}
 	return true
+}
+
+// tried follows a try at relieving some groups. It goes on watching the others, or a group that can't be relieved would
+// keep them from ever being found hot.
+func (a *autopilot) tried(ctx context.Context, overloaded []uint32, err error) {
+	if err != nil {
+		a.cfg.Log.Warn("the autopilot gave no order", "overloaded", overloaded, "reason", err)
+		process.Sleep(ctx, a.retryAfter) // at first none: the loads of a surge's first half second are rough
+		a.failedAt, a.retryAfter = time.Now(), min(2*a.retryAfter+lookEvery, longestRetry)
+	}
+	for _, id := range overloaded {
+		delete(a.watches, id)
+		delete(a.baselines, id)
+	}
 }
 
 // look returns the groups that need relief, and those that may soon.

@@ -30,9 +30,18 @@ type Staged struct {
 	Own   bool // the autopilot has staged it. Otherwise a rebalancing moves the service nowhere else
 }
 
+// losesCopy reports whether a move to a group would drop a copy that an operator has staged.
+func (s Service) losesCopy(group uint32) bool {
+	return s.Staged != nil && !s.Staged.Own && s.Staged.To != group
+}
+
+func (s Service) readyOn(group uint32) bool {
+	return s.Staged != nil && s.Staged.Ready && s.Staged.To == group
+}
+
 // bytesTo is what has to be copied to move the service to a group.
 func (s Service) bytesTo(group uint32) int64 {
-	if s.Staged != nil && s.Staged.Ready && s.Staged.To == group {
+	if s.readyOn(group) {
 		return 0
 	}
 	return s.Bytes
@@ -106,14 +115,13 @@ func (g *Group) pressure() float64 {
 	return g.Busy + float64(g.Count)/10_000 + float64(g.Bytes)/(32<<30)
 }
 
-// destination returns the group that a service is staged on, if that would be no busier than ceiling, or else the coolest
-// that has space for it; or nil.
+// destination returns a group that has space for a service, or nil. It prefers one that would be no busier than ceiling:
+// the one that the service is staged on, or else the coolest.
 func (g Grid) destination(from uint32, s Service, ceiling float64) *Group {
-	roomy := func(to *Group) bool { return to.Disk.fits(s.bytesTo(to.ID)) && to.Memory.fits(s.Memory) }
-	staged := func(to *Group) bool {
-		return s.Staged != nil && s.Staged.To == to.ID && roomy(to) && to.Busy+s.Busy <= ceiling
-	}
-	return cmp.Or(g.coolest(from, s.Module, staged), g.coolest(from, s.Module, roomy))
+	roomy := func(to *Group) bool { return to.holds(s) && to.Disk.fits(s.bytesTo(to.ID)) && to.Memory.fits(s.Memory) }
+	fit := func(to *Group) bool { return roomy(to) && to.Busy+s.Busy <= ceiling }
+	staged := func(to *Group) bool { return s.Staged != nil && s.Staged.To == to.ID && fit(to) }
+	return cmp.Or(g.coolest(from, s.Module, staged), g.coolest(from, s.Module, fit), g.coolest(from, s.Module, roomy))
 }
 
 // coolest returns the open group, other than from, that has room for a module, is suitable, and is least pressed; or nil.
@@ -144,7 +152,7 @@ func (g Grid) spread(from uint32, services []Service) (p Plan) {
 	for _, s := range services {
 		to := g.destination(from, s, DefaultHot)
 		if to == nil { // an operator has asked for it, and is warned
-			to = g.coolest(from, s.Module, func(*Group) bool { return true })
+			to = cmp.Or(g.coolest(from, s.Module, func(to *Group) bool { return to.holds(s) }), g.coolest(from, s.Module, func(*Group) bool { return true }))
 		}
 		if to == nil {
 			homeless++

@@ -269,3 +269,26 @@ func TestDuration(t *testing.T) {
 		}
 	}
 }
+
+// P1502.
+func TestAnIdleGroupWithManyServicesIsNotHiddenByAWarmOne(t *testing.T) {
+	services := []Service{{Address: "a", Busy: 0.3, Bytes: 64 << 20}, {Address: "b", Busy: 0.5, Pinned: true}}
+	g := Grid{{ID: 0, Busy: 0.8, Count: 2, Services: services}, {ID: 1, Count: 6000}, {ID: 2, Busy: 0.5}}
+	limits := Limits{Hot: DefaultHot, Moves: 10, Bytes: 1 << 30}
+	prepared, _ := g.Prepare(limits, 1<<30)
+	for name, p := range map[string]Plan{"rebalance": g.Rebalance(limits), "prepare": prepared, "busiest": g.Busiest(&g[0], 1)} {
+		if len(p.Moves) != 1 || p.Moves[0].To != 1 {
+			t.Errorf("%s: got %+v", name, p)
+		}
+	}
+}
+
+// S1503.
+func TestAServiceThatStoresNothingIsNotDrainedToFullDisks(t *testing.T) {
+	for _, used := range []int64{0, 90} {
+		g := Grid{{ID: 0, Count: 2, Services: []Service{{Address: "a"}, {Address: "b", Bytes: 1}}}, {ID: 1, Disk: Space{0, 1}}, {ID: 2, Busy: 0.2, Disk: Space{used, 100}}}
+		if p := g.Drain(&g[0]); len(p.Moves) != 2 || p.Moves[0].To != 2 || p.Moves[1].To != 2 {
+			t.Errorf("beside disks that are %d%% full: got %+v", used, p)
+		}
+	}
+}

@@ -57,6 +57,7 @@ func (r *rebalancing) thin(from *Group) {
 		services []Service
 		bytes    int64
 		busy     float64
+		staged   *Staged // by an operator
 	}
 	var families []*family
 	byModule := map[uint64]*family{}
@@ -67,19 +68,25 @@ func (r *rebalancing) thin(from *Group) {
 			families, byModule[s.Module.ID] = append(families, f), f
 		}
 		f.services, f.bytes, f.busy = append(f.services, s), f.bytes+s.Bytes, f.busy+s.Busy
+		if s.Staged != nil && !s.Staged.Own {
+			f.staged = &Staged{To: s.Staged.To}
+		}
 	}
 	worth := func(f *family) float64 {
 		return float64(f.module.Bytes) / float64(f.bytes+moveCostBytes*int64(len(f.services)))
 	}
 	slices.SortStableFunc(families, func(a, b *family) int { return cmp.Compare(worth(b), worth(a)) })
 	why := "the others have services that are pinned, or have just moved"
+	ceiling := r.left.Hot * filledTo
 	for _, f := range families {
-		switch to := r.grid.destination(from.ID, Service{Module: f.module, Bytes: f.bytes}, 0); {
+		switch to := r.grid.destination(from.ID, Service{Module: f.module, Bytes: f.bytes, Busy: f.busy, Staged: f.staged}, ceiling); {
 		case !from.Modules.Crowded() || len(f.services) < from.Modules.Users[f.module.ID]:
 		case len(f.services) > r.left.Moves || f.bytes > r.left.Bytes:
 			why = "more moves would be beyond the limits"
-		case to == nil || f.busy >= minRelief && to.Busy+f.busy > r.left.Hot*filledTo:
+		case to == nil || f.busy >= minRelief && to.Busy+f.busy > ceiling:
 			why = "no other group has room for more of them: raise the budget, or add a group"
+		case slices.ContainsFunc(f.services, func(s Service) bool { return s.losesCopy(to.ID) }):
+			why = "more moves would drop copies that an operator has staged"
 		default:
 			for _, s := range f.services {
 				r.move(Move{s, from.ID, to.ID})

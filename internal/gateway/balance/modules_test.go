@@ -17,6 +17,14 @@ func withModules(id uint32, budget int64, modules string) Group {
 	return g
 }
 
+// stagedOn has an operator stage a group's services, from the second on.
+func stagedOn(g Group, groups ...uint32) Group {
+	for i, to := range groups {
+		g.Services[1+i].Staged = &Staged{To: to, Ready: true}
+	}
+	return g
+}
+
 func TestPlansCountModules(t *testing.T) {
 	rebalance := func(g Grid) Plan { return g.Rebalance(Limits{Hot: DefaultHot, Moves: 100, Bytes: 1 << 30}) }
 	drain := func(g Grid) Plan { return g.Drain(&g[0]) }
@@ -29,6 +37,8 @@ func TestPlansCountModules(t *testing.T) {
 		{"the cheapest module goes", rebalance, Grid{withModules(0, 3, "paabccc"), withModules(1, 3, "")}, "b3>1", ""},
 		{"with all of its services", rebalance, Grid{withModules(0, 2, "paabccc"), withModules(1, 3, "")}, "b3>1 a1>1 a2>1", ""},
 		{"to a group that has it, or has room", rebalance, Grid{withModules(0, 1, "pab"), withModules(1, 1, "b"), withModules(2, 2, "xxx")}, "a1>2 b2>1", ""},
+		{"to the group with an operator's copy", rebalance, Grid{stagedOn(withModules(0, 1, "pa"), 2), withModules(1, 3, ""), withModules(2, 3, "")}, "a1>2", ""},
+		{"or not at all", rebalance, Grid{stagedOn(withModules(0, 1, "paa"), 1, 2), withModules(1, 3, ""), withModules(2, 3, "")}, "", "would drop copies"},
 		{"no room anywhere", rebalance, Grid{withModules(0, 1, "ab"), withModules(1, 1, "x")}, "", "stay 1 MiB over its budget: no other group has room"},
 		{"a drain moves what fits", drain, Grid{withModules(0, 9, "aba"), withModules(1, 1, "")}, "a0>1 a2>1", "room for the modules of 1 services"},
 	} {

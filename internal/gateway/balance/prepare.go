@@ -37,7 +37,7 @@ func (g Grid) Prepare(limits Limits, perGroup int64) (p Plan, needless []string)
 		}) {
 			grown := s
 			grown.Busy *= growth
-			to := surged.destination(from.ID, grown, 0)
+			to := surged.destination(from.ID, grown, limits.Hot*filledTo)
 			if to == nil || to.Busy+grown.Busy > limits.Hot*filledTo || s.Bytes > min(left, limits.Bytes) || len(p.Moves) >= limits.Moves {
 				continue
 			}

@@ -100,7 +100,7 @@ func (r *rebalancing) move(m Move) {
 // destination is Grid.destination, but drops no copy that an operator has staged.
 func (r *rebalancing) destination(from uint32, s Service, ceiling float64) *Group {
 	to := r.grid.destination(from, s, ceiling)
-	if to != nil && s.Staged != nil && !s.Staged.Own && s.Staged.To != to.ID {
+	if to != nil && s.losesCopy(to.ID) {
 		return nil
 	}
 	return to

@@ -23,6 +23,11 @@ func (s Space) above(bytes int64) bool {
 
 func (s Space) fits(bytes int64) bool { return bytes == 0 || !s.above(bytes) }
 
+// holds reports whether a service's move would find any room on the group's disks. Even one that stores nothing has records.
+func (g *Group) holds(s Service) bool {
+	return g.Disk.Size == 0 || s.readyOn(g.ID) || g.Disk.Used+max(s.Bytes, 1) < g.Disk.Size
+}
+
 // Short reports whether a group lacks disk space, or memory for its records or its modules.
 func (g *Group) Short() bool { return g.Disk.Short() || g.Memory.Short() || g.Modules.Crowded() }
 

@@ -122,6 +122,8 @@ func (r *Registry) vetAutopilot(after uint64, moves []*record.Move) error {
 			return conflict("%q is pinned, or has moved lately", s.Address)
 		} else if r.staysPut(s) {
 			return conflict("the move of %q is paused", s.Address)
+		} else if v := r.moves.Of(s.Id).GetView(); v.GetStaged() && !v.ByAutopilot && v.Destination != m.View.Destination {
+			return conflict("an operator has staged %q on group %d", s.Address, v.Destination)
 		}
 	}
 	return nil
