@@ -315,6 +315,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P804](P804-small-services-kept-their-disk.md): a quiet group kept the disk of small services that had left.
 - [P951](P951-a-second-restore-needs-twice-the-room.md): a restore that was run again needed twice the room.
 - [P951](P951-an-interrupted-restore-left-its-data.md): a restore that was interrupted in its wait left its data.
+- [S1503](S1503-a-drain-chose-full-disks-for-empty-services.md): a drain kept sending empty services to full disks.
 
 ### The wrong replica led, or the lead would not settle
 
@@ -408,6 +409,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P890](P890-a-session-is-forgotten-soon-after-a-deferred-reply.md): a session was forgotten soon after a long deferred reply.
 - [P942](P942-one-fast-clock-was-counted-twice.md): one gateway's fast clock still failed a TypeScript client's calls that waited.
 - [P945](P945-one-fast-clock-failed-exports.md): one gateway's fast clock still failed every `export`.
+- [P1527](P1527-expired-tokens-count-after-an-outage.md): after an outage, expired tokens still count (open).
 
 ### Accepted work was dropped when it failed or had no room
 
@@ -491,6 +493,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1103](P1103-an-export-missed-an-upgrade.md): `delete --export` deleted a service that had been upgraded meanwhile.
 - [P1145](P1145-an-order-resumed-a-paused-move.md): a drain resumed a staged move that was paused.
 - [P1100](P1100-a-refused-deletion-dropped-a-copy.md): a refused `delete --export` dropped the service's staged copy.
+- [P1524](P1524-a-tenants-late-origins.md): a tenant's late change of origins undid its next.
 
 ### Work was not charged at its real cost
 
@@ -565,6 +568,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1124](P1124-a-burst-of-new-connections.md): after a short stall, a gateway closed new clients' connections under calls that then ran.
 - [K60](K60-long-handlers-hold-up-their-neighbours.md): handlers that nobody knew to be long hold up their neighbours.
 - [H1263](H1263-a-tenant-grows-the-tables-history.md): a tenant could grow the table's history without end.
+- [H1263](H1263-a-tenant-grows-the-tables-history.md): a tenant can grow the table's history without end.
+- [S1500](S1500-one-group-kept-the-autopilot-from-others.md): a group that couldn't be relieved kept the autopilot from the others.
 
 ### A token or a key was trusted with too much, or for too long
 
@@ -656,6 +661,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L1141](L1141-an-old-schedule-took-torn-backups.md): a schedule that outlived a rollout took backups that were not of one moment.
 - [P1144](P1144-revive-did-not-name-a-migration.md): `revive` undid a migration, and didn't name its service.
 - [L1320](L1320-a-restore-cannot-tell-when-its-grid-stopped.md): a restore can't tell when its old grid has stopped.
+- [S1540](S1540-an-import-spoiled-a-revival.md): an operator's import spoiled a revival for good.
 
 ### An error was taken for proof of its cause
 
@@ -681,6 +687,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P816](P816-a-reserved-group-blocks-a-rollout.md): a group that never joined made every plain `rollout` fail.
 - [P818](P818-a-stray-node-names-the-formats.md): one node on the new build made a rollout fail.
 - [P971](P971-a-full-disk-ended-its-alert.md): the alert for a full disk ended when the disk was too full to start on.
+- [L1520](L1520-a-cut-off-gateway-condemned-a-live-group.md): a gateway with cut links let `revive` end a live group.
 
 ### A timeout gave up on work that was only slow
 
@@ -733,6 +740,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1204](S1204-a-node-refuses-what-a-wipe-has-left.md): a node refuses what a wipe has left.
 - [S965](S965-calls-wait-for-a-slow-checkpoint.md): all of a group's calls wait for a slow checkpoint.
 - [P819](P819-a-wait-for-a-module-was-a-backlog.md): an idle group refused calls when its budget for modules was lowered.
+- [P1502](P1502-a-warm-group-hid-an-idle-one.md): a warm group hid an idle one from `rebalance`.
 
 ### Slips and omissions with no common cause
 
@@ -766,6 +774,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1300](S1300-a-page-passed-its-stripe.md): a page of a copy could go beyond its stripe.
 - [P1126](P1126-a-request-lost-part-of-its-body.md): a large request that went on to the next gateway lost part of its body.
 - [P1302](P1302-a-refused-preface-was-not-read.md): a first request to a server of HTTP/1 could fail.
+- [P1501](P1501-the-autopilot-dropped-a-staged-copy.md): the autopilot dropped an operator's staged copy.
 
 ### A test or its tools rested on timing
 

@@ -1594,7 +1594,7 @@ type ImportRequest struct {
 	Page    []byte                 `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
 	// Opens the service to calls, if all its pairs add up to this. ALREADY_EXISTS says that it was open, and has changed since.
 	Digest        *uint64 `protobuf:"fixed64,3,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
-	Revival       bool    `protobuf:"varint,340,opt,name=revival,proto3" json:"revival,omitempty"` // the page has a revived service's timers and calls, from a backup. Role: operate
+	Revival       bool    `protobuf:"varint,340,opt,name=revival,proto3" json:"revival,omitempty"` // the page is from a backup, for a service that is being revived. Role: operate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

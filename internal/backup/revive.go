@@ -111,33 +111,33 @@ func (c Catalog) Sort(services []*apiv1.Service) {
 // pageBytes is where a page is closed, so that it fits the call that carries it.
 const pageBytes = 512 << 10
 
-// Send reads a service, and has send make the calls that load it into its revived self: see host/revival.go. If that has another
+// Send reads a service, and has send call grid.MethodRevive with the pages that load it into its revived self: see host/revival.go. If that has another
 // module than the backup's, upgrade must give it the backup's.
-func (s Service) Send(ctx context.Context, module []byte, send func(method string, page []byte) error, upgrade func(*apiv1.Module) error) (*host.Estate, error) {
-	estate, pages := new(host.Estate), map[string][]byte{}
+func (s Service) Send(ctx context.Context, module []byte, send func(page []byte) error, upgrade func(*apiv1.Module) error) (*host.Estate, error) {
+	estate, pages := new(host.Estate), map[host.PageKind][]byte{}
 	if s.Imported && s.reader == nil {
 		estate = host.EstateOfImport(module)
 	}
-	flush := func(method string) (err error) {
-		if len(pages[method]) > 0 {
-			err = send(method, pages[method])
+	flush := func(kind host.PageKind) (err error) {
+		if len(pages[kind]) > 0 {
+			err = send(pages[kind])
 		}
-		pages[method] = nil
+		pages[kind] = nil
 		return err
 	}
 	if err := s.reader.eachPair(ctx, s.chunks, s.space, func(key, value []byte) (err error) {
-		method := estate.Sort(key, value)
-		if method == "" {
+		kind := estate.Sort(key, value)
+		if kind == host.NoPage {
 			return nil
-		} else if len(pages[method])+len(key)+len(value) > pageBytes {
-			err = flush(method)
+		} else if len(pages[kind])+len(key)+len(value) > pageBytes {
+			err = flush(kind)
 		}
-		pages[method] = store.AppendPair(pages[method], key, value)
+		pages[kind] = store.AppendPair(pages[kind], key, value)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(flush(grid.MethodImport), flush(grid.MethodRevive)); err != nil {
+	if err := cmp.Or(flush(host.DataPage), flush(host.RecordPage)); err != nil {
 		return estate, err
 	}
 	if old := estate.Module(); old != nil && !bytes.Equal(old, module) {
@@ -149,7 +149,7 @@ func (s Service) Send(ctx context.Context, module []byte, send func(method strin
 			return nil, fmt.Errorf("giving it the code that it had in the backup: %w", err)
 		}
 	}
-	return estate, send(grid.MethodRevive, estate.LastPage())
+	return estate, send(estate.LastPage())
 }
 
 // A codeReader finds modules in a backup. The registry of the running grid may have forgotten them.

@@ -191,7 +191,7 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 		}
 		saved, found := v.find(catalog, s)
 		var old []byte
-		estate, err := saved.Send(ctx, s.Module, func(string, []byte) error { return nil }, func(m *apiv1.Module) error {
+		estate, err := saved.Send(ctx, s.Module, func([]byte) error { return nil }, func(m *apiv1.Module) error {
 			old = m.Hash
 			return nil
 		})

@@ -80,8 +80,8 @@ func (v *revival) load(ctx context.Context, s *apiv1.Service, catalog backup.Cat
 		return err
 	}
 	saved, _ := v.find(catalog, s)
-	_, err = saved.Send(ctx, s.Module, func(method string, page []byte) error {
-		_, err := ask(ctx, v.remote, v.api.Import, &apiv1.ImportRequest{Address: s.Address, Page: page, Revival: method == grid.MethodRevive})
+	_, err = saved.Send(ctx, s.Module, func(page []byte) error {
+		_, err := ask(ctx, v.remote, v.api.Import, &apiv1.ImportRequest{Address: s.Address, Page: page, Revival: true})
 		return err
 	}, func(old *apiv1.Module) error {
 		_, err := ask(ctx, v.remote, upgrade, &apiv1.UpgradeRequest{Address: s.Address, Module: old, Revival: true})

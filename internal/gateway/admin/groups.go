@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/process"
@@ -273,8 +274,11 @@ func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.Retir
 // is told that a service is gone while the group could still answer for it. At that the other groups close their streams to it.
 func (s *Server) retireDead(ctx context.Context, q *apiv1.RetireGroupRequest) error {
 	id := q.Group
-	unfit := s.unfitHeirs(ctx, id)
-	condemn := &request.Command{Down: unfit, RevivalBackup: q.Backup, RetirementSignature: q.Signature, Kind: &request.Command_CondemnGroup{CondemnGroup: id}}
+	unfit, acked := s.unfitHeirs(ctx, id), new(wrapperspb.UInt64Value)
+	if err := s.submit(WithKey(ctx, ""), &request.Command{Kind: &request.Command_ProbeGroup{ProbeGroup: id}}, acked, commandTimeout); err != nil {
+		return err
+	}
+	condemn := &request.Command{Acked: &acked.Value, Down: unfit, RevivalBackup: q.Backup, RetirementSignature: q.Signature, Kind: &request.Command_CondemnGroup{CondemnGroup: id}}
 	if _, err := checked[apiv1.RetireGroupResponse](ctx, s, condemn, s.checkDead(ctx, q)); err != nil {
 		return err
 	}

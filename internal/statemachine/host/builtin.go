@@ -28,7 +28,9 @@ func (w *shard) programFor(t *handler) sandbox.Program {
 		return failing{errDeleted}
 	case phase != running && t.message.Kind == sandbox.KindOutcome: // an outcome is kept after a failure, and dropped after a reject
 		return failing{errors.New(string(errWaiting))}
-	case phase == awaitingBackup && !t.operator: // any other page would spoil the backup's digest, and escape the quota
+	case phase == awaitingBackup && t.operator && string(method) == grid.MethodRevive:
+		return importer{s}
+	case phase == awaitingBackup: // any other page would spoil the backup's digest, and escape the quota
 		return failing{errWaiting}
 	case t.source == fromClients && (string(method) == grid.MethodImport || string(method) == grid.MethodOpen):
 		return importer{s}

@@ -122,7 +122,7 @@ func TestARevivalDoesNotWaitForItsTenantsDebtOfCPU(t *testing.T) {
 	g.setQuota(&control.Quota{Millicores: 10})
 	s, paidAt, operator := g.host.rows[10].service, g.now.Add(time.Hour), grid.NewCaller("", "olga", true)
 	s.importing, g.host.rows[10].Revivals, s.tenant.quota.paidAt = true, 1, paidAt
-	g.callAs(operator, 10, grid.MethodImport, string(store.AppendPair(nil, []byte{record.TagData, 'k'}, make([]byte, 1000))))
+	g.callAs(operator, 10, grid.MethodRevive, string(store.AppendPair(nil, []byte{record.TagData, 'k'}, make([]byte, 1000))))
 	lost := head{module: s.module}
 	lost.data = s.data
 	g.callAs(operator, 10, grid.MethodRevive, string(store.AppendPair(nil, headKey, lost.appendValue(nil))))

@@ -131,7 +131,7 @@ func (g *bench) orderMigration(id grid.ServiceID, module moduleHash, run uint64)
 func (g *bench) estateOf(id grid.ServiceID) (estate Estate, page []byte) {
 	g.restart()
 	g.store.Scan(g.host.rows[id].service.space, nil, nil, func(key, value []byte) bool {
-		if estate.Sort(key, value) == grid.MethodRevive {
+		if estate.Sort(key, value) == RecordPage {
 			page = store.AppendPair(page, key, value)
 		}
 		return true

@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math"
 	"time"
 
@@ -104,6 +105,8 @@ func (w *shard) stepsRevival(t *handler) bool {
 	s, method := t.service, t.message.Method
 	var err error
 	switch {
+	case string(method) == grid.MethodRevive && s.phase() == awaitingBackup && IsDataPage(t.message.Body):
+		return false // the importer writes it
 	case string(method) == grid.MethodRevive && s.phase() == awaitingBackup:
 		w.ledger.Charge(0, len(t.message.Body)*budgets.WriteByteWork)
 		w.ledger.Written += int64(len(t.message.Body))
@@ -255,14 +258,33 @@ func EstateOfImport(module []byte) *Estate {
 	return &Estate{head: begun.appendValue(nil)}
 }
 
-// Sort takes the next pair, and says whether it is to be sent with grid.MethodImport or grid.MethodRevive, or for "" not at all.
-func (e *Estate) Sort(key, value []byte) (method string) {
+// A PageKind says what a page for grid.MethodRevive has. No page has both.
+type PageKind int
+
+// The kinds of page.
+const (
+	NoPage PageKind = iota
+	DataPage
+	RecordPage
+)
+
+// IsDataPage goes by a page's first pair.
+func IsDataPage(page []byte) (data bool) {
+	_ = store.EachPair(page, func(key, _ []byte) error {
+		data = len(key) > 0 && key[0] == record.TagData
+		return io.EOF
+	})
+	return data
+}
+
+// Sort takes the next pair, and says in which kind of page it is to be sent.
+func (e *Estate) Sort(key, value []byte) PageKind {
 	switch key[0] {
 	case record.TagData:
-		return grid.MethodImport
+		return DataPage
 	case record.TagHead:
 		e.head = bytes.Clone(value)
-		return ""
+		return NoPage
 	case record.TagTimer:
 		e.Timers++
 	case record.TagPending:
@@ -271,9 +293,9 @@ func (e *Estate) Sort(key, value []byte) (method string) {
 		e.Replies++
 	case record.TagRetryBody, record.TagRetry, record.TagTimeout, record.TagUsage, record.TagMigrated:
 	default:
-		return ""
+		return NoPage
 	}
-	return grid.MethodRevive
+	return RecordPage
 }
 
 // LastPage returns the one for grid.MethodRevive that ends the loading, if the data matches. It does for a service with no pairs too.

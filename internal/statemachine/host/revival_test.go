@@ -62,7 +62,7 @@ func TestARevivedCallerHearsOfItsOpenCallsOnlyFromTheirCallee(t *testing.T) {
 	var estate Estate
 	var page []byte
 	g.store.Scan(g.host.rows[a].service.space, nil, nil, func(key, value []byte) bool {
-		if estate.Sort(key, value) == grid.MethodRevive {
+		if estate.Sort(key, value) == RecordPage {
 			page = store.AppendPair(page, key, value)
 		}
 		return true
@@ -129,6 +129,20 @@ func TestARevivedImportStaysClosedUntilItsDigestIsChecked(t *testing.T) {
 	g.expect(unloaded, "[]")
 	g.expect(g.callHeir(grid.MethodOpen, make([]byte, 8)), "1 replied")
 	g.expect(g.callHeir("set", nil), "1 replied")
+}
+
+// S1540.
+func TestAnOperatorsImportDoesNotSpoilARevival(t *testing.T) {
+	g := newBench(t)
+	g.deployFor("acme", 10, 1)
+	s, operator, page := g.host.rows[10].service, grid.NewCaller("", "olga", true), string(store.AppendPair(nil, []byte("dk"), []byte("v")))
+	s.importing, g.host.rows[10].Revivals = true, 1
+	g.callAs(operator, 10, grid.MethodImport, page)
+	g.expect([]any{g.lastStatus() == grid.Rejected, s.data.Keys}, "[true 0]")
+	g.callAs(grid.NewCaller("acme", "ann", false), 10, grid.MethodRevive, page)
+	g.expect([]any{g.lastStatus() == grid.Replied, s.data.Keys}, "[false 0]")
+	g.callAs(operator, 10, grid.MethodRevive, page)
+	g.expect([]any{g.lastStatus() == grid.Replied, s.data.Keys}, "[true 1]")
 }
 
 func TestAnOwnersPagesDoNotSpoilARevival(t *testing.T) {

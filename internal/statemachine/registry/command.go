@@ -87,6 +87,8 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 		return r.addGroup(c, kind.AddGroup)
 	case *request.Command_Drain:
 		return nil, r.drain(c, kind.Drain)
+	case *request.Command_ProbeGroup:
+		return r.probe(kind.ProbeGroup), nil
 	case *request.Command_CondemnGroup:
 		return nil, r.condemn(c, kind.CondemnGroup)
 	case *request.Command_RetireGroup:

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
 	apiv1 "meridian/api/v1"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry/request"
@@ -84,4 +86,21 @@ func condemnAmongCommands(t *testing.T, random *rand.Rand) {
 		}
 	}
 	must(0, h.do(&request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: dead, Dead: true}}}, nil))(t)
+}
+
+// L1520.
+func TestAGroupThatAnswersTheRegistryIsNotCondemned(t *testing.T) {
+	h := tenancy{newHarness(t, true), t}
+	h.found(3, 2)
+	condemn := func(phrase string) {
+		t.Helper()
+		acked := new(wrapperspb.UInt64Value)
+		must(0, h.do(&request.Command{Kind: &request.Command_ProbeGroup{ProbeGroup: 2}}, acked))(t)
+		h.want("", fmt.Sprintf(`acked:%d condemn_group:2`, acked.Value), phrase)
+	}
+	condemn("is not down")
+	h.down[2] = true
+	condemn("")
+	h.down[2] = false // too late: a retirement that has begun must be able to end
+	condemn("")
 }

@@ -194,3 +194,21 @@ func TestAPausedMoveDoesNotHoldUpTheAutopilot(t *testing.T) {
 	h.want("", `steer{order:2 paused:true}`, "")
 	h.want("", next, "")
 }
+
+// P1501.
+func TestTheAutopilotDropsNoCopyOfAnOperators(t *testing.T) {
+	h := tenancy{newHarness(t, true), t}
+	h.found(4, 3)
+	h.want("", `set_autopilot{on:true}`, "")
+	h.want("", `order{request{stage:true moves{address:"s3" group:0}}}`, "")
+	h.want("", `order{autopilot_after:0 request{moves{address:"s3" group:1}}}`, "an operator has staged")
+	h.want("", `order{autopilot_after:0 request{moves{address:"s3" group:0}}}`, "")
+}
+
+// P1524.
+func TestATenantsLateChangeOfOriginsDoesNotUndoItsNext(t *testing.T) {
+	h := newTenancy(t)
+	h.want("acme", `as_of:3 set_tenant{name:"acme" origins{origins:"https://shop.example"}}`, "")
+	h.want("acme", `as_of:2 set_tenant{name:"acme" origins{origins:"*"}}`, "overtaken")
+	h.want("", `as_of:2 set_tenant{name:"acme" origins{}}`, "")
+}

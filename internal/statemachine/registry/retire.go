@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -11,6 +13,18 @@ import (
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
+
+// probe sees to it that a group which seems dead owes an acknowledgement. It may be only the gateway that can't reach it.
+func (r *Registry) probe(id uint32) *wrapperspb.UInt64Value {
+	g := r.group(id)
+	if g == nil || g.Retired {
+		return wrapperspb.UInt64(0)
+	}
+	if r.env.Streams.Backlog(grid.GroupID(id)) == 0 { // its budget is no news to it
+		r.tell(id, &control.Message{Kind: &control.Message_ModuleBudget{ModuleBudget: g.ModuleBudget}})
+	}
+	return wrapperspb.UInt64(r.env.Streams.Acked(grid.GroupID(id)))
+}
 
 // condemn has gateways give up a dead group, for good. Its deleted services get an heir only when they all have, or the two
 // could both answer. So it refuses what retire would, and sees to it that the group is given no service meanwhile.
@@ -21,6 +35,9 @@ func (r *Registry) condemn(c *request.Command, id uint32) error {
 	} else if g.Condemned {
 		g.Signature = c.RetirementSignature
 		return nil
+	}
+	if c.Acked != nil && r.env.Streams.Acked(grid.GroupID(id)) > *c.Acked {
+		return conflict("group %d is not down: it answers the registry, though this gateway can't reach it. Mend that link, or use another gateway", id)
 	}
 	if err := checkAsOf(c, g.DrainingAsOf, "group %d", id); err != nil && !g.Draining {
 		return err

@@ -82,7 +82,11 @@ func (r *Registry) setTenant(c *request.Command, q *apiv1.SetTenantRequest) (*ap
 	case !c.Operator && proto.Size(q.Quotas) > 0:
 		return nil, forbidden("only an operator may set quotas")
 	}
-	if err := checkAsOf(c, t.SetAsOf, "the tenant %q", q.Name); err != nil {
+	set := t.SetAsOf
+	if !c.Operator { // or a tenant could keep an operator from lowering its quotas
+		set = max(set, t.OwnAsOf)
+	}
+	if err := checkAsOf(c, set, "the tenant %q", q.Name); err != nil {
 		return nil, err
 	}
 	return r.configureTenant(c, "set-tenant", t, q.Quotas, q.Origins)
@@ -105,8 +109,10 @@ func (r *Registry) configureTenant(c *request.Command, action string, t *record.
 		}
 		r.announce(t)
 	}
-	if c.Operator { // or a tenant could keep an operator from lowering its quotas
+	if c.Operator {
 		t.SetAsOf = max(t.SetAsOf, c.AsOf)
+	} else {
+		t.OwnAsOf = max(t.OwnAsOf, c.AsOf)
 	}
 	r.state.TenantsVersion++
 	r.tenants.Set(v.Name, t)

@@ -12,6 +12,7 @@ import (
 	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/grid"
 	code "meridian/internal/protocol/outcome"
+	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/storage/store"
 	"meridian/internal/testing/sim/testservice"
@@ -198,7 +199,7 @@ func (b *backups) load(c *apiv1.Service) error {
 		return err
 	}
 	saved, _ := catalog.Find(c)
-	_, err = saved.Send(ctx, c.Module, func(method string, page []byte) error { return s.sendFitted(c.Address, method, page) }, func(old *apiv1.Module) error {
+	_, err = saved.Send(ctx, c.Module, func(page []byte) error { return s.sendFitted(c.Address, page) }, func(old *apiv1.Module) error {
 		s.count("revived service given its old code")
 		return s.obey(&request.Command{Kind: &request.Command_Upgrade{Upgrade: &apiv1.UpgradeRequest{Address: c.Address, Module: old}}})
 	})
@@ -206,15 +207,15 @@ func (b *backups) load(c *apiv1.Service) error {
 }
 
 // sendFitted divides a page of pairs, which the command has made for the default limit on a handler's writes, to suit the seed's.
-func (s *simulation) sendFitted(address, method string, page []byte) error {
+func (s *simulation) sendFitted(address string, page []byte) error {
 	most := s.shared.Host.MaxEffectBytes.Get() / 2 // a page that is sent again also pays for what it overwrites
-	if method != grid.MethodImport || len(page) <= most {
-		return s.sendPage(address, method, page)
+	if !host.IsDataPage(page) || len(page) <= most {
+		return s.sendPage(address, grid.MethodRevive, page)
 	}
 	var part []byte
 	err := store.EachPair(page, func(key, value []byte) (err error) {
 		if len(part) > 0 && len(part)+len(key)+len(value) > most {
-			part, err = nil, s.sendPage(address, method, part)
+			part, err = nil, s.sendPage(address, grid.MethodRevive, part)
 		}
 		part = store.AppendPair(part, key, value)
 		return err
@@ -222,7 +223,7 @@ func (s *simulation) sendFitted(address, method string, page []byte) error {
 	if err != nil {
 		return err
 	}
-	return s.sendPage(address, method, part)
+	return s.sendPage(address, grid.MethodRevive, part)
 }
 
 func (s *simulation) sendPage(address, method string, page []byte) error {

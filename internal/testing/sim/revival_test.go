@@ -55,9 +55,9 @@ func (b *backups) loadServicesOf(g *group) []*apiv1.Service {
 			continue
 		}
 		saved, found := catalog.Find(c)
-		_, err := saved.Send(ctx, c.Module, func(method string, page []byte) error {
+		_, err := saved.Send(ctx, c.Module, func(page []byte) error {
 			for range 2 { // as when an answer is lost
-				if o := s.asOperator(c.Address, method, page); o.Code != code.Replied {
+				if o := s.asOperator(c.Address, grid.MethodRevive, page); o.Code != code.Replied {
 					return fmt.Errorf("%v: %s", o.Code, o.Body)
 				}
 			}
@@ -252,8 +252,8 @@ func TestARevivedServiceIsLoadedOnlyWithItsBackupsCode(t *testing.T) {
 		s.expect(err == nil, "%v", err)
 		saved, _ := catalog.Find(list.Services[0])
 		var last *router.Outcome
-		_, err = saved.Send(ctx, list.Services[0].Module, func(method string, page []byte) error {
-			last = s.asOperator(lost.address, method, page)
+		_, err = saved.Send(ctx, list.Services[0].Module, func(page []byte) error {
+			last = s.asOperator(lost.address, grid.MethodRevive, page)
 			return nil
 		}, func(*apiv1.Module) error { return nil }) // as if another upgrade had followed it
 		s.expect(err == nil && last.Code == code.Rejected, "with other code, the last page got %v %q (%v)", last.Code, last.Body, err)

@@ -1005,6 +1005,7 @@ type Tenant struct {
 	PaidAt        int64                  `protobuf:"varint,4,opt,name=paid_at,json=paidAt,proto3" json:"paid_at,omitempty"`                                                              // the stamp by which its quota has paid for the CPU that it has used
 	AnnounceAt    int64                  `protobuf:"varint,5,opt,name=announce_at,json=announceAt,proto3" json:"announce_at,omitempty"`                                                  // the stamp at which the groups are told of those two, or 0
 	SetAsOf       uint64                 `protobuf:"varint,6,opt,name=set_as_of,json=setAsOf,proto3" json:"set_as_of,omitempty"`                                                         // by an operator: see registry/overtaking.go
+	OwnAsOf       uint64                 `protobuf:"varint,7,opt,name=own_as_of,json=ownAsOf,proto3" json:"own_as_of,omitempty"`                                                         // by itself
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1078,13 @@ func (x *Tenant) GetAnnounceAt() int64 {
 func (x *Tenant) GetSetAsOf() uint64 {
 	if x != nil {
 		return x.SetAsOf
+	}
+	return 0
+}
+
+func (x *Tenant) GetOwnAsOf() uint64 {
+	if x != nil {
+		return x.OwnAsOf
 	}
 	return 0
 }
@@ -2088,7 +2096,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\rmodule_listed\x18\xa7\x03 \x01(\bR\fmoduleListed\x12\x15\n" +
 	"\x05edits\x18\xc0\f \x03(\x04R\x05edits\x12\x1e\n" +
 	"\n" +
-	"edits_from\x18\xc1\f \x01(\x04R\teditsFrom\"\x95\x02\n" +
+	"edits_from\x18\xc1\f \x01(\x04R\teditsFrom\"\xb1\x02\n" +
 	"\x06Tenant\x12'\n" +
 	"\x04view\x18\x01 \x01(\v2\x13.meridian.v1.TenantR\x04view\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x128\n" +
@@ -2096,7 +2104,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\apaid_at\x18\x04 \x01(\x03R\x06paidAt\x12\x1f\n" +
 	"\vannounce_at\x18\x05 \x01(\x03R\n" +
 	"announceAt\x12\x1a\n" +
-	"\tset_as_of\x18\x06 \x01(\x04R\asetAsOf\x1a8\n" +
+	"\tset_as_of\x18\x06 \x01(\x04R\asetAsOf\x12\x1a\n" +
+	"\town_as_of\x18\a \x01(\x04R\aownAsOf\x1a8\n" +
 	"\n" +
 	"BytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

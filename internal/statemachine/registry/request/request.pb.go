@@ -104,6 +104,7 @@ type Command struct {
 	Down           []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"`                                          // groups that the gateway can't reach, and that a Deploy shouldn't choose
 	Refusal        string   `protobuf:"bytes,23,opt,name=refusal,proto3" json:"refusal,omitempty"`                                            // why the gateway's own checks forbid it. That is its key's answer, unless the key has one
 	CheckedVersion *uint64  `protobuf:"varint,32,opt,name=checked_version,json=checkedVersion,proto3,oneof" json:"checked_version,omitempty"` // with retire_group or upgrade: of the table that the gateway's checks rest on
+	Acked          *uint64  `protobuf:"varint,34,opt,name=acked,proto3,oneof" json:"acked,omitempty"`                                         // with condemn_group: what probe_group has answered. A group that has acknowledged more is alive
 	AsOf           uint64   `protobuf:"varint,33,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`                                     // an index of the registry's log, read while the client still waited, or 0: see registry/overtaking.go
 	// Types that are valid to be assigned to Kind:
 	//
@@ -127,6 +128,7 @@ type Command struct {
 	//	*Command_RevokeToken
 	//	*Command_Note
 	//	*Command_LongestWaits
+	//	*Command_ProbeGroup
 	//	*Command_CondemnGroup
 	//	*Command_CreateTenant
 	//	*Command_SetTenant
@@ -240,6 +242,13 @@ func (x *Command) GetRefusal() string {
 func (x *Command) GetCheckedVersion() uint64 {
 	if x != nil && x.CheckedVersion != nil {
 		return *x.CheckedVersion
+	}
+	return 0
+}
+
+func (x *Command) GetAcked() uint64 {
+	if x != nil && x.Acked != nil {
+		return *x.Acked
 	}
 	return 0
 }
@@ -438,6 +447,15 @@ func (x *Command) GetLongestWaits() *LongestWaits {
 	return nil
 }
 
+func (x *Command) GetProbeGroup() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ProbeGroup); ok {
+			return x.ProbeGroup
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetCondemnGroup() uint32 {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_CondemnGroup); ok {
@@ -567,6 +585,10 @@ type Command_LongestWaits struct {
 	LongestWaits *LongestWaits `protobuf:"bytes,19,opt,name=longest_waits,json=longestWaits,proto3,oneof"` // none
 }
 
+type Command_ProbeGroup struct {
+	ProbeGroup uint32 `protobuf:"varint,25,opt,name=probe_group,json=probeGroup,proto3,oneof"` // google.protobuf.UInt64Value: how far the group has acknowledged. It is given more to acknowledge
+}
+
 type Command_CondemnGroup struct {
 	CondemnGroup uint32 `protobuf:"varint,24,opt,name=condemn_group,json=condemnGroup,proto3,oneof"` // none. It is the first step of retiring a dead group
 }
@@ -626,6 +648,8 @@ func (*Command_RevokeToken) isCommand_Kind() {}
 func (*Command_Note) isCommand_Kind() {}
 
 func (*Command_LongestWaits) isCommand_Kind() {}
+
+func (*Command_ProbeGroup) isCommand_Kind() {}
 
 func (*Command_CondemnGroup) isCommand_Kind() {}
 
@@ -2162,7 +2186,7 @@ var File_internal_statemachine_registry_request_request_proto protoreflect.FileD
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xdc\x0e\n" +
+	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xa4\x0f\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -2174,7 +2198,8 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
 	"\x04down\x18\x15 \x03(\rR\x04down\x12\x18\n" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x12,\n" +
-	"\x0fchecked_version\x18  \x01(\x04H\x01R\x0echeckedVersion\x88\x01\x01\x12\x13\n" +
+	"\x0fchecked_version\x18  \x01(\x04H\x01R\x0echeckedVersion\x88\x01\x01\x12\x19\n" +
+	"\x05acked\x18\" \x01(\x04H\x02R\x05acked\x88\x01\x01\x12\x13\n" +
 	"\x05as_of\x18! \x01(\x04R\x04asOf\x129\n" +
 	"\arollout\x18d \x01(\v2\x1d.meridian.request.RolloutStepH\x00R\arollout\x125\n" +
 	"\x06backup\x18\xd4\x02 \x01(\v2\x1a.meridian.v1.BackupRequestH\x00R\x06backup\x121\n" +
@@ -2198,7 +2223,9 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"issueToken\x12D\n" +
 	"\frevoke_token\x18\x11 \x01(\v2\x1f.meridian.v1.RevokeTokenRequestH\x00R\vrevokeToken\x12,\n" +
 	"\x04note\x18\x12 \x01(\v2\x16.meridian.request.NoteH\x00R\x04note\x12E\n" +
-	"\rlongest_waits\x18\x13 \x01(\v2\x1e.meridian.request.LongestWaitsH\x00R\flongestWaits\x12%\n" +
+	"\rlongest_waits\x18\x13 \x01(\v2\x1e.meridian.request.LongestWaitsH\x00R\flongestWaits\x12!\n" +
+	"\vprobe_group\x18\x19 \x01(\rH\x00R\n" +
+	"probeGroup\x12%\n" +
 	"\rcondemn_group\x18\x18 \x01(\rH\x00R\fcondemnGroup\x12G\n" +
 	"\rcreate_tenant\x18G \x01(\v2 .meridian.v1.CreateTenantRequestH\x00R\fcreateTenant\x12>\n" +
 	"\n" +
@@ -2206,7 +2233,8 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\rdelete_tenant\x18I \x01(\v2 .meridian.v1.DeleteTenantRequestH\x00R\fdeleteTenant\x12D\n" +
 	"\fset_audience\x18J \x01(\v2\x1f.meridian.v1.SetAudienceRequestH\x00R\vsetAudienceB\x06\n" +
 	"\x04kindB\x12\n" +
-	"\x10_checked_version\"\xe0\x01\n" +
+	"\x10_checked_versionB\b\n" +
+	"\x06_acked\"\xe0\x01\n" +
 	"\x05Order\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.meridian.v1.OrderRequestR\arequest\x12\x17\n" +
 	"\aback_of\x18\x02 \x01(\x04R\x06backOf\x12,\n" +
@@ -2499,6 +2527,7 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 		(*Command_RevokeToken)(nil),
 		(*Command_Note)(nil),
 		(*Command_LongestWaits)(nil),
+		(*Command_ProbeGroup)(nil),
 		(*Command_CondemnGroup)(nil),
 		(*Command_CreateTenant)(nil),
 		(*Command_SetTenant)(nil),
