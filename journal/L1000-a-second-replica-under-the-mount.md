@@ -16,7 +16,7 @@ A log with a lower number is known to be bad, like a damaged one, but nothing on
 **What it costs.** Two renames and two syncs at the end of such a catch-up. A replica whose node's folder can't take an empty file doesn't count until it can.
 If a majority come back on superseded disks, the group waits for the right ones, even where a minority has all the calls.
 
-**What it can't tell.** Logs of earlier builds have no number, so a copy that one of those left under a mount is still only an old disk. So is any disk that is rolled back together with the node's folder.
+**What it left.** Two whole logs with the same number both counted. Since [L1461](L1461-two-logs-with-one-number.md), every start takes a new number after all.
 
 **The tests.** `TestAGroupDoesNotServeFromWhatItLeftUnderItsMounts`, in `e2e`, reads 5 for 10 without the fix. `TestOnlyTheLogThatLastCaughtUpCounts` and the rest of its file are in `wal`.
 

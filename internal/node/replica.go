@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"meridian/internal/identity/topology"
@@ -22,7 +21,6 @@ import (
 	"meridian/internal/statemachine/host"
 	"meridian/internal/storage/disk"
 	"meridian/internal/storage/diskspace"
-	"meridian/internal/storage/wal"
 )
 
 const (
@@ -115,11 +113,6 @@ func (k *keeper) reclaim() error {
 	if err := k.marks.claim(); err != nil {
 		data.Close()
 		return err
-	}
-	if log := filepath.Join(data.Name(), replica.LogFolder); exists(log) {
-		if err := wal.Prefer(vfs.Default, log, string(k.folder)); err != nil {
-			k.log.Error("the folder under the mount may still hold a replica, which must never run: empty it", "error", err)
-		}
 	}
 	k.data.Close()
 	k.data = data

@@ -7,7 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
+
+	"meridian/internal/storage/wal"
 )
 
 // Wipe kills a replica and empties its disk. Restart brings it back.
@@ -62,10 +65,21 @@ func (n *Node) Rewind() error {
 	if _, err := os.Stat(n.copyDir()); err != nil {
 		return fmt.Errorf("node %v has no older disk to go back to: %w", n.ID, err)
 	}
-	if err := errors.Join(n.end(syscall.SIGKILL), n.emptyDisk()); err != nil {
+	if err := errors.Join(n.end(syscall.SIGKILL), n.emptyDisk(), n.forgetLaterLogs()); err != nil {
 		return err
 	}
 	return copyTree(n.copyDir(), n.data)
+}
+
+// forgetLaterLogs leaves the replica no way to tell that its disk is old, as when a whole machine's snapshot is restored.
+func (n *Node) forgetLaterLogs() error {
+	entries, err := os.ReadDir(string(n.folder))
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), wal.SerialPrefix) {
+			err = errors.Join(err, os.Remove(n.folder.Path(entry.Name())))
+		}
+	}
+	return err
 }
 
 // copyTree copies a disk. Tables, which are most of it, are written once, so a link does for a copy. One

@@ -87,7 +87,7 @@ type trust struct {
 	lifeStatus
 	admitted  bool
 	mustApply uint64 // the commit index when it was admitted, or 0 before that
-	healing   bool   // its log has been marked whole, and that is yet to be flushed
+	healing   bool   // its log has been marked whole or current, and that is yet to be flushed
 	fit       bool   // its state is usable
 	lag       uint64
 
@@ -175,6 +175,9 @@ func (n *Node) Distrust() {
 func (n *Node) becomeAdmitted() {
 	t := &n.trust
 	t.admitted = true
+	if n.Log.SupersedeCopies() { // before it counts toward a commit, which those copies would lack
+		t.healing = true
+	}
 	if s := t.onceAdmitted(); s != t.lifeStatus {
 		n.Event("log caught up")
 		t.lifeStatus = s

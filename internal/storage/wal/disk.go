@@ -41,7 +41,7 @@ type Batch struct {
 	oldest       *segment // of the log
 	offset, size int64
 	released     []*segment
-	heals        bool
+	renewal      renewal
 }
 
 // Flush makes the batch durable. Batches must be flushed one at a time, in the order they were
@@ -95,10 +95,8 @@ func (d *disk) write(b *Batch) error {
 	if b.header.Number != d.flushed.Load()+1 {
 		return fmt.Errorf("frame %d is out of turn", b.header.Number)
 	}
-	if b.heals {
-		if err := d.supersedeOthers(); err != nil {
-			return err
-		}
+	if err := d.renew(b.renewal); err != nil {
+		return err
 	}
 	if b.offset == 0 {
 		if err := d.begin(b.segment); err != nil {

@@ -1,9 +1,7 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 
@@ -12,93 +10,120 @@ import (
 	"meridian/internal/storage/durable"
 )
 
-// serialPrefix and a number are the name of an empty file. A name needs no block, and no crash leaves half of it.
-const serialPrefix = "log-serial-"
-
-// A lineage tells a replica's current log from those that it has used before, such as one that it made under a mount point.
-// Each of those is whole, and lacks all that the replica has acknowledged since.
+// A lineage tells a replica's current log from those that it has used before, such as one that it made under a mount point,
+// or one that was copied to another disk. Each of those is whole, and lacks all that the replica has acknowledged since.
 //
-// A log gets the next serial number whenever it is healed, which any new log is before it counts. The home folder, which
-// stays when disks come and go, has the highest. No number at all means 0.
+// Each opening of a log takes a new serial number once it has caught up, and before it counts toward a commit. The home
+// folder, which stays when disks come and go, records it. No number is given twice.
 type lineage struct {
 	home        string // or none
-	own, latest uint64
+	own, record serial // in the log's folder, and in the home folder
+}
+
+// A serial is kept as the name of an empty file. A name needs no block, and no crash leaves half of it. No file means zeros.
+type serial struct {
+	number uint64 // in the home folder: a log with a lower one doesn't count
+	issued uint64 // the highest that any log may have, which is more only while a log is being given it
+}
+
+// SerialPrefix begins the name of a serial's file.
+const SerialPrefix = "log-serial-"
+
+func settled(number uint64) serial { return serial{number, number} }
+
+func (s serial) name() string {
+	if s.issued == s.number {
+		return fmt.Sprint(SerialPrefix, s.number)
+	}
+	return fmt.Sprint(SerialPrefix, s.number, "-", s.issued)
 }
 
 // Superseded returns the path of the file which says that a later log has counted in this one's place, or else nothing.
 // Such a log is Damaged, but only while that file is there, so an operator who has lost the later log can go back to this one.
 func (l *Log) Superseded() string { return l.superseded }
 
+// SupersedeCopies is for a whole log that has caught up. From the next flush on, no other log of its replica counts.
+// It reports whether there is such a flush to wait for. A damaged log needs Healed instead.
+func (l *Log) SupersedeCopies() bool {
+	if l.disk.lineage.home == "" || l.numbered || l.Damaged() {
+		return false
+	}
+	l.numbered, l.renewal, l.changed = true, renewWhole, true
+	return true
+}
+
+// A renewal says whether a log takes a new number before its next frame, and why.
+type renewal uint8
+
+const (
+	noRenewal renewal = iota
+	renewWhole
+	renewHealed
+)
+
 func (l *Log) loadLineage(home string) (err error) {
 	d, n := l.disk, &l.disk.lineage
 	if n.home = home; home == "" {
 		return nil
 	}
-	if n.own, err = d.serial(d.dir); err != nil {
+	if n.own, err = d.readSerial(d.dir); err != nil {
 		return err
 	}
-	if n.latest, err = d.serial(home); err != nil {
+	if n.record, err = d.readSerial(home); err != nil {
 		return err
 	}
-	if n.own < n.latest {
-		l.superseded = d.serialPath(home, n.latest)
-	} else if n.own > n.latest && d.renumber(home, n.latest, n.own) == nil { // a full disk must not keep a replica from its data
-		n.latest = n.own
+	if n.own.number < n.record.number {
+		l.superseded = d.fs.PathJoin(home, n.record.name())
 	}
 	return nil
 }
 
-// supersedeOthers comes before the frame that heals the log. A crash between its steps leaves no log current, and never two.
-func (d *disk) supersedeOthers() error {
+// renew gives the log the next number. A whole log counts after a crash at any step, or one power cut could stop a group.
+// Its copies may then count too, but it has committed nothing that they lack. A log that is being healed disowns the
+// others first, so a crash may leave it as bad as it was, and none current.
+func (d *disk) renew(why renewal) error {
 	n := &d.lineage
-	if n.home == "" {
+	if why == noRenewal || n.home == "" {
 		return nil
 	}
-	next := max(n.own, n.latest) + 1
-	if err := d.renumber(n.home, n.latest, next); err != nil {
+	next := max(n.own.number, n.record.issued) + 1
+	announced := serial{n.record.number, next}
+	if why == renewHealed {
+		announced = settled(next)
+	}
+	if err := d.setSerial(n.home, &n.record, announced); err != nil {
 		return err
 	}
-	if err := d.renumber(d.dir, n.own, next); err != nil {
+	if err := d.setSerial(d.dir, &n.own, settled(next)); err != nil {
 		return err
 	}
-	n.own, n.latest = next, next
-	return nil
+	return d.setSerial(n.home, &n.record, settled(next))
 }
 
-// Prefer is for a log that has been mounted over another. If both count, then from now on only this one does.
-// It has one step, which the next Open records in the home folder.
-func Prefer(fs vfs.FS, dir, home string) error {
-	d := &disk{fs: fs}
-	own, err := d.serial(dir)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	latest, homeErr := d.serial(home)
-	if err = errors.Join(err, homeErr); err != nil || own != latest {
-		return err
-	}
-	return d.renumber(dir, own, own+1)
-}
-
-func (d *disk) serialPath(dir string, serial uint64) string {
-	return d.fs.PathJoin(dir, fmt.Sprint(serialPrefix, serial))
-}
-
-func (d *disk) serial(dir string) (highest uint64, err error) {
+// readSerial takes the highest numbers, since an old copy of a folder may have been unpacked over it.
+func (d *disk) readSerial(dir string) (highest serial, err error) {
 	names, err := d.fs.List(dir)
 	for _, name := range names {
-		if digits, is := strings.CutPrefix(name, serialPrefix); is {
-			if serial, err := strconv.ParseUint(digits, 10, 63); err == nil {
-				highest = max(highest, serial)
+		if numbers, is := strings.CutPrefix(name, SerialPrefix); is {
+			first, second, _ := strings.Cut(numbers, "-")
+			if number, err := strconv.ParseUint(first, 10, 63); err == nil {
+				highest = serial{max(highest.number, number), max(highest.issued, number)}
+			}
+			if issued, err := strconv.ParseUint(second, 10, 63); err == nil {
+				highest.issued = max(highest.issued, issued)
 			}
 		}
 	}
 	return highest, err
 }
 
-func (d *disk) renumber(dir string, from, to uint64) error {
-	if d.fs.Rename(d.serialPath(dir, from), d.serialPath(dir, to)) != nil {
-		file, err := d.fs.Create(d.serialPath(dir, to), vfs.WriteCategoryUnspecified)
+// setSerial renames the file if it can, which works on most disks that are full.
+func (d *disk) setSerial(dir string, s *serial, to serial) error {
+	if *s == to {
+		return nil
+	}
+	if path := d.fs.PathJoin(dir, to.name()); d.fs.Rename(d.fs.PathJoin(dir, s.name()), path) != nil {
+		file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
@@ -106,5 +131,6 @@ func (d *disk) renumber(dir string, from, to uint64) error {
 			return err
 		}
 	}
+	*s = to
 	return durable.SyncDir(d.fs, dir)
 }

@@ -47,6 +47,24 @@ func (m machine) counts(dir string) bool {
 	return !l.Damaged()
 }
 
+// cutPower opens "disk", and loses the power after so many steps of the flush that follows a change. It returns that flush's error.
+func (m *machine) cutPower(mem *vfs.MemFS, steps int, change func(*Log)) error {
+	left := -1
+	m.fs = errorfs.Wrap(mem, errorfs.InjectorFunc(func(errorfs.Op) error {
+		if left == 0 {
+			return errorfs.ErrInjected
+		}
+		left--
+		return nil
+	}))
+	l := m.open("disk")
+	change(l)
+	left = steps
+	err := l.Pending().Flush()
+	m.fs = mem.CrashClone(vfs.CrashCloneCfg{})
+	return err
+}
+
 // L1000 and L1030. No life sees both logs.
 func TestOnlyTheLogThatLastCaughtUpCounts(t *testing.T) {
 	m := newMachine(t, vfs.NewMem())
@@ -92,38 +110,12 @@ func TestAPowerCutNeverLeavesTwoLogsThatCount(t *testing.T) {
 		mem := vfs.NewCrashableMem()
 		m := newMachine(t, mem)
 		must(t, m.catchUp("mount point"))
-		left := -1
-		m.fs = errorfs.Wrap(mem, errorfs.InjectorFunc(func(errorfs.Op) error {
-			if left == 0 {
-				return errorfs.ErrInjected
-			}
-			left--
-			return nil
-		}))
-		l := m.open("disk")
-		l.Healed()
-		left = steps
-		err := l.Pending().Flush()
-		m.fs = mem.CrashClone(vfs.CrashCloneCfg{})
+		err := m.cutPower(mem, steps, (*Log).Healed)
 		if m.counts("disk") && m.counts("mount point") || err == nil && !m.counts("disk") {
 			t.Fatalf("after %d steps (%v) the disk counts: %v, and the mount point: %v", steps, err, m.counts("disk"), m.counts("mount point"))
 		}
 		if err == nil {
 			return
-		}
-	}
-}
-
-// L1461: an earlier release has left two whole logs.
-func TestOnlyALogThatCountsIsPreferredWhenItIsMounted(t *testing.T) {
-	m := newMachine(t, vfs.NewMem())
-	l := m.open("under")
-	extend(t, l, 1)
-	must(t, l.Close())
-	for _, mounted := range []string{"empty", "disk", "under"} {
-		must(t, Prefer(m.fs, mounted, "home"))
-		if !m.counts("disk") || m.counts("under") != (mounted == "empty") {
-			t.Errorf("once %s is mounted, the disk counts: %v, and the log under it: %v", mounted, m.counts("disk"), m.counts("under"))
 		}
 	}
 }

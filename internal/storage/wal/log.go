@@ -71,8 +71,9 @@ type Log struct {
 
 	state               State
 	damaged             bool
-	superseded          string // see Superseded
-	healed              bool   // since the last frame
+	superseded          string  // see Superseded
+	numbered            bool    // this opening has a serial number of its own, or will have before its next frame
+	renewal             renewal // before the next frame
 	baseIndex, baseTerm uint64
 	slots               []slot // slots[i] is entry baseIndex+1+i
 	position            int64  // the bytes ever appended, with headers and padding
@@ -139,7 +140,8 @@ func (l *Log) MarkDamaged() { l.damaged = true }
 // Healed records that the loss has been made good.
 func (l *Log) Healed() {
 	if l.Damaged() {
-		l.damaged, l.superseded, l.healed, l.changed = false, "", true, true
+		l.damaged, l.superseded = false, ""
+		l.numbered, l.renewal, l.changed = true, renewHealed, true
 	}
 }
 
@@ -262,7 +264,7 @@ func (l *Log) Pending() *Batch {
 		return nil
 	}
 	fresh := l.slots[l.placed:]
-	b := &Batch{disk: l.disk, released: l.released, heals: l.healed, entries: make([]Entry, len(fresh))}
+	b := &Batch{disk: l.disk, released: l.released, renewal: l.renewal, entries: make([]Entry, len(fresh))}
 	b.header = header{
 		Number: l.next, Previous: l.previous,
 		State: l.state, Damaged: l.damaged,
@@ -291,7 +293,7 @@ func (l *Log) Pending() *Batch {
 	l.tail.size += b.size
 	l.position += b.size - body
 	l.previous, l.next = l.next, l.next+1
-	l.placed, l.released, l.changed, l.healed = len(l.slots), nil, false, false
+	l.placed, l.released, l.changed, l.renewal = len(l.slots), nil, false, noRenewal
 	return b
 }
 
