@@ -49,11 +49,12 @@ func (r *Replica) reviewErasure(usage diskspace.Usage) {
 	d.starvedLong = r.limits.SpaceTimeout.Reached(now - d.unstarvedAt)
 	r.reviewRequest()
 	base, _ := r.log.Base()
-	spare := usage.Spare(diskspace.CatchUp) + r.log.Bytes(base) // the log gives way: see squeeze.go
+	usage.Available += r.log.Bytes(base) // the log gives way: see squeeze.go
+	spare := usage.SpareForState(diskspace.CatchUp)
 	switch needed := r.spaceAdvice().GetStateBytes(); {
 	case r.state.erased && spare > needed && (now >= d.retryAt || needed < d.largestBytes/8*7):
 		d.largestBytes = needed
-		r.beginSqueeze(spare - needed)
+		r.beginSqueeze(min(spare-needed, usage.Spare(diskspace.CatchUp)))
 		r.recovery.restore(max(base, machine.FirstIndex), r.recovery.lastRepair)
 	case r.state.restoring && !r.state.erased && r.spaceAdvice() != nil:
 		if fetched, _ := r.puller.CatchUpProgress(); needed < (d.largestBytes-(fetched-d.fetchedBytes))/2-usage.Batch() {

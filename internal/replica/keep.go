@@ -64,7 +64,7 @@ func (a *applier) keepFinals(index uint64) func() error {
 				continue
 			}
 			err := store.ErrNoSpace
-			if r.space.Usage().Spare(diskspace.Copy) > d.Sum.Bytes {
+			if r.space.Usage().SpareForState(diskspace.Copy) > d.Sum.Bytes {
 				err = r.store.Keep(d, wanted) // if the store has failed, so will the checkpoint
 			}
 			if err == nil {

@@ -49,7 +49,8 @@ func (r *Replica) logCrowdsState(usage diskspace.Usage) bool {
 	if !r.state.restoring || !r.squeezed() {
 		return false
 	}
-	return usage.Spare(diskspace.CatchUp) < r.disk.largestBytes/8*9+usage.Batch()-r.landedBytes()
+	usage.Available -= usage.Batch()
+	return usage.SpareForState(diskspace.CatchUp) < r.disk.largestBytes/8*9-r.landedBytes()
 }
 
 // landedBytes returns how much of the present catch-up is on the disk at least.

@@ -30,7 +30,7 @@ func (s *Space) limitByInodes(m *measurement) {
 		return
 	}
 	if each := max(m.Reserve/reserveInodes, 1); held+free < m.Available/each {
-		m.Available, m.fewInodes = (held+free)*each, true
+		m.Available, m.StateOnly, m.fewInodes = (held+free)*each, 0, true
 	}
 }
 

@@ -18,8 +18,8 @@ func gaugeOf(fs vfs.FS, dir string) (gauge, error) {
 }
 
 // limiting returns the disk that decides, with the size of the smaller. A log's disk need not have room for the state,
-// so it decides only once it is low.
-func (s *Space) limiting(own gauge) gauge {
+// so it decides only once it is low. See Usage.StateOnly for the second result.
+func (s *Space) limiting(own gauge) (_ gauge, stateOnly int64) {
 	at := func(mount string) gauge {
 		if mount != "" {
 			if g, err := gaugeOf(s.fs, mount); err == nil {
@@ -31,8 +31,8 @@ func (s *Space) limiting(own gauge) gauge {
 	log, g := at(s.mounts.Log), at(s.mounts.State)
 	total := min(log.total, g.total)
 	if log.available() < g.available() && (Usage{Available: log.available(), Reserve: s.reserveFor(total)}).Low() {
-		g = log
+		g, stateOnly = log, g.available()-log.available()
 	}
 	g.total = total
-	return g
+	return g, stateOnly
 }

@@ -64,6 +64,8 @@ type Usage struct {
 	// Compaction is what the store's next compaction may need, where that is known, and what its next checkpoint needs
 	// for the messages that wait.
 	Compaction int64
+	// StateOnly is what the state's disk has beyond Available, while the log is on another disk, which is low.
+	StateOnly int64
 }
 
 // Spare returns how much a rank may still take. It is negative if that is less than nothing.
@@ -75,6 +77,14 @@ func (u Usage) Spare(r Rank) int64 {
 		spare -= max(0, u.Compaction-u.CompactionShare())
 	}
 	return spare
+}
+
+// SpareForState is Spare for a whole state or copy, none of which goes to the log's disk.
+func (u Usage) SpareForState(r Rank) int64 {
+	if !u.Allows(r) {
+		return u.Spare(r) // its files would be refused
+	}
+	return u.Spare(r) + u.StateOnly
 }
 
 // Only returns an amount of available space that allows a rank, and none of those before it.

@@ -188,13 +188,15 @@ func (s *Space) measure() *measurement {
 	m := &measurement{Usage: Usage{Available: unbounded, Reserve: s.maxReserve}, free: unbounded, shown: unbounded}
 	if g, err := gaugeOf(s.fs, s.dir); err == nil {
 		g.free, g.ballast = s.quota.limit(g.free, s.ballast.Size()), s.ballast.Size()
-		m.free, g = g.free, s.limiting(g)
+		m.free = g.free
+		g, m.StateOnly = s.limiting(g)
 		s.reserve = s.reserveFor(g.total)
-		m.Usage, m.shown = Usage{Available: g.available(), Reserve: s.reserve}, g.free
+		m.Available, m.Reserve, m.shown = g.available(), s.reserve, g.free
 		s.limitByInodes(m)
 	}
 	s.claimed = min(max(s.claimed, s.ballast.Size()-m.Reserve), s.claim.Load())
-	m.Compaction, m.claimed = s.compaction.Load(), s.claimed
+	compaction := s.compaction.Load() // it takes first what the log can't use
+	m.Compaction, m.StateOnly, m.claimed = max(0, compaction-m.StateOnly), max(0, m.StateOnly-compaction), s.claimed
 	s.last.Store(m)
 	return m
 }

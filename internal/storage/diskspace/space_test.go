@@ -122,6 +122,19 @@ func TestTheRanksApplyToWhicheverMountRunsOutFirst(t *testing.T) {
 	}
 }
 
+// S1462.
+func TestALowLogDiskNeedsNoRoomForAStateOrACompaction(t *testing.T) {
+	fs := disks{vfs.NewMem(), map[string][2]uint64{"state": {2000, 2048}, "low": {190, 200}, "full": {10, 200}}}
+	for log, fits := range map[string]bool{"low": true, "full": false} {
+		space := diskspace.NewMounted(fs, "state", diskspace.Mounts{Log: log}, 512<<20, nil)
+		space.ExpectCompaction(500 << 20)
+		u := space.Measure()
+		if spare := u.SpareForState(diskspace.CatchUp) >> 20; spare > 1000 != fits || spare > 1500 || u.Allows(diskspace.Growth) != fits {
+			t.Errorf("beside a %s log a state may have %d MiB, and services may grow: %v", log, spare, u.Allows(diskspace.Growth))
+		}
+	}
+}
+
 // A robbed ballast is on a disk where another program takes each byte as soon as it is free.
 type robbed struct {
 	diskspace.Ballast
