@@ -1,11 +1,11 @@
-# P1464: `node --init` refuses a mounted `log` or `state`
+# P1464: `node --init` refused a mounted `log` or `state`
 
-**This bug is open,** and has no test yet.
+**How it showed.** With an empty mount at either, `--init` said that the data folder was not empty.
 
-**How it showed.** With an empty mount at either, `--init` says that the data folder is not empty. It works to found first, and then copy the folder onto its mount.
+**The cause.** `isEmpty` counted the empty mount points. So a start before `--init` also used up the founder's permit. And a founding removed both folders, and renamed a restored state into its place. Neither works on a mount.
 
-**The cause.** `isEmpty` counts the empty mount points.
+**The fix.** An empty `log` or `state` is no data. A founding empties them, and copies a restored state straight in. Its mark already says that whatever it leaves is unfinished. That costs nothing.
 
-**A way to mend it.** No fix has been tried. That check is not all: `finishFounding` removes both folders, and `cloneState` renames onto `state`. Neither works on a mount. `spendPermit` uses the same check.
+**The test.** `TestAReplicaIsFoundedOnEmptyMounts`, in `node`, fails without the fix.
 
 **Found by** a model that tested S1240's fix and had written none of the code, on real processes.

@@ -234,7 +234,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1240](S1240-a-mounted-state-filled-unseen.md): a mounted `log` or `state` filled unseen.
 - [L1461](L1461-two-logs-with-one-number.md): two whole logs with one number both counted.
 - [S1462](S1462-a-low-log-disk-stops-a-catch-up.md): a low disk for the log kept a follower from catching up.
-- [P1464](P1464-init-refuses-a-mounted-log-or-state.md): `node --init` refuses a mounted `log` or `state`.
+- [P1464](P1464-init-refuses-a-mounted-log-or-state.md): `node --init` refused a mounted `log` or `state`.
 - [S210](S210-one-bit-in-a-list-of-peers.md): one flipped bit in a replica's list of peers ended another replica for good.
 - [S211](S211-a-damaged-configuration-spreads.md): a damaged configuration, plan or token key was believed.
 - [S212](S212-damaged-lists-were-believed.md): damaged lists of revoked tokens and retired groups, and damaged audit notes, were believed.

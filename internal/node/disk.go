@@ -70,9 +70,32 @@ func exists(path string) bool {
 	return err == nil
 }
 
+// lostAndFound is in the root of a new file system.
+const lostAndFound = "lost+found"
+
+// isEmpty reports whether a folder holds no data. It may have marks, and empty mounts for a replica's folders.
 func isEmpty(dir string) bool {
 	entries, err := os.ReadDir(dir)
-	return err == nil && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" && !isMark(e.Name()) })
+	return err == nil && !slices.ContainsFunc(entries, func(e os.DirEntry) bool {
+		if slices.Contains(replica.Folders, e.Name()) {
+			return !isEmpty(filepath.Join(dir, e.Name()))
+		}
+		return e.Name() != lostAndFound && !isMark(e.Name())
+	})
+}
+
+// emptyFolder durably removes what is in a folder, if there is one. The folder itself may be a mount or a link, so it stays.
+func emptyFolder(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if entry.Name() != lostAndFound {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return errors.Join(err, topology.SyncFolder(dir))
 }
 
 func replicaConfig(folder topology.Folder, config *topology.Config) replica.Config {

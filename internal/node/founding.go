@@ -57,13 +57,10 @@ func finishFounding(folder topology.Folder, config *topology.Config, marks marks
 	if err != nil {
 		return err
 	}
-	for _, name := range append([]string{partialState}, replica.Folders...) {
-		if err := os.RemoveAll(filepath.Join(marks.data, name)); err != nil {
+	for _, name := range replica.Folders {
+		if err := emptyFolder(filepath.Join(marks.data, name)); err != nil {
 			return err
 		}
-	}
-	if err := topology.SyncFolder(marks.data); err != nil {
-		return err
 	}
 	if !permitted {
 		return topology.RemoveFile(mark)

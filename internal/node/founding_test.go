@@ -51,7 +51,7 @@ func TestAFoundingThatWasInterruptedIsFinished(t *testing.T) {
 			if Found(folder, config) == nil {
 				t.Fatal("the founding was not interrupted")
 			}
-			must(errors.Join(os.Remove(obstacle), cloneState(folder.Path(topology.RestoredFolder), data, false))) // had it got that far
+			must(errors.Join(os.Remove(obstacle), copyRestored(folder.Path(topology.RestoredFolder), filepath.Join(data, replica.StateFolder), false))) // had it got that far
 
 			must(goOn(folder, config))
 			log, err := wal.Open(vfs.Default, filepath.Join(data, "log"), wal.Options{})
@@ -64,5 +64,39 @@ func TestAFoundingThatWasInterruptedIsFinished(t *testing.T) {
 				t.Error("it was founded again")
 			}
 		})
+	}
+}
+
+// P1464. Links stand in for the mounts, which need rights. Neither may be removed or replaced.
+func TestAReplicaIsFoundedOnEmptyMounts(t *testing.T) {
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	plan, err := provision.Create(t.TempDir(), provision.Spec{
+		Groups: 1, Replicas: 1, Hosts: []string{"127.0.0.1"}, Gateways: []string{"127.0.0.1"}, Settings: provision.Settings{Port: 1},
+	})
+	must(err)
+	folder := plan.Folder(grid.NodeID{})
+	config, err := folder.Config()
+	must(err)
+	data, restored := folder.Path(config.Data), filepath.Join(folder.Path(topology.RestoredFolder), replica.StateFolder)
+	must(errors.Join(os.MkdirAll(data, 0o700), os.MkdirAll(restored, 0o700), os.WriteFile(filepath.Join(restored, "7.sst"), []byte("pairs"), 0o600)))
+	must(topology.WriteSealed(folder.Path(topology.FounderFile), 77))
+	log, state := t.TempDir(), t.TempDir()
+	for name, disk := range map[string]string{replica.LogFolder: log, replica.StateFolder: state} {
+		must(errors.Join(os.Mkdir(filepath.Join(disk, "lost+found"), 0o700), os.Symlink(disk, filepath.Join(data, name))))
+	}
+	if spendPermit(folder, data) == nil {
+		t.Fatal("a start has taken the mounts for data, and spent the permit")
+	}
+	stray := filepath.Join(state, "1.sst")
+	if must(os.WriteFile(stray, nil, 0o600)); Found(folder, config) == nil {
+		t.Fatal("it was founded on a mount that is not empty")
+	}
+	must(errors.Join(os.Remove(stray), Found(folder, config)))
+	if isEmpty(log) || !exists(filepath.Join(state, "7.sst")) || !exists(filepath.Join(state, "lost+found")) {
+		t.Error("the log and the state are not on their disks, beside what was there")
 	}
 }

@@ -71,22 +71,28 @@ func restoreGroup(ctx context.Context, plan *provision.Plan, from place.Place, m
 	for i := 0; i < len(members) && err == nil; i++ {
 		folder := plan.Folder(members[i].ID())
 		if err = topology.WriteSealed(folder.Path(topology.FounderFile), index); err == nil && i > 0 {
-			err = cloneState(config.Dir, folder.Path(topology.RestoredFolder), true)
+			err = cloneState(config.Dir, folder.Path(topology.RestoredFolder))
 		}
 	}
 	return err
 }
 
-// partialState is the name of a state while it is being cloned.
-const partialState = replica.StateFolder + ".partial"
+// cloneState gives one folder the state that is in another, all or nothing.
+func cloneState(from, to string) error {
+	state := filepath.Join(to, replica.StateFolder)
+	partial := state + ".partial"
+	if err := copyRestored(from, partial, true); err != nil {
+		return errors.Join(err, os.RemoveAll(partial))
+	}
+	return errors.Join(os.Rename(partial, state), topology.SyncFolder(to))
+}
 
-// cloneState gives one folder the state that is in another, all or nothing. Tables never change, so they may be shared.
-func cloneState(from, to string, share bool) error {
-	partial := filepath.Join(to, partialState)
-	from, to = filepath.Join(from, replica.StateFolder), filepath.Join(to, replica.StateFolder)
+// copyRestored puts the files of the state that is in one folder straight into another. Tables never change, so they may be shared.
+func copyRestored(from, to string, share bool) error {
+	from = filepath.Join(from, replica.StateFolder)
 	files, err := os.ReadDir(from)
 	if err == nil {
-		err = os.MkdirAll(partial, 0o700)
+		err = os.MkdirAll(to, 0o700)
 	}
 	if err != nil {
 		return err
@@ -96,11 +102,11 @@ func cloneState(from, to string, share bool) error {
 		if share && strings.HasSuffix(file.Name(), ".sst") {
 			clone = vfs.LinkOrCopy
 		}
-		if err := clone(vfs.Default, filepath.Join(from, file.Name()), filepath.Join(partial, file.Name())); err != nil {
-			return errors.Join(err, os.RemoveAll(partial))
+		if err := clone(vfs.Default, filepath.Join(from, file.Name()), filepath.Join(to, file.Name())); err != nil {
+			return errors.Join(err, emptyFolder(to))
 		}
 	}
-	return errors.Join(topology.SyncFolder(partial), os.Rename(partial, to), topology.SyncFolder(filepath.Dir(to)))
+	return errors.Join(topology.SyncFolder(to), topology.SyncFolder(filepath.Dir(to)))
 }
 
 // format makes a founder's disk, on its restored state if its permit names one.
@@ -114,7 +120,7 @@ func format(folder topology.Folder, config *topology.Config) error {
 		return err
 	}
 	// Data inside the folder has yet to be copied to its host. Anywhere else a replica needs files that no peer's damage can reach.
-	if err := cloneState(folder.Path(topology.RestoredFolder), cfg.Dir, filepath.IsLocal(config.Data)); err != nil {
+	if err := copyRestored(folder.Path(topology.RestoredFolder), filepath.Join(cfg.Dir, replica.StateFolder), filepath.IsLocal(config.Data)); err != nil {
 		return fmt.Errorf("copying the restored state, which belongs in the node's folder: %w", err)
 	}
 	return replica.FormatAt(cfg, index)
