@@ -638,7 +638,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S931](S931-a-timer-for-the-time-0-starves-others.md): a timer that calls kept setting for the time 0 starved all others.
 - [P811](P811-a-migration-overtook-clients.md): a migration overtook the clients' calls that were waiting.
 - [L1421](L1421-a-queued-schedule-lost-its-place.md): a schedule whose first step was queued lost its place to a later timer.
-- [P1463](P1463-outcomes-pass-those-put-off.md): later outcomes pass those that full disks have put off.
+- [P1463](P1463-outcomes-pass-those-put-off.md): later outcomes passed those that full disks had put off.
 
 ### What was needed after a restart was only in memory
 

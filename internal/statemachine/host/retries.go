@@ -91,6 +91,22 @@ func (w *shard) hearAgain(s *service) int64 {
 	return e.Fuel
 }
 
+// putOffGoFirst reports whether the disks have space again for outcomes that they have put off. While any retry is due, other
+// services' messages then wait, for later outcomes are among them.
+func (w *shard) putOffGoFirst(s *service) bool {
+	return s.retries.PutOff() > 0 && w.ledger.DiskAllows(diskspace.Write)
+}
+
+// hearPutOffOrClient gives the retries the time of those messages, and clients their own.
+func (w *shard) hearPutOffOrClient(s *service, client bool) int64 {
+	if client {
+		return w.takeMessage(s, true)
+	}
+	used := budgets.StepWork + w.hearAgain(s)
+	s.clientsAhead = max(0, s.clientsAhead-used)
+	return used
+}
+
 // describeFailures names, for status, the first few services whose handlers fail.
 func (h *Host) describeFailures() (lines []string) {
 	failing := 0

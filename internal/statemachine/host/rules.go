@@ -21,8 +21,8 @@ import (
 var (
 	errStoreFull  = errors.New("the service has reached its limit of stored bytes")
 	errDiskFull   = executor.DiskError("the group's disks are nearly full: no service may grow")
-	errReadOnly   = executor.DiskError("the group's disks are full: services may only read and delete")
-	errLargeReply = executor.DiskError("the group's disks are full: a large reply can't be saved")
+	errReadOnly   = executor.DiskError(timers.FullDisks + "services may only read and delete")
+	errLargeReply = executor.DiskError(timers.FullDisks + "a large reply can't be saved")
 	errTickets    = errors.New("too many replies have been put off")
 	errTimers     = errors.New("too many timers, or too large a timer")
 )

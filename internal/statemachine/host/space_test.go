@@ -12,7 +12,6 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/storage/diskspace"
-	"meridian/internal/testing/knownbug"
 )
 
 const testReserve = 64 << 20
@@ -65,9 +64,6 @@ func TestOutcomesWaitForDiskSpaceAndAreNotLost(t *testing.T) {
 }
 
 func TestNoOutcomePassesThoseThatFullDisksHavePutOff(t *testing.T) {
-	if knownbug.Open(t, "P1463", `the outcomes were stored in the order`) {
-		return
-	}
 	g := newBench(t)
 	var order []byte
 	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {

@@ -290,6 +290,9 @@ func (w *shard) stepWithTasks(s *service, client bool) int64 {
 	default:
 		return budgets.StepWork + w.fireTimer(s)
 	}
+	if retry && w.putOffGoFirst(s) {
+		return w.hearPutOffOrClient(s, client)
+	}
 	if line && (!client && s.mail.Services.Len() == 0 || s.handled%4 < 2) {
 		return w.takeFromLine(s)
 	}

@@ -2,6 +2,7 @@ package timers
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
@@ -47,6 +48,7 @@ func (r Retry) AppendValue(b []byte) []byte {
 type Retries struct {
 	bodyBytes int64
 	total     *int64
+	putOff    int
 	schedule[RetryID, Retry]
 }
 
@@ -56,8 +58,17 @@ func (rs *Retries) Init(space *record.Space, account *budgets.Account, chances *
 	rs.counted = func(_ RetryID, r Retry, sign int) {
 		rs.bodyBytes += int64(sign * r.BodyBytes)
 		*rs.total += int64(sign * r.BodyBytes)
+		if r.Failure != nil && strings.HasPrefix(r.Failure.Reason, FullDisks) {
+			rs.putOff += sign
+		}
 	}
 }
+
+// FullDisks begins the Reason of an outcome that full disks have put off.
+const FullDisks = "the group's disks are full: "
+
+// PutOff counts those.
+func (rs *Retries) PutOff() int { return rs.putOff }
 
 // CountIn names a further counter of their bodies.
 func (rs *Retries) CountIn(total *int64) { rs.total = total }
