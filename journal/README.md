@@ -737,7 +737,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1201](S1201-slow-leaders-and-a-fast-one-that-is-cut-off.md): slow leaders kept handing over to a fast replica that was cut off.
 - [S1202](S1202-a-second-lost-leader-costs-a-replay.md): a second lost leader can cost a replay.
 - [S1203](S1203-a-group-waits-for-the-compiler.md): a whole group waits for the compiler.
-- [S1204](S1204-a-node-refuses-what-a-wipe-has-left.md): a node refuses what a wipe has left.
+- [S1204](S1204-a-node-refuses-what-a-wipe-has-left.md): a node refused what a wipe had left.
 - [S965](S965-calls-wait-for-a-slow-checkpoint.md): all of a group's calls wait for a slow checkpoint.
 - [P819](P819-a-wait-for-a-module-was-a-backlog.md): an idle group refused calls when its budget for modules was lowered.
 - [P1502](P1502-a-warm-group-hid-an-idle-one.md): a warm group hid an idle one from `rebalance`.

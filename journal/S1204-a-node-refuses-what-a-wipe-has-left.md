@@ -1,14 +1,18 @@
-# S1204: a node refuses what a wipe has left
+# S1204: a node refused what a wipe had left
 
-Open. Nothing is lost. It is what [S231](S231-a-folder-wiped-under-its-replica.md) has left.
+Nothing was lost. It is what [S231](S231-a-folder-wiped-under-its-replica.md) had left.
 
 **Found by** the developer who fixed that, by reasoning.
 
-**The cause.** A replica makes a table while its folder is being emptied, and is killed before it notices. The table has no mark beside it, so the next start takes it for an old build's data.
+**The cause.** A replica makes a table while its folder is being emptied, and is killed before it notices. The table has no mark beside it, so the next start took it for an old build's data.
 
 That is rare: a replica makes no file once its folders are gone. In 31 wipes under load, each followed by a kill within 0.3 s, no file was left and no start was refused.
 
-**Tried, and not kept.** A folder with nothing but tables counted as empty. The test then passes. But so does any unknown folder with such files, as one that is still being copied,
-and `TestAFolderThatIsWipedUnderItsReplicaIsClaimedAgain` forbids that. A stray file of the log would still have to be refused, since it may be another group's.
+**Tried, and not kept.** A folder with nothing but tables counted as empty. But then so does any unknown folder with such files, as one that is still being copied.
 
-**The test.** `TestANodeStartsOnTheTableThatAWipeHasLeft` (`node`) is expected to fail.
+**The fix** ([`node/wiped.go`](../internal/node/wiped.go)). The node's folder has a note of the data folder's device and inode. A start takes that very folder without its marks, and marks it again, if no log or state in it could be opened.
+One that could is still refused, since it may be another group's. So is what is left if a reboot has given the disk another device number.
+
+**What it costs.** An empty file in the node's folder.
+
+**The test.** `TestANodeStartsOnTheTableThatAWipeHasLeft` (`node`) fails without the fix. It used to remove the data folder itself, but a wipe that leaves a file can't do that.

@@ -5,7 +5,7 @@
 **The cause.** The replica went on writing tables, which so had none of [the marks](L5-foreign-data.md) beside them. And only a process's start made the folder.
 
 **The fix.** Before each life the node looks whether the folder is the very one that it has locked. If so it opens it and marks it again, unless it has someone else's mark. If not, it makes, locks and checks it as at a start.
-It also opens the disk's reserve anew, which it would have gone on counting. A node that is killed between such a wipe and its noticing still refuses what is left: it can't tell that from an old build's data.
+It also opens the disk's reserve anew, which it would have gone on counting. For a node that is killed between such a wipe and its noticing, see [S1204](S1204-a-node-refuses-what-a-wipe-has-left.md).
 
 **The test.** `TestAFolderThatIsWipedUnderItsReplicaIsClaimedAgain`, in `internal/node`. The tester's 25 wipes under load now all heal.
 

@@ -34,6 +34,7 @@ func (e unmarkedError) Unwrap() error { return e.error }
 //
 // The log's and the state's folders are marked too, since each can be restored or mounted by itself.
 type marks struct {
+	home  topology.Folder // the node's
 	data  string
 	owner string
 	// follows says that the node's group has gone on to this build. Data of any earlier one is then only an old disk, or the halt's.
@@ -53,7 +54,7 @@ func newMarks(folder topology.Folder, config *topology.Config) (marks, error) {
 	}
 	digest := sha256.Sum256(certificate.Bytes)
 	programs := program.OpenStore(folder)
-	m := marks{data: folder.Path(config.Data), owner: fmt.Sprintf("replica-%s-of-grid-%x", topology.FolderName(config.ID()), digest[:8]), fenced: programs.Fenced()}
+	m := marks{home: folder, data: folder.Path(config.Data), owner: fmt.Sprintf("replica-%s-of-grid-%x", topology.FolderName(config.ID()), digest[:8]), fenced: programs.Fenced()}
 	order, err := programs.Mark()
 	m.follows = slices.Equal(order.To, formats.Current)
 	return m, err
@@ -97,7 +98,7 @@ func (m marks) check() error {
 		}
 	}
 	switch {
-	case len(folders) == 1:
+	case len(folders) == 1 || m.wiped():
 		return nil
 	case !named:
 		return unmarkedError{m.compare(nil)}
@@ -174,7 +175,7 @@ func (m marks) claim() error {
 	if err := m.check(); err != nil {
 		return err
 	}
-	if err := m.takeOver(); err != nil || len(m.folders()) > 1 {
+	if err := m.takeOver(); err != nil || len(m.folders()) > 1 && !m.wiped() {
 		return err
 	}
 	return m.write(m.data)

@@ -81,6 +81,7 @@ func (k *keeper) claimData(ctx context.Context) (err error) {
 	if err := k.whenSpace(ctx, k.marks.claim); err != nil {
 		return err
 	}
+	k.marks.noteClaim()
 	_ = os.RemoveAll(filepath.Join(k.data.Name(), scratchDir)) // left by a crash, if it is there
 	if err := k.whenSpace(ctx, func() error { return finishFounding(k.folder, k.config, k.marks) }); err != nil {
 		return err
@@ -114,6 +115,7 @@ func (k *keeper) reclaim() error {
 		data.Close()
 		return err
 	}
+	k.marks.noteClaim()
 	k.data.Close()
 	k.data = data
 	return nil
