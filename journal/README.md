@@ -293,6 +293,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S5](S5-full-disk-refuses-new-peers.md): a replica with no free byte refused every peer that told it of a new machine.
 - [S14](S14-parked-outcomes-stop-reads.md): outcomes that waited for disk space stopped all reads.
 - [S22](S22-three-found-by-reading.md): the registry's disks, progress from each new leader, and a catch-up under a flood.
+- [S1571](S1571-a-slice-of-outcomes-does-not-fit.md): a slice of small outcomes doesn't fit a group whose disks free nothing.
 - [S29](S29-two-full-groups-wait-for-each-other.md): two full groups wait for each other.
 - [S30](S30-a-reply-holds-up-a-full-groups-move.md): one reply keeps a very full group from giving a service to its sender.
 - [S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md): a large backlog for a dead group stops a group whose disks then fill.
@@ -738,6 +739,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1202](S1202-a-second-lost-leader-costs-a-replay.md): a second lost leader can cost a replay.
 - [S1203](S1203-a-group-waits-for-the-compiler.md): a whole group waits for the compiler.
 - [S1204](S1204-a-node-refuses-what-a-wipe-has-left.md): a node refused what a wipe had left.
+- [S1570](S1570-many-small-writers-outrun-a-slow-disk.md): hundreds of small writers outrun a slow disk.
 - [S965](S965-calls-wait-for-a-slow-checkpoint.md): all of a group's calls wait for a slow checkpoint.
 - [P819](P819-a-wait-for-a-module-was-a-backlog.md): an idle group refused calls when its budget for modules was lowered.
 - [P1502](P1502-a-warm-group-hid-an-idle-one.md): a warm group hid an idle one from `rebalance`.

@@ -46,7 +46,7 @@ Of 79 sizes from 10 to 400 calls, 19 still stopped, and 14 on disks that get old
 | An idle group kept a written stream that had drained | It writes a checkpoint |
 | Each vain retry of a kept outcome wrote its record again, six times in the first minute | It waits for space, new code or a move, or else an hour |
 
-All sizes now drain, and so do those seeds. Of 40 floods 1 shuts clients out, in a group whose own next checkpoint takes it below their rank.
+All sizes now drain on disks that get that space back, and so do those seeds. The rest is [S1571](S1571-a-slice-of-outcomes-does-not-fit.md). Of 40 floods 1 shuts clients out, in a group whose own next checkpoint takes it below their rank.
 
 **The tests.** `sim`: `TestTwoFullGroupsDrainWhateverEachHasForTheOther`, `TestTwoFullGroupsTakeTheirLastOutcomesWithAnySeed`, `TestTwoFullGroupsTakeTheLargeOutcomesThatEachHasForTheOther` and `TestSmallOutcomesLeaveThatSpaceToAGroupWithMostOfItsReserve`.
 

@@ -15,6 +15,6 @@ To divide the disk's measured rate among the writers was not built. That rate is
 
 **What it costs.** In such a spell a service may be held to 4 KiB a second, its kept outcomes included. Heavy writers wait sooner and longer than before.
 
-**What is left.** Hundreds of services that each write that little can still fill the room, if a disk stands for long enough. So can many that make a large write at the same moment, since a write is charged afterwards.
+**What is left** is [S1570](S1570-many-small-writers-outrun-a-slow-disk.md). Hundreds of services that each write that little can still fill the room, if a disk stands for long enough. So can many that make a large write at the same moment, since a write is charged afterwards.
 
 **The tests.** `sim`: `TestNoCallWaitsForACheckpointThatASlowDiskHoldsUp` and `TestNoCallWaitsForTheSlowCheckpointsOfAllFollowers`. Without the fix, a service that writes little waits 2.3 and 2.6 s.
