@@ -11,6 +11,6 @@ That is no longer limited to ten groups, and tries that an upgrade or a move has
 
 Sparing all upgrades of a revived service was rejected: the budget would never hold for it again.
 
-**What it costs.** The heir may be over its budget until the upgrades are repeated. A registry whose own disks or room for modules are full still refuses code that it has forgotten, and says what to free.
+**What it costs.** The heir may be over its budget until the upgrades are repeated. [S1561](S1561-budgets-still-stopped-a-revival.md) has the other budgets.
 
 **The test.** `TestNoBudgetKeepsARevivedServiceFromItsBackupsCode` in `registry`.

@@ -609,7 +609,9 @@ type OrderRequest struct {
 	Stage bool `protobuf:"varint,320,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Optional: the preview of this order's dry run, with or without stage. If a dry run would now give other moves or
 	// refuse other services, or a staged copy has come or gone, the whole order is refused and changes nothing.
-	Preview       uint64 `protobuf:"fixed64,9,opt,name=preview,proto3" json:"preview,omitempty"`
+	Preview uint64 `protobuf:"fixed64,9,opt,name=preview,proto3" json:"preview,omitempty"`
+	// The services are being revived, and their groups have no space for them. No budget for modules refuses their moves. Role: operate.
+	Revival       bool `protobuf:"varint,10,opt,name=revival,proto3" json:"revival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *OrderRequest) GetPreview() uint64 {
 		return x.Preview
 	}
 	return 0
+}
+
+func (x *OrderRequest) GetRevival() bool {
+	if x != nil {
+		return x.Revival
+	}
+	return false
 }
 
 // An order's moves are accepted or refused one by one.
@@ -2318,7 +2327,7 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"\"\n" +
 	"\x04Swap\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01b\"\xc8\x02\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\xe2\x02\n" +
 	"\fOrderRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.meridian.v1.PlacementR\x05moves\x12'\n" +
@@ -2330,7 +2339,9 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\vkeep_others\x18\b \x01(\bR\n" +
 	"keepOthers\x12\x15\n" +
 	"\x05stage\x18\xc0\x02 \x01(\bR\x05stage\x12\x18\n" +
-	"\apreview\x18\t \x01(\x06R\apreview\"\x85\x02\n" +
+	"\apreview\x18\t \x01(\x06R\apreview\x12\x18\n" +
+	"\arevival\x18\n" +
+	" \x01(\bR\arevival\"\x85\x02\n" +
 	"\rOrderResponse\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12'\n" +
 	"\x05moves\x18\x02 \x03(\v2\x11.meridian.v1.MoveR\x05moves\x120\n" +

@@ -560,6 +560,7 @@ type DeployRequest struct {
 	Services []*NewService `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
 	// Optional. A request with the key of an earlier one gets that one's answer.
 	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Revival       bool   `protobuf:"varint,422,opt,name=revival,proto3" json:"revival,omitempty"` // with no services: the code is a backup's, for UpgradeRequest.revival. Role: operate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +614,13 @@ func (x *DeployRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *DeployRequest) GetRevival() bool {
+	if x != nil {
+		return x.Revival
+	}
+	return false
 }
 
 type NewService struct {
@@ -1743,11 +1751,12 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
 	"\aservice\x18\x04 \x01(\v2\x14.meridian.v1.ServiceR\aservice\x12+\n" +
-	"\x11details_forgotten\x18\x05 \x01(\bR\x10detailsForgotten\"\x83\x01\n" +
+	"\x11details_forgotten\x18\x05 \x01(\bR\x10detailsForgotten\"\x9e\x01\n" +
 	"\rDeployRequest\x12+\n" +
 	"\x06module\x18\x01 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x123\n" +
 	"\bservices\x18\x02 \x03(\v2\x17.meridian.v1.NewServiceR\bservices\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\xaf\x01\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x19\n" +
+	"\arevival\x18\xa6\x03 \x01(\bR\arevival\"\xaf\x01\n" +
 	"\n" +
 	"NewService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +

@@ -54,7 +54,7 @@ func (v *revival) moveOn(ctx context.Context, s *apiv1.Service, tried map[uint32
 			continue
 		}
 		tried[group] = true
-		order, err := ask(ctx, v.remote, v.api.Order, &apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: s.Address, Group: group}}})
+		order, err := ask(ctx, v.remote, v.api.Order, &apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: s.Address, Group: group}}, Revival: true})
 		if err != nil || len(order.Moves) == 0 {
 			continue
 		}

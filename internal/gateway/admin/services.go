@@ -29,11 +29,11 @@ func (s *Server) Where(ctx context.Context, r *connect.Request[apiv1.WhereReques
 func (s *Server) Deploy(ctx context.Context, r *connect.Request[apiv1.DeployRequest]) (*connect.Response[apiv1.DeployResponse], error) {
 	s.awaitFounding(ctx)
 	if len(r.Msg.Services) == 0 && len(r.Msg.Module.GetCode()) > 0 {
-		hash, err := s.storeModule(ctx, r.Msg.Module)
+		hash, err := s.storeModule(ctx, r.Msg.Module, r.Msg.Revival)
 		return respond(&apiv1.DeployResponse{Module: hash}, err)
 	}
 	response := new(apiv1.DeployResponse)
-	return respond(response, s.withModule(ctx, r.Msg.Module, r.Msg.Key, func(hash []byte) error {
+	return respond(response, s.withModule(ctx, r.Msg.Module, r.Msg.Key, false, func(hash []byte) error {
 		r.Msg.Module = &apiv1.Module{Hash: hash}
 		c := &request.Command{Kind: &request.Command_Deploy{Deploy: r.Msg}}
 		if slices.ContainsFunc(r.Msg.Services, func(s *apiv1.NewService) bool { return s.Group == nil }) {
@@ -84,7 +84,7 @@ func (s *Server) Upgrade(ctx context.Context, r *connect.Request[apiv1.UpgradeRe
 		return nil, err
 	}
 	asOf, response := s.seen.Load(), new(apiv1.UpgradeResponse) // that has been through the log, so this index is new
-	return respond(response, s.withModule(ctx, r.Msg.Module, "", func(hash []byte) error {
+	return respond(response, s.withModule(ctx, r.Msg.Module, "", r.Msg.Revival, func(hash []byte) error {
 		r.Msg.Module = &apiv1.Module{Hash: hash}
 		return s.submit(ctx, &request.Command{AsOf: asOf, CheckedVersion: &seen.Version, Kind: &request.Command_Upgrade{Upgrade: r.Msg}}, response, deployTimeout)
 	}))
@@ -93,8 +93,8 @@ func (s *Server) Upgrade(ctx context.Context, r *connect.Request[apiv1.UpgradeRe
 // withModule stores a module, and submits the command that names it. A refusal of the code speaks for this copy of the request
 // only: another may have found room, or a faster machine. So a command with a key is submitted all the same. It gets the answer
 // of the first copy or, if the registry lacks the module, is refused for all of them.
-func (s *Server) withModule(ctx context.Context, m *apiv1.Module, ownKey string, submit func(hash []byte) error) error {
-	hash, refusal := s.storeModule(ctx, m)
+func (s *Server) withModule(ctx context.Context, m *apiv1.Module, ownKey string, revival bool, submit func(hash []byte) error) error {
+	hash, refusal := s.storeModule(ctx, m, revival)
 	if refusal == nil {
 		return submit(hash)
 	}
@@ -112,7 +112,7 @@ func (s *Server) withModule(ctx context.Context, m *apiv1.Module, ownKey string,
 
 // storeModule checks code, gives it to the registry, and returns its hash. That is a command of its own, and
 // one that is answered at once: a command is resent while it waits, and would put the code in the log each time.
-func (s *Server) storeModule(ctx context.Context, m *apiv1.Module) (hash []byte, err error) {
+func (s *Server) storeModule(ctx context.Context, m *apiv1.Module, revival bool) (hash []byte, err error) {
 	switch {
 	case len(m.GetCode()) == 0 && len(m.GetHash()) == 0:
 		return nil, invalid("give a module's code, or its hash")
@@ -125,7 +125,7 @@ func (s *Server) storeModule(ctx context.Context, m *apiv1.Module) (hash []byte,
 		return nil, err
 	}
 	stored := new(apiv1.DeployResponse)
-	err = s.submit(WithKey(ctx, ""), &request.Command{Kind: &request.Command_Deploy{Deploy: &apiv1.DeployRequest{Module: m}}}, stored, commandTimeout)
+	err = s.submit(WithKey(ctx, ""), &request.Command{Kind: &request.Command_Deploy{Deploy: &apiv1.DeployRequest{Module: m, Revival: revival}}}, stored, commandTimeout)
 	return stored.Module, err
 }
 

@@ -169,7 +169,9 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 	if err := r.checkQuotasFor(s.Tenant, 0, u.Module.Hash, s); err != nil && !revived {
 		return nil, nil, err
 	}
-	if err := r.roomFor(c, s).VetModule(r.group(s.Owner), u.Module.Hash); err != nil && !(revived && u.Revival) {
+	room := r.roomFor(c, s)
+	room.Revival = revived && u.Revival
+	if err := room.VetModule(r.group(s.Owner), u.Module.Hash); err != nil {
 		return nil, nil, err
 	}
 	owners := []uint32{s.Owner}

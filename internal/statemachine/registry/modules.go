@@ -45,16 +45,8 @@ func (r *Registry) storeModule(c *request.Command) error {
 		return r.addSender(c, m.Hash)
 	}
 	size := int64(len(code))
-	if err := r.vetDisks(diskspace.Growth, len(code)); err != nil {
-		r.freeModules(size) // their space comes back only later
+	if err := r.makeRoomForCode(size, c.Operator && c.GetDeploy().GetRevival()); err != nil {
 		return err
-	}
-	if total := r.state.ModuleBytes + size; r.limits.MaxModuleBytes.Exceeded(total) && !r.freeModules(total-r.limits.MaxModuleBytes.Get()) {
-		return request.Refuse(request.Response_FULL, "services use %d MiB of modules, and the registry has no room for more: "+
-			"delete some, or upgrade them to modules that others use", r.state.ModuleBytes>>20)
-	}
-	if r.limits.UnusedModuleBytes.Exceeded(r.state.ModuleBytes) {
-		r.forgetUnusedModules()
 	}
 	r.state.ModuleBytes, r.use.CodeBytes[string(m.Hash)] = r.state.ModuleBytes+size, size
 	r.state.LastModule++
@@ -65,6 +57,26 @@ func (r *Registry) storeModule(c *request.Command) error {
 	r.records.Put(record.NamedKey(record.ModuleKeys, m.Hash), stored)
 	r.audit(c, 0, "store-module", "%x, %d bytes", m.Hash, len(code))
 	r.records.PutLong(record.NamedKey(record.ModuleKeys, m.Hash), code)
+	return nil
+}
+
+// makeRoomForCode forgets unused modules as needed, and says why the registry can't store one more, if it can't.
+func (r *Registry) makeRoomForCode(size int64, revival bool) error {
+	// A backup's code may use half of the disks' reserve. It pushes out no module: that may be another revived service's, just stored.
+	if revival && r.vetDisks(diskspace.CatchUp, int(size)) == nil {
+		return nil
+	}
+	if err := r.vetDisks(diskspace.Growth, int(size)); err != nil {
+		r.freeModules(size) // their space comes back only later
+		return err
+	}
+	if total := r.state.ModuleBytes + size; r.limits.MaxModuleBytes.Exceeded(total) && !r.freeModules(total-r.limits.MaxModuleBytes.Get()) {
+		return request.Refuse(request.Response_FULL, "services use %d MiB of modules, and the registry has no room for more: "+
+			"delete some, or upgrade them to modules that others use", r.state.ModuleBytes>>20)
+	}
+	if r.limits.UnusedModuleBytes.Exceeded(r.state.ModuleBytes) {
+		r.forgetUnusedModules()
+	}
 	return nil
 }
 

@@ -154,6 +154,7 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 	if view.Staged {
 		err = d.r.moves.VetStaging(to, d.staged[to]+view.Bytes)
 	}
+	d.room.Revival = d.command.GetOperator() && d.order.Request.GetRevival() && s.Revivals > 0
 	return m, cmp.Or(d.room.Vet(d.r.group(to), s.Module), err)
 }
 

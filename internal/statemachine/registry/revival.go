@@ -13,6 +13,8 @@ import (
 
 // A group that is retired as dead may still own services, if they are to be revived from a backup. Each then gets another owner, with
 // a higher epoch, which starts it empty. host/revival.go has the rest.
+//
+// A revival brings back only what the grid had, and all backups wait for it. So no quota or budget refuses any of its steps.
 
 // A revival is a service, and the group that is to have it.
 type revival struct {
@@ -67,6 +69,7 @@ func (r *Registry) planRevivals(c *request.Command, g *record.Group) (revivals [
 	if fit := slices.DeleteFunc(slices.Clone(heirs), func(heir *record.Group) bool { return slices.Contains(c.Down, heir.Id) }); len(fit) > 0 {
 		heirs = fit
 	}
+	room.Revival = true
 	for _, module := range slices.Sorted(maps.Keys(byModule)) {
 		places, err := room.Place(make([]*record.Group, len(byModule[module])), heirs, []byte(module))
 		if err != nil {

@@ -1,7 +1,7 @@
 // Package placement is the part of the registry that knows what each group has room for: services, and their modules.
 //
 // The registry gives no group a module that its services would then have no room for. A group is beyond its budget only if
-// that has been lowered, and its modules then take turns (host/residence.go).
+// that has been lowered or it has taken revived services. Its modules then take turns (host/residence.go).
 package placement
 
 import (
@@ -22,6 +22,8 @@ type Room struct {
 	// These are optional, and must be set before anything is vetted.
 	Upgraded *record.Service // gives up its module
 	Holder   *Holder
+
+	Revival bool // what is vetted next is a revival of services that the grid had already, so no budget refuses them
 
 	limits   *limits.Shared
 	use      *ModuleUse
@@ -86,14 +88,16 @@ func (r *Room) Vet(g *record.Group, module []byte) error {
 }
 
 // VetModule says why a group has no room for a module, if it hasn't. What needs no more than now is always allowed.
-func (r *Room) VetModule(g *record.Group, hash []byte) error {
+func (r *Room) VetModule(g *record.Group, hash []byte) error { return r.vetModule(g, hash, r.Revival) }
+
+func (r *Room) vetModule(g *record.Group, hash []byte, beyondBudget bool) error {
 	set, needed := r.modulesOf(g.Id), r.use.memory(string(hash))
 	if old := string(r.Upgraded.GetModule()); set.has[string(hash)] || old != "" && !set.has[old] && needed <= r.use.memory(old) {
 		return nil
 	}
 	const remedy = "choose another group, delete or move some of its services, or have an operator run meridian modules --budget"
 	switch budget := cmp.Or(g.ModuleBudget, int64(r.limits.Host.ModuleBudget.Get())); {
-	case set.memory+needed > budget:
+	case set.memory+needed > budget && !beyondBudget:
 		return full("group %d has no room for the module: it needs %d MiB, and %d others take %d of a budget of %d: %s",
 			g.Id, needed>>20, len(set.has), set.memory>>20, budget>>20, remedy)
 	case r.limits.Registry.MaxGroupModules.Reached(len(set.has)):
@@ -122,14 +126,9 @@ func (r *Room) held(group uint32) int64 {
 // Place returns a group for each new service of a module: the one that is named for it, or if that is nil the emptiest
 // of the open groups that has room for the module.
 func (r *Room) Place(named, open []*record.Group, module []byte) ([]uint32, error) {
-	noRoom := request.Refuse(request.Response_CONFLICT, "no group takes services: add one")
-	var roomy []*record.Group
-	for _, g := range slices.Backward(open) {
-		if why := r.VetModule(g, module); why != nil {
-			noRoom = full("no group has room for the module. For one, %v", why)
-		} else {
-			roomy = slices.Insert(roomy, 0, g)
-		}
+	roomy, noRoom := r.withRoom(open, module, false)
+	if len(roomy) == 0 && r.Revival {
+		roomy, noRoom = r.withRoom(open, module, true)
 	}
 	var added [grid.MaxGroups]uint32
 	places, service := make([]uint32, len(named)), &record.Service{Module: module}
@@ -147,6 +146,19 @@ func (r *Room) Place(named, open []*record.Group, module []byte) ([]uint32, erro
 		r.Add(g.Id, service)
 	}
 	return places, nil
+}
+
+// withRoom returns the groups that have room for a module, and what to say if there is none.
+func (r *Room) withRoom(open []*record.Group, module []byte, beyondBudget bool) (roomy []*record.Group, noRoom error) {
+	noRoom = request.Refuse(request.Response_CONFLICT, "no group takes services: add one")
+	for _, g := range slices.Backward(open) {
+		if why := r.vetModule(g, module, beyondBudget); why != nil {
+			noRoom = full("no group has room for the module. For one, %v", why)
+		} else {
+			roomy = slices.Insert(roomy, 0, g)
+		}
+	}
+	return roomy, noRoom
 }
 
 func full(format string, args ...any) error {
