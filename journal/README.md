@@ -436,6 +436,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L822](L822-lost-calls-ran-after-their-caller-was-told.md): calls ran after their revived caller had been told `Lost`.
 - [L825](L825-a-revival-put-later-calls-in-doubt.md): a call that never ran was `Lost`, because its callee had once been revived.
 - [S141](S141-a-lost-services-late-call-waits-for-ever.md): a late call of a service that was lost with its group waited for ever.
+- [S1504](S1504-calls-behind-a-lost-one-wait-for-all-groups.md): calls behind a lost one wait for an unrelated group (open).
 
 ### An identity didn't tell a resend from a new request
 
@@ -495,6 +496,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1145](P1145-an-order-resumed-a-paused-move.md): a drain resumed a staged move that was paused.
 - [P1100](P1100-a-refused-deletion-dropped-a-copy.md): a refused `delete --export` dropped the service's staged copy.
 - [P1524](P1524-a-tenants-late-origins.md): a tenant's late change of origins undid its next.
+- [L1542](L1542-a-stalled-export-replaced-a-later-one.md): a stalled export replaced a deleted service's only copy.
+- [L1543](L1543-two-grids-in-a-new-place.md): a second grid pruned the first one's only backup.
 
 ### Work was not charged at its real cost
 
@@ -718,6 +721,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1422](S1422-a-paused-move-stopped-the-autopilot.md): one paused move stopped the autopilot for the whole grid.
 - [S1423](S1423-connections-of-dead-grpc-clients.md): a dead machine's gRPC connections shut their token's new clients out.
 - [S1425](S1425-a-short-timeout-at-a-cut-off-gateway.md): with a short timeout, commands stayed with a gateway that was cut off.
+- [S1505](S1505-the-autopilot-repeated-a-failing-move.md): the autopilot ordered the same failing move again and again.
 
 ### Load was misjudged, or outran a machine
 

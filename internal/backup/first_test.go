@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/backup/place"
 )
 
@@ -55,6 +56,36 @@ func TestAPlacesOnlyBackupIsNotTakenForALeftover(t *testing.T) {
 				return nil
 			}}, 1, time.Now())
 			edition(1).checkIn(t, p, m)
+		}
+	}
+}
+
+type otherGrid struct{ fakeGrid }
+
+func (g otherGrid) Backup(ctx context.Context, q *apiv1.BackupRequest) (*apiv1.BackupResponse, error) {
+	r, err := g.fakeGrid.Backup(ctx, q)
+	r.Status.Grid = "other"
+	return r, err
+}
+
+// L1543. One grid's whole backup comes just before the other writes its first object, or its manifest.
+func TestTwoGridsThatBeginInOnePlaceLoseNoBackup(t *testing.T) {
+	for folder, refused := range map[string]bool{dataFolder: true, manifestFolder: false} {
+		p := new(place.Memory)
+		var first *Manifest
+		second, err := Take(t.Context(), otherGrid{edition(2)}, &faultyPlace{Place: p, fault: func(operation, name string) error {
+			if operation == "put" && strings.HasPrefix(name, folder) && first == nil {
+				first = must(edition(1).backUp(t, p))
+			}
+			return nil
+		}}, Options{Workers: 1, ChunkBytes: 100})
+		if (err != nil) != refused {
+			t.Fatalf("overtaken at %s, the other grid got %v", folder, err)
+		}
+		must(PruneAfter(t.Context(), p, first.ID, 1, time.Now()))
+		must(Prune(t.Context(), p, 1, time.Now()))
+		if edition(1).checkIn(t, p, first); !refused {
+			edition(2).checkIn(t, p, second)
 		}
 	}
 }

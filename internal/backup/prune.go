@@ -21,7 +21,7 @@ type Pruned struct {
 }
 
 // Prune removes all backups before the newest few that List finds whole, and then every object that no backup needs.
-// It spares those that are in use, and removes none until it has read all of a newer one.
+// It spares those that are in use or of another grid, and removes none until it has read all of a newer one.
 func Prune(ctx context.Context, p place.Place, keep int, now time.Time) (Pruned, error) {
 	return PruneAfter(ctx, p, "", keep, now)
 }
@@ -48,6 +48,9 @@ func PruneAfter(ctx context.Context, p place.Place, taken string, keep int, now 
 	if err != nil {
 		return done, err
 	}
+	listed := len(entries)
+	entries = ofOneGrid(entries, taken)
+	done.Kept = listed - len(entries)
 	v, needsProof := newVerifier(p, stored), len(entries) > keep
 	for _, e := range slices.Backward(entries) {
 		if needsProof && e.Damage == "" && e.ID != taken {
@@ -67,6 +70,20 @@ func PruneAfter(ctx context.Context, p place.Place, taken string, keep int, now 
 	}
 	done.FreedBytes, err = freeUnneeded(ctx, p, stored)
 	return done, err
+}
+
+// ofOneGrid leaves out the backups of other grids than that of the one taken, or else of the newest.
+func ofOneGrid(entries []Entry, taken string) []Entry {
+	var own string
+	for _, e := range entries {
+		if e.Manifest != nil {
+			own = e.Manifest.Grid
+		}
+		if e.ID == taken {
+			break
+		}
+	}
+	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Manifest != nil && e.Manifest.Grid != own })
 }
 
 // freeUnneeded deletes those of a stock's objects that no backup needs.

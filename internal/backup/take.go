@@ -83,7 +83,7 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string, l
 	if err != nil {
 		return nil, err
 	} else if parent.ID != "" && parent.Grid != begun.Status.Grid {
-		return nil, fmt.Errorf("%v holds the backups of another grid: choose another place", p)
+		return nil, errOtherGrid(p)
 	} else if o.Full || parent.Formats != begun.Formats { // its digests may be of another kind
 		parent = new(Manifest)
 	}
@@ -99,7 +99,10 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string, l
 	if err := mark(ctx, p, m.ID, parent); err != nil {
 		return nil, err
 	}
-	if err := fill(ctx, newCut(g, begun, o, learned), p, m, parent, o); err != nil {
+	if err = fill(ctx, newCut(g, begun, o, learned), p, m, parent, o); err == nil && last == 0 {
+		err = checkStillFree(ctx, p, m.Grid)
+	}
+	if err != nil {
 		discard(ctx, p, m.ID)
 		return nil, err
 	}
@@ -110,6 +113,19 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string, l
 		return m, fmt.Errorf("backup %s is whole, but the grid's status may not show it: %w", m.ID, err)
 	}
 	return m, nil
+}
+
+func errOtherGrid(p place.Place) error {
+	return fmt.Errorf("%v holds the backups of another grid: choose another place", p)
+}
+
+// checkStillFree is for a place that had no backup. Two grids that finish at the same moment may both pass, so prunes allow for that.
+func checkStillFree(ctx context.Context, p place.Place, grid string) error {
+	_, newest, err := findParent(ctx, p, "")
+	if err == nil && newest.ID != "" && newest.Grid != grid {
+		return errOtherGrid(p)
+	}
+	return err
 }
 
 // fill makes a cut, and stores all of a backup but its manifest.

@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http/httptrace"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -103,6 +106,7 @@ func (r *remote) explainExport(err error) error {
 }
 
 // writeWhole leaves at path either what was there, or all that write wrote, synced. It writes through a link.
+// Of writers that overlap, only the first to finish succeeds: another might put older contents in its place.
 func writeWhole(path string, write func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
@@ -112,7 +116,7 @@ func writeWhole(path string, write func(io.Writer) error) error {
 			return err
 		}
 	}
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+partialInfix)
 	if err != nil {
 		return err
 	}
@@ -124,10 +128,31 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), path); err != nil {
+	if err := removePartials(path, filepath.Base(f.Name())); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("nothing was saved, since another command has written %s meanwhile", path)
+	} else if err != nil {
 		return err
 	}
 	return topology.SyncFolder(filepath.Dir(path))
+}
+
+const partialInfix = ".partial-"
+
+// removePartials removes the unfinished files of a path's other writers. Unlike a lock, that isn't held up by one that is paused.
+func removePartials(path, own string) error {
+	entries, err := os.ReadDir(filepath.Dir(path))
+	for _, e := range entries {
+		number, partial := strings.CutPrefix(e.Name(), filepath.Base(path)+partialInfix)
+		if _, other := strconv.ParseUint(number, 10, 64); partial && other == nil && e.Name() != own {
+			if err := os.Remove(filepath.Join(filepath.Dir(path), e.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return err
 }
 
 func importCommand() *cobra.Command {

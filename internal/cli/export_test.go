@@ -89,3 +89,20 @@ func TestAnExportWaitsForItsTokensRate(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// L1542.
+func TestAnExportThatWasOvertakenDoesNotReplaceTheLaterOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "s.export")
+	write := func(text string, meanwhile func()) error {
+		return writeWhole(path, func(w io.Writer) error {
+			_, err := io.WriteString(w, text)
+			meanwhile()
+			return err
+		})
+	}
+	var later error
+	earlier := write("old", func() { later = write("new", func() {}) })
+	if got, _ := os.ReadFile(path); string(got) != "new" || earlier == nil || later != nil {
+		t.Errorf("the file has %q, the earlier export got %v, and the later one %v", got, earlier, later)
+	}
+}

@@ -24,6 +24,7 @@ const (
 	prepareEvery = 3 * time.Second
 	longestRetry = 2 * time.Second  // the pause doubles up to this while it can't relieve a group
 	unstageAfter = 10 * time.Minute // that a copy has been needless
+	avoidFor     = 10 * time.Minute // a group to which a move has stalled
 	// maxAutopilotMoves keeps one misjudged overload from spending the whole budget.
 	maxAutopilotMoves = 250
 )
@@ -51,6 +52,7 @@ type autopilot struct {
 	last       map[uint32]*control.Load // of the last look
 	baselines  map[uint32]*control.Load // with all services, from when a group was first suspected
 	needless   map[uint64]time.Time     // since when, by staged move
+	stalledAt  map[uint32]time.Time     // a move to each group, last
 }
 
 // fly runs the autopilot until ctx ends.
@@ -58,7 +60,7 @@ func (s *Server) fly(ctx context.Context) {
 	ctx = WithCaller(ctx, token.Claims{Subject: "autopilot"})
 	for process.Sleep(ctx, lookWhileOff) {
 		a := &autopilot{
-			Server: s, began: time.Now(), preparedAt: time.Now(),
+			Server: s, began: time.Now(), preparedAt: time.Now(), stalledAt: map[uint32]time.Time{},
 			watches: map[uint32]*balance.Watch{}, last: map[uint32]*control.Load{}, baselines: map[uint32]*control.Load{},
 		}
 		for a.step(ctx) && process.Sleep(ctx, lookEvery) {
@@ -72,6 +74,7 @@ func (a *autopilot) step(ctx context.Context) bool {
 	if err != nil || !survey.Autopilot.GetOn() {
 		return false
 	}
+	a.noteStalls(survey)
 	overloaded, warm := a.look(ctx, survey)
 	if time.Since(a.failedAt) > 3*longestRetry {
 		a.retryAfter = 0
@@ -162,12 +165,32 @@ func limitsOf(pilot *apiv1.Autopilot) balance.Limits {
 	}
 }
 
+func (a *autopilot) noteStalls(survey *request.Survey) {
+	for _, stuck := range survey.Stuck {
+		if stuck.Stalled {
+			a.stalledAt[stuck.Destination] = time.Now()
+		}
+	}
+}
+
+// plan sends nothing to a group to which a move has lately stalled, unless no other will do.
+func (a *autopilot) plan(g balance.Grid, limits balance.Limits) balance.Plan {
+	wary := slices.Clone(g)
+	for i := range wary {
+		wary[i].Closed = wary[i].Closed || time.Since(a.stalledAt[wary[i].ID]) < avoidFor
+	}
+	if plan := wary.Rebalance(limits); len(plan.Moves) > 0 {
+		return plan
+	}
+	return g.Rebalance(limits)
+}
+
 func (a *autopilot) relieve(ctx context.Context, overloaded []uint32, lastOrder uint64) error {
 	land, err := a.landscapeOf(ctx, overloaded, a.baselines)
 	if err != nil {
 		return err
 	}
-	plan := land.grid.Rebalance(limitsOf(land.survey.Autopilot))
+	plan := a.plan(land.grid, limitsOf(land.survey.Autopilot))
 	if len(plan.Moves) == 0 {
 		return errors.New(strings.Join(plan.Notes, "; "))
 	}

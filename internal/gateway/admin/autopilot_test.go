@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian/internal/gateway/balance"
+	"meridian/internal/statemachine/registry/request"
 )
 
 // S1500.
@@ -30,5 +31,17 @@ func TestAHotGroupIsFoundBesideOneThatCannotBeRelieved(t *testing.T) {
 	}
 	if a.failedAt.IsZero() {
 		t.Error("no try failed meanwhile")
+	}
+}
+
+// S1505.
+func TestADestinationWhoseMovesStallIsChosenLast(t *testing.T) {
+	a := &autopilot{stalledAt: map[uint32]time.Time{}}
+	g := balance.Grid{{ID: 0, Busy: 0.8, Services: []balance.Service{{Address: "a", Busy: 0.3}}}, {ID: 1}, {ID: 2, Busy: 0.1}}
+	for _, want := range []uint32{1, 2, 1} {
+		if p := a.plan(g, balance.Limits{Hot: balance.DefaultHot, Moves: 1}); len(p.Moves) != 1 || p.Moves[0].To != want {
+			t.Fatalf("got %+v, want a move to group %d", p, want)
+		}
+		a.noteStalls(&request.Survey{Stuck: []*request.StuckMoves{{Destination: want, Stalled: true}}})
 	}
 }
