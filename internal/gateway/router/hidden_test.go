@@ -101,6 +101,32 @@ func TestAStrangersCallThatComesDuringTheFirstLookupIsNotSentToTheOwner(t *testi
 	s.wantOutcomes("1:unknown_address 2:unknown_address")
 }
 
+// A call that is newer than a question waits for another: the service has been opened, for the first time, between the two.
+func TestACallAfterAFirstOpenIsNotRefusedByAnOlderLookup(t *testing.T) {
+	for _, known := range []bool{false, true} {
+		s, listed := newScript(t), neverOpened("b")
+		if known {
+			s.probeAddress("b", listed)
+			s.sent, s.outcomes = nil, nil
+		}
+		s.call("b", 1)
+		if !known {
+			s.resolved(listed) // the groups, for the address
+		}
+		s.resolved(listed) // and for its decoy
+		s.pass(time.Millisecond)
+		s.call("b", 2)
+		s.wantOutcomes("")
+		s.resolved(listed) // the registry's answer, from before the open
+		s.wantOutcomes("1:unknown_address")
+		s.wantAttempts("")
+		listed.Access.OpenToAll = true
+		s.resolved(listed)
+		s.wantAttempts("0/0@1[2]")
+		s.wantOutcomes("")
+	}
+}
+
 // S1402. Only a group that was added after the rollout has been told that an earlier build closed the service.
 func TestGroupsAgreeOnARowThoughOnlyOneKnowsThatItWasOpen(t *testing.T) {
 	for knows := range grid.GroupID(2) {

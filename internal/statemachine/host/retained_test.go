@@ -335,30 +335,32 @@ func TestAHandlerThatIsCutShortBringsNoDroppedCopyBack(t *testing.T) {
 
 // The inquiry rejects call 2, so the caller's record has to stay for ever.
 func TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed(t *testing.T) {
-	g := newBench(t)
-	consent := func() {
-		g.sent = nil
-		g.acknowledgeAll(1)
-		g.passSeconds(2 * defaults.Host.ForgetAfter.Get())
-		for _, m := range g.sent {
-			if m.Kind == grid.KindMayForget {
-				g.stream(1, (&grid.Message{Kind: grid.KindForget, To: a, Epoch: 1, From: far, Number: m.Number}).Append(nil))
+	withAndWithoutRestarts(t, func(t *testing.T, restarts bool) {
+		g := newBench(t)
+		consent := func() {
+			g.sent = nil
+			g.acknowledgeAll(1)
+			g.passSeconds(2 * defaults.Host.ForgetAfter.Get())
+			for _, m := range g.sent {
+				if m.Kind == grid.KindMayForget {
+					g.stream(1, (&grid.Message{Kind: grid.KindForget, To: a, Epoch: 1, From: far, Number: m.Number}).Append(nil))
+				}
 			}
 		}
-	}
-	g.stream(1, callHaving(1, 0), inquiry(1, 2))
-	g.flushTwice()
-	g.expectRetained(2)
-	consent()
-	g.expectRetained(0)
-	g.stream(1, callHaving(3, 2))
-	g.expectRetained(1)
-	consent()
-	g.expectRetained(0)
-	consent()
-	g.expect(len(g.sent), "0")
-	g.stream(1, callHaving(2, 0))
-	g.expect(g.ran, "[a:1 a:3]")
+		g.stream(1, callHaving(1, 0), inquiry(1, 2))
+		g.flushTwice(restarts)
+		g.expectRetained(2)
+		consent()
+		g.expectRetained(0)
+		g.stream(1, callHaving(3, 2))
+		g.expectRetained(1)
+		consent()
+		g.expectRetained(0)
+		consent()
+		g.expect(len(g.sent), "0")
+		g.stream(1, callHaving(2, 0))
+		g.expect(g.ran, "[a:1 a:3]")
+	})
 }
 
 // The caller lacks 20 large outcomes, with a small one that it has before each. It goes on with small calls, and is one or two outcomes behind.

@@ -32,56 +32,69 @@ func (g *bench) outcomes() (outcomes []string) {
 }
 
 func TestACallThatAnInquiryHasRejectedNeverRuns(t *testing.T) {
-	g := newBench(t)
-	g.stream(1, call(a, 1, 0, "set"), call(a, 2, 1, "defer"), call(a, 4, 3, "set"), call(a, 5, 4, "set"))
-	g.expect(g.outcomes(), "[1:replied]")
-	g.stream(1, inquiry(1, 2, 3, 4))
-	g.flushTwice()
-	g.expect(g.outcomes(), "[1:replied 3:rejected 4:rejected 5:replied]")
+	withAndWithoutRestarts(t, func(t *testing.T, restarts bool) {
+		g := newBench(t)
+		g.stream(1, call(a, 1, 0, "set"), call(a, 2, 1, "defer"), call(a, 4, 3, "set"), call(a, 5, 4, "set"))
+		g.expect(g.outcomes(), "[1:replied]")
+		g.stream(1, inquiry(1, 2, 3, 4))
+		g.flushTwice(restarts)
+		g.expect(g.outcomes(), "[1:replied 3:rejected 4:rejected 5:replied]")
 
-	// Call 3 was only held up in another group. It comes long after an ordinary record would have been forgotten.
-	g.restart()
-	g.wait(time.Minute)
-	g.stream(1, (&grid.Message{Kind: grid.KindForget, To: a, Epoch: 1, From: far, Number: 2}).Append(nil))
-	for _, m := range g.sent {
-		g.expect(m.Kind == grid.KindMayForget, "false")
-	}
-	g.stream(2, call(a, 3, 2, "set"))
-	g.expect(g.ran, "[a:1 a:2 a:5]")
-	g.expect(g.host.waitingPool().Used, "0")
+		// Call 3 was only held up in another group. It comes long after an ordinary record would have been forgotten.
+		g.restart()
+		g.wait(time.Minute)
+		g.stream(1, (&grid.Message{Kind: grid.KindForget, To: a, Epoch: 1, From: far, Number: 2}).Append(nil))
+		for _, m := range g.sent {
+			g.expect(m.Kind == grid.KindMayForget, "false")
+		}
+		g.stream(2, call(a, 3, 2, "set"))
+		g.expect(g.ran, "[a:1 a:2 a:5]")
+		g.expect(g.host.waitingPool().Used, "0")
+	})
 }
 
 func TestARetiredGroupIsNotHeardAfterARestart(t *testing.T) {
-	g := newBench(t)
-	g.stream(2, call(a, 2, 1, "set"))
-	retire := &control.Retire{Group: 2, Dead: true, LostServices: []uint32{uint32(far)}}
-	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: retire}}).Encode())
-	g.flushTwice()
-	g.expect(g.host.waitingPool().Used, "0")
-	g.restart()
-	g.stream(2, call(a, 1, 0, "set"))
-	g.expect(g.ran, "[]")
+	withAndWithoutRestarts(t, func(t *testing.T, restarts bool) {
+		g := newBench(t)
+		g.stream(2, call(a, 2, 1, "set"))
+		retire := &control.Retire{Group: 2, Dead: true, LostServices: []uint32{uint32(far)}}
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: retire}}).Encode())
+		g.flushTwice(restarts)
+		g.expect(g.host.waitingPool().Used, "0")
+		g.restart()
+		g.stream(2, call(a, 1, 0, "set"))
+		g.expect(g.ran, "[]")
+	})
 }
 
 // Another group passes the call on after the retirement. The one before it was lost with its caller, who can't inquire.
 func TestALateCallOfALostServiceDoesNotWaitForEver(t *testing.T) {
-	g := newBench(t)
-	retire := &control.Retire{Group: 2, Dead: true, LostServices: []uint32{uint32(far)}}
-	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: retire}}).Encode())
-	g.stream(1, call(a, 2, 1, "set"))
-	g.flushTwice()
-	g.expect(g.host.waitingPool().Used, "0")
-	g.restart()
-	g.stream(1, call(a, 3, 2, "set"))
-	g.flushTwice()
-	g.expect(g.host.waitingPool().Used, "0")
-	g.expect(g.ran, "[]")
+	withAndWithoutRestarts(t, func(t *testing.T, restarts bool) {
+		g := newBench(t)
+		retire := &control.Retire{Group: 2, Dead: true, LostServices: []uint32{uint32(far)}}
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: retire}}).Encode())
+		g.stream(1, call(a, 2, 1, "set"))
+		g.flushTwice(restarts)
+		g.expect(g.host.waitingPool().Used, "0")
+		g.restart()
+		g.stream(1, call(a, 3, 2, "set"))
+		g.flushTwice(restarts)
+		g.expect(g.host.waitingPool().Used, "0")
+		g.expect(g.ran, "[]")
+	})
 }
 
-// flushTwice plays the registry and group 1 in the flushes that the group has asked for.
-func (g *bench) flushTwice() {
+func withAndWithoutRestarts(t *testing.T, test func(t *testing.T, restarts bool)) {
+	t.Run("staying up", func(t *testing.T) { test(t, false) })
+	t.Run("restarting", func(t *testing.T) { test(t, true) })
+}
+
+// flushTwice plays the registry and group 1 in the flushes that the group has asked for. The host may restart before each.
+func (g *bench) flushTwice(restarts bool) {
 	for range 2 {
-		g.restart()
+		if restarts {
+			g.restart()
+		}
 		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Flush{Flush: &control.Flush{Groups: []uint32{0, 1}}}}).Encode())
 		g.stream(1, (&control.Message{Kind: &control.Message_Flushed{Flushed: true}}).Encode())
 		g.acknowledgeAll(1)
@@ -92,18 +105,20 @@ func (g *bench) flushTwice() {
 
 // L155: the callee has come from group 1, which passes its mailbox on. The calls that it had on its disk come after the others. Only call 6 was lost.
 func TestCallsOfALostServiceThatAreOnlyOutOfOrderRun(t *testing.T) {
-	g := newBench(t)
-	g.stream(1, call(a, 2, 1, "set"))
-	retire := &control.Retire{Group: 2, Dead: true, LostServices: []uint32{uint32(far)}}
-	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: retire}}).Encode())
-	g.stream(1, call(a, 4, 3, "set"), call(a, 5, 4, "set"), call(a, 7, 6, "set"))
-	g.expect(len(g.host.doubts.all), "1")
-	g.stream(1, (&grid.Message{Kind: grid.KindLost, To: a, Epoch: 1, From: far, CallersEpoch: 0}).Append(nil)) // of flushes before its move
-	g.wait(time.Hour)
-	g.stream(1, call(a, 1, 0, "set"), call(a, 3, 2, "set"))
-	g.flushTwice()
-	g.expect(g.ran, "[a:1 a:2 a:3 a:4 a:5]")
-	g.expect(g.host.waitingPool().Used, "0")
+	withAndWithoutRestarts(t, func(t *testing.T, restarts bool) {
+		g := newBench(t)
+		g.stream(1, call(a, 2, 1, "set"))
+		retire := &control.Retire{Group: 2, Dead: true, LostServices: []uint32{uint32(far)}}
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: retire}}).Encode())
+		g.stream(1, call(a, 4, 3, "set"), call(a, 5, 4, "set"), call(a, 7, 6, "set"))
+		g.expect(len(g.host.doubts.all), "1")
+		g.stream(1, (&grid.Message{Kind: grid.KindLost, To: a, Epoch: 1, From: far, CallersEpoch: 0}).Append(nil)) // of flushes before its move
+		g.wait(time.Hour)
+		g.stream(1, call(a, 1, 0, "set"), call(a, 3, 2, "set"))
+		g.flushTwice(restarts)
+		g.expect(g.ran, "[a:1 a:2 a:3 a:4 a:5]")
+		g.expect(g.host.waitingPool().Used, "0")
+	})
 }
 
 func TestOnlyAServiceThatCannotRunIsBlocked(t *testing.T) {
@@ -167,13 +182,15 @@ func TestLostIsDoubtedAgainByACallerThatHasMoved(t *testing.T) {
 
 // Only a service that was on the dead group doesn't know what it has run.
 func TestADeletedServiceThatHasItsRecordsRejectsACallThatItHasNotRun(t *testing.T) {
-	g := newBench(t)
-	g.stream(1, call(a, 1, 0, "set"))
-	g.rows(&control.Row{Service: uint32(a), Address: "a", Epoch: 1, Deleted: true})
-	g.restart()
-	g.stream(1, inquiry(1, 2))
-	g.flushTwice()
-	g.expect(g.outcomes(), "[1:replied 1:replied 2:rejected]")
+	withAndWithoutRestarts(t, func(t *testing.T, restarts bool) {
+		g := newBench(t)
+		g.stream(1, call(a, 1, 0, "set"))
+		g.rows(&control.Row{Service: uint32(a), Address: "a", Epoch: 1, Deleted: true})
+		g.restart()
+		g.stream(1, inquiry(1, 2))
+		g.flushTwice(restarts)
+		g.expect(g.outcomes(), "[1:replied 1:replied 2:rejected]")
+	})
 }
 
 func TestACondemnedGroupIsRememberedAndStillHeard(t *testing.T) {
@@ -187,31 +204,35 @@ func TestACondemnedGroupIsRememberedAndStillHeard(t *testing.T) {
 
 // The reject is an outcome like any other, and may be destroyed with a second group.
 func TestARejectThatAnInquiryGaveIsGivenAgain(t *testing.T) {
-	g := newBench(t)
-	g.stream(1, inquiry(1, 2)) // the callee has never heard of its caller
-	g.flushTwice()
-	g.expect(g.outcomes(), "[1:rejected 2:rejected]")
-	g.restart()
-	g.stream(1, call(a, 3, 2, "set"), inquiry(2, 3, 4))
-	g.flushTwice()
-	g.expect(g.outcomes(), "[3:replied 2:rejected 3:replied 4:rejected]")
-	g.restart()
-	g.stream(1, inquiry(2, 4))
-	g.expect(g.outcomes(), "[2:rejected 4:rejected]")
-	g.stream(1, callHaving(5, 4), callHaving(6, 5), callHaving(7, 6))
-	g.expectRetained(1)
+	withAndWithoutRestarts(t, func(t *testing.T, restarts bool) {
+		g := newBench(t)
+		g.stream(1, inquiry(1, 2)) // the callee has never heard of its caller
+		g.flushTwice(restarts)
+		g.expect(g.outcomes(), "[1:rejected 2:rejected]")
+		g.restart()
+		g.stream(1, call(a, 3, 2, "set"), inquiry(2, 3, 4))
+		g.flushTwice(restarts)
+		g.expect(g.outcomes(), "[3:replied 2:rejected 3:replied 4:rejected]")
+		g.restart()
+		g.stream(1, inquiry(2, 4))
+		g.expect(g.outcomes(), "[2:rejected 4:rejected]")
+		g.stream(1, callHaving(5, 4), callHaving(6, 5), callHaving(7, 6))
+		g.expectRetained(1)
+	})
 }
 
 // L300: call 1 comes by a group that its callee has left, and the inquiry comes straight. Only call 3 was lost.
 func TestACallThatAnInquiryHasPassedRuns(t *testing.T) {
-	g := newBench(t)
-	g.stream(1, call(a, 2, 1, "set"), inquiry(1, 2, 3))
-	before := grid.Message{Kind: grid.KindLost, To: a, Epoch: 1, From: far, CallersEpoch: 0, Body: []byte{3, 1, 2, 3}}
-	g.stream(1, before.Append(nil)) // of flushes before its move
-	g.wait(time.Hour)
-	g.expect(g.outcomes(), "[]")
-	g.stream(2, call(a, 1, 0, "defer"))
-	g.flushTwice()
-	g.expect(g.ran, "[a:1 a:2]")
-	g.expect(g.outcomes(), "[2:replied 3:rejected]")
+	withAndWithoutRestarts(t, func(t *testing.T, restarts bool) {
+		g := newBench(t)
+		g.stream(1, call(a, 2, 1, "set"), inquiry(1, 2, 3))
+		before := grid.Message{Kind: grid.KindLost, To: a, Epoch: 1, From: far, CallersEpoch: 0, Body: []byte{3, 1, 2, 3}}
+		g.stream(1, before.Append(nil)) // of flushes before its move
+		g.wait(time.Hour)
+		g.expect(g.outcomes(), "[]")
+		g.stream(2, call(a, 1, 0, "defer"))
+		g.flushTwice(restarts)
+		g.expect(g.ran, "[a:1 a:2]")
+		g.expect(g.outcomes(), "[2:replied 3:rejected]")
+	})
 }

@@ -101,21 +101,23 @@ func TestCallsFromBeforeTheirCallersRevivalAreLostAndNeverRun(t *testing.T) {
 }
 
 func TestOnlyCallsFromBeforeTheirCalleesRevivalAreInDoubt(t *testing.T) {
-	caller := newBench(t)
-	caller.callFar()
-	caller.client(1, caller.now, "pay")
-	caller.rows(&control.Row{Service: uint32(far), Address: "far", Owner: 1, Epoch: 2, Revivals: 1})
-	caller.client(2, caller.now, "pay")
-	caller.restart()
-	caller.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: &control.Retire{Group: 2, Dead: true}}}).Encode())
-	asked := caller.sentOfKind(grid.KindInquiry)[0]
+	withAndWithoutRestarts(t, func(t *testing.T, restarts bool) {
+		caller := newBench(t)
+		caller.callFar()
+		caller.client(1, caller.now, "pay")
+		caller.rows(&control.Row{Service: uint32(far), Address: "far", Owner: 1, Epoch: 2, Revivals: 1})
+		caller.client(2, caller.now, "pay")
+		caller.restart()
+		caller.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: &control.Retire{Group: 2, Dead: true}}}).Encode())
+		asked := caller.sentOfKind(grid.KindInquiry)[0]
 
-	callee := newBench(t)
-	callee.reviveHeir()
-	asked.From, asked.To = far, heir
-	callee.stream(1, asked.Append(nil))
-	callee.flushTwice()
-	callee.expect(callee.outcomes(), "[1:lost 2:rejected]")
+		callee := newBench(t)
+		callee.reviveHeir()
+		asked.From, asked.To = far, heir
+		callee.stream(1, asked.Append(nil))
+		callee.flushTwice(restarts)
+		callee.expect(callee.outcomes(), "[1:lost 2:rejected]")
+	})
 }
 
 func TestARevivedImportStaysClosedUntilItsDigestIsChecked(t *testing.T) {

@@ -113,11 +113,13 @@ func TestCallsThatHaveNoRoomWaitOnTheDisk(t *testing.T) {
 		expectWhole(g, calls)
 	})
 	t.Run("for an earlier call that was lost", func(t *testing.T) {
-		g := newBench(t)
-		deliver(g, a, 1, 2, calls)
-		g.stream(1, inquiry(1, calls))
-		g.flushTwice()
-		expectWhole(g, 0)
+		withAndWithoutRestarts(t, func(t *testing.T, restarts bool) {
+			g := newBench(t)
+			deliver(g, a, 1, 2, calls)
+			g.stream(1, inquiry(1, calls))
+			g.flushTwice(restarts)
+			expectWhole(g, 0)
+		})
 	})
 	t.Run("for a row", func(t *testing.T) {
 		g := newBench(t)
