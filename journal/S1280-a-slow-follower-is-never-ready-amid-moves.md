@@ -1,26 +1,27 @@
-# S1280: a follower whose copies are slow is never ready while moves keep arriving
+# S1280: a follower whose copies are slow was never ready while moves kept arriving
 
-**Open.** No answer is wrong, and the group serves. But it has a replica less to spare until the moves stop.
+No answer was wrong, and the group served. But it had a replica less to spare until the moves stopped.
 
 **Found by** a model that [took an allowance out of the seeds](strict-checks.md), and had written none of the code.
 
-**How it shows.** In wide seed 58000260, at `6696d0ab`, two followers of five were never ready at once in a minute. At the end they were 900 entries behind, and one had waited 9 s for a single copy.
+**How it showed.** In wide seed 58000260, at `6696d0ab`, two followers of five were never ready at once in a minute. Wide seeds 310019 and 310179 failed so at `af76898f`. Those two were traced.
 
-**The cause.** A move [doesn't wait](leaving-replicas-behind.md) for a replica that its group can spare, and a replica isn't ready while it waits at a takeover. Since [S641](S641-moves-outpace-a-slow-follower.md) it begins
-its copies early. But if each takes it longer than the time between two moves, it still goes from one takeover to the next.
+**The cause.** A move [doesn't wait](leaving-replicas-behind.md) for a replica that its group can spare, and a replica isn't ready while it waits at a takeover. The wait for [stragglers](S531-a-replica-left-behind-lost-ground.md) had three gaps:
 
-**What was tried.** A [straggler](S531-a-replica-left-behind-lost-ground.md) is waited for only while it applies entries. I let the bytes that it copies count as progress too.
-With a move each second and a follower 200 ms away, this is the share of a minute in which all replicas were ready:
+1. Only entries counted as progress. In 310179 a follower read its copies back for 6 s, and seemed to stand still. Moves passed it meanwhile.
+2. The wait ended as soon as the replica had passed the old takeovers. So the moves that had waited went on without it, half a second later, and it was behind again.
+3. A replica that was not yet admitted, or was known to be slow, was never waited for. In 310019 one missed a copy, fetched a state, and then went from takeover to takeover.
 
-| each service | as it is | with that change |
-|---|---|---|
-| 16 KiB | 48% | 48% |
-| 48 KiB | 13% | 15% |
-| 100 KiB | 8% | 10% |
+**The fix** (`replica/stragglers.go`). Bytes that are fetched or read back count as progress. A straggler stays one for a minute after it has caught up. Any live replica with a state and disk space can be one.
+This only delays what a leader could already log, so the model is unchanged.
 
-The seed then took another course and passed, but the test below still failed, so the change was undone. Why it gained so little was not traced. Probably that follower is known to be slow, and such a replica is never waited for.
-To wait for those too was not tried. One slow machine would then set the pace of every move to its group.
+In the test, with a move each second, all replicas are now ready for 58 s of a minute. Before, it was 13% of the time.
 
-**The test.** `sim`: `TestAFollowerWhoseCopiesTakeManySecondsBecomesReadyAmidMoves`, with the tag `slow`, is expected to fail. A rare wide seed may fail so too, in the trials "divergences" and "old disks".
+**What failed.** Counting fetched bytes alone gave 15%, because of the second gap.
 
-Wide seeds 310019 and 310179, at `e09a5528`, end in a like state: replicas still fetch states or copies after a minute, while moves arrive. They have not been traced.
+**What it costs.** A slow follower sets the pace of moves to its group, by up to 10 s each, once one of them has left it behind for 1.25 s. Their mirrors last that much longer.
+One that gets no byte can cost a move 5 s. A single move is as fast as before. A new leader has to find the straggler again.
+
+**What is left.** A follower for which 10 s are too few: [S1590](S1590-a-follower-cannot-carry-the-moves.md).
+
+**The tests.** `sim`: `TestAFollowerWhoseCopiesTakeManySecondsBecomesReadyAmidMoves` and the two `TestASlowCopier…`, with the tag `slow`. `replica`: `TestAStragglerIsWaitedForWhileItGetsOnAndForAMinuteAfterItHasCaughtUp`.

@@ -6,17 +6,46 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/limits"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/slow"
 )
 
-// A move begins every second, and a follower needs far longer for each copy. So it goes from one takeover to the next, and waits at each.
+// S1280: a move begins every second, and a follower needs far longer for each copy. So it went from one takeover to the next, and waited at each.
 func TestAFollowerWhoseCopiesTakeManySecondsBecomesReadyAmidMoves(t *testing.T) {
+	expectASlowCopierReady(t, func(*simulation, *member) {})
+}
+
+// Its leader knows it to be slow, and gives it no time for anything else.
+func TestASlowCopierWithASlowDiskBecomesReadyAmidMoves(t *testing.T) {
+	expectASlowCopierReady(t, func(s *simulation, m *member) {
+		m.hardware.Floor[world.Sync] = 100 * time.Millisecond
+		s.After(30*time.Second, func() {
+			m.group.leader().replica.Ask(&control.Question{Kind: &control.Question_Health{Health: true}}, func(r *control.Report) {
+				s.needs(len(r.GetHealth().GetSlow()) > 0)
+			})
+		})
+	})
+}
+
+// This one can make fewer than half of the copies in their time, however many it has at once.
+func TestAFollowerThatCannotCarryTheMovesBecomesReadyAmidThem(t *testing.T) {
 	slow.Only(t)
-	if knownbug.Open(t, "S1280", `the follower was never ready`) {
+	if knownbug.Open(t, "S1590", `the follower was ready for`) {
 		return
 	}
+	expectASlowCopierReady(t, func(_ *simulation, m *member) { m.hardware.Throttle = 200 * time.Millisecond })
+}
+
+// It is admitted only once it has passed all takeovers.
+func TestASlowCopierThatHasRestartedBecomesReadyAmidMoves(t *testing.T) {
+	expectASlowCopierReady(t, func(s *simulation, m *member) { s.After(5*time.Second, s.killOne(m)) })
+}
+
+func expectASlowCopierReady(t *testing.T, hinder func(*simulation, *member)) {
+	slow.Only(t)
 	const services, step = 90, time.Second
 	shape := calm(2, 5)
 	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1 << 10) }
@@ -31,19 +60,26 @@ func TestAFollowerWhoseCopiesTakeManySecondsBecomesReadyAmidMoves(t *testing.T) 
 		s.reboot(follower)
 		s.await(waitLimit, s.unreadyReplicas)
 		follower.hardware.Latency = 200 * time.Millisecond
+		hinder(s, follower)
 		for i, c := range movers {
 			s.After(time.Duration(i)*step, func() {
 				s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, g.id)}}, func(*apiv1.OrderResponse) {})
 			})
 		}
 		s.pass(20 * time.Second)
-		unreadyAt := s.Now()
-		for began := s.Now(); s.Now()-unreadyAt < 2*step; s.pass(10 * time.Millisecond) {
-			s.expect(s.Now()-began < waitLimit, "in %v the follower was never ready for %v on end", waitLimit, 2*step)
+		var ready, longest time.Duration
+		for began, unreadyAt := s.Now(), s.Now(); s.Now()-began < waitLimit; s.pass(10 * time.Millisecond) {
 			if s.unreadyReplicas() != "" {
 				unreadyAt = s.Now()
+			} else {
+				ready, longest = ready+10*time.Millisecond, max(longest, s.Now()-unreadyAt)
 			}
 		}
+		s.say("the follower was ready for %v, and for %v on end", ready, longest)
+		s.expect(longest >= 2*step && ready > waitLimit*2/3, "in %v the follower was ready for %v, and for %v on end", waitLimit, ready, longest)
 		s.pass(services * step)
+		for _, m := range s.allMoves() {
+			s.expectDone(m.Id)
+		}
 	})
 }
