@@ -4,7 +4,7 @@ import "meridian/internal/protocol/grid"
 
 // secret gives the registry a key for deeds, so that the groups check who speaks for a service.
 func (m *member) secret() []byte {
-	if m.id.Group != grid.Registry || !m.s.setup.deeds {
+	if m.id.Group != grid.Registry {
 		return nil
 	}
 	return []byte{byte(m.id.Index)}

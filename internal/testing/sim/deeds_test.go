@@ -23,9 +23,7 @@ func TestAGroupThatHasMissedTheRegistrysNewKeysBelievesATrueCall(t *testing.T) {
 }
 
 func callAGroupThatIsCutOff(t *testing.T, beforeTheMoves func(*simulation)) {
-	shape := calm(4, 3)
-	shape.deeds = true
-	scenario(t, shape, func(s *simulation) {
+	scenario(t, calm(4, 3), func(s *simulation) {
 		services := s.deployOn(0, 3)
 		caller, callee := services[0], services[1]
 		for _, from := range []grid.GroupID{grid.Registry, 0, 1} {

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/testing/sim/testservice"
 )
@@ -48,7 +49,7 @@ func TestAGroupDoesNotKeepLoggingWhileAServiceRests(t *testing.T) {
 	})
 }
 
-// Seeds have no rest as long as this: see usualRest.
+// Few seeds have a rest as long as this.
 func TestALongRestHoldsUpOnlyItsService(t *testing.T) {
 	shape := calm(2, 3)
 	shape.limits = func(l *limits.Set) { l.Host.HoldUp.Set(20 * time.Millisecond) }
@@ -73,6 +74,35 @@ func TestALongRestHoldsUpOnlyItsService(t *testing.T) {
 		s.expect(waited < rest+2*took, "a call waited %v for a rest of %v", waited, rest)
 		s.expect(s.longestWait(neighbour, calls) < took, "the neighbour waited %v", s.longestWait(neighbour, calls))
 	})
+}
+
+func TestACallToARestingServiceEndsWhateverHappensMeanwhile(t *testing.T) {
+	t.Parallel()
+	for name, trouble := range map[string]func(*simulation, *service){
+		"leader killed": func(s *simulation, _ *service) { s.After(time.Second, s.killOne(s.groups[0].leader())) },
+		"power cut":     func(s *simulation, _ *service) { s.After(time.Second, s.cutPower(s.groups[0].members)) },
+		"move":          func(s *simulation, c *service) { s.move(c, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			shape := calm(2, 3)
+			shape.limits = func(l *limits.Set) { l.Host.HoldUp.Set(20 * time.Millisecond) }
+			scenario(t, shape, func(s *simulation) {
+				const took, rest = 900 * time.Millisecond, 40500 * time.Millisecond
+				each := time.Duration(0)
+				s.wrap = func(p sandbox.Program) sandbox.Program { return dawdler{p, s, &each} }
+				c := s.deployOn(0)[0]
+				each = took
+				s.outcomeOf(s.ask(c, testservice.Task{}))
+				each = 0
+				next := s.ask(c, testservice.Task{Writes: 1})
+				s.pass(rest / 2)
+				s.expect(next.outcome == nil, "the service has not rested")
+				trouble(s, c)
+				o := s.outcomeOf(next)
+				s.expect(o.status == grid.Replied && o.waited < rest+2*took, "a call had status %d after %v, with a rest of %v", o.status, o.waited, rest)
+			})
+		})
+	}
 }
 
 func TestAGroupDoesNotKeepLoggingWhileATimerWaitsForItsQuota(t *testing.T) {

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -26,9 +24,6 @@ type widening struct {
 	dawdles  uint64 // one in so many lasts far longer than its fuel; or 0
 }
 
-// usualRest is more than any handler of a seed earns at the default HoldUp. A lower one would order rests of which two fill a whole wait.
-const usualRest = 10 * time.Second
-
 func (s *simulation) widen() {
 	r, shape := s.Rand, &s.setup
 	w := &widening{stumbles: pick[uint64](r, 0, 0, 16, 64), dawdles: pick[uint64](r, 0, 0, 0, 500)}
@@ -38,9 +33,6 @@ func (s *simulation) widen() {
 	shape.callGap = max(shape.callGap, 10*time.Millisecond)
 	if s.Chance(0.6) { // small limits excuse much
 		maps.DeleteFunc(shape.drawn.values, func(name string, _ int64) bool { return !slices.Contains(oftenDrawn, name) })
-	}
-	if drawn := shape.drawn.values; w.dawdles != 0 && drawn["Host.HoldUp"] != 0 {
-		drawn["Host.LongestRest"] = min(cmp.Or(drawn["Host.LongestRest"], math.MaxInt64), int64(usualRest))
 	}
 	w.trials = []trial{firstTrial(s.seed)}
 	if s.Chance(0.25) {
