@@ -222,6 +222,7 @@ func TestNoBackupIsTakenUntilARevivedServiceIsLoaded(t *testing.T) {
 		s.pass(5 * time.Second)
 		refused(lost.address)
 		lost.doomed = true // so that its moves may begin at its heir
+		s.watch.promptly = phasePrepared
 		s.when(phasePrepared, func(*sighting) { mend = s.cutLinks(grid.Registry, 1) })
 		move := s.startMove(lost, 1)
 		s.awaitPhase(move, phaseCommitted)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/sim/testservice"
 )
 
 // The caller has moved, and its old owner dies with five outcomes that it has yet to forward. Their copies are small, so the callee
@@ -23,7 +24,8 @@ func TestSmallOutcomesOutliveTheGroupThatWasForwardingThem(t *testing.T) {
 		calleeHears()
 		s.groups = s.groups[:s.retireDead().id]
 		s.readDiaries()
-		s.expect(s.heard(caller, grid.Replied, "") == 5, "%d of 5 replies have arrived", s.heard(caller, grid.Replied, ""))
+		heard := s.heard(caller, grid.Replied, "") + s.heard(caller, grid.Rejected, testservice.AsAsked) // the callee rejects one call in 16
+		s.expect(heard == 5, "%d of the callee's 5 outcomes have arrived", heard)
 		s.expect(s.reached["event: outcome sent again from its copy"] >= 5, "the callee has not sent its copies")
 	})
 }
