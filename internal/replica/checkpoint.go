@@ -160,6 +160,10 @@ func (a *applier) maybeCheckpoint() {
 		return
 	}
 	a.reviewStreams()
+	if a.imageDue && a.crowded() { // it could never be written, and would cost the group this replica too
+		a.imageDue = false
+		a.stock()
+	}
 	switch wanted := a.saved < a.needed && a.needed <= index; {
 	case index < a.rerun.target.index:
 	case index == a.rerun.target.index || a.machine.Halted() != nil:
