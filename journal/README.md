@@ -513,6 +513,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [H800](H800-listing-tokens-takes-the-registry-down.md): one tenant that lists its tokens takes the registry down.
 - [H801](H801-a-view-token-stalls-calls.md): a `view` token stalls other tenants' calls.
 - [P145](P145-an-overrun-took-a-minute-to-repay.md): with a tiny budget, making up for one long handler took a minute.
+- [S1591](S1591-a-backlog-took-minutes-with-a-tiny-budget.md): with a tiny budget, a backlog of long handlers took minutes.
 - [P805](P805-cancelled-timers-counted.md): a handler that cancelled timers was stopped for having too many.
 - [P806](P806-an-ordinary-expression-was-too-deep.md): an ordinary regular expression was "too deep".
 - [P807](P807-a-table-could-not-be-deployed.md): a Go table of 500 entries could not be deployed.

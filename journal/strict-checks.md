@@ -20,6 +20,16 @@ Runs on real processes had 3 cores of a busy machine.
 
 The seeds for which rows 9 to 11 were made take other courses today, and nothing in the product was changed for them. So their faults may still be there, and a large sweep would now show them.
 
+**A second reader** found rows 8 and 17 still weaker than at first, and three other checks too.
+
+| check | now |
+|---|---|
+| Rests of 10 s at most | The bound has gone, with no allowance in its place. 13 seeds with a `HoldUp` under 30 ms pass, as does 58003188, which takes another course today. A seed in which two such rests meet one call would still fail. `TestACallToARestingServiceEndsWhateverHappensMeanwhile` adds a kill, a power cut and a move |
+| Small calls in a surge | They take at least 4 ms in every seed. That showed [S1591](S1591-a-backlog-took-minutes-with-a-tiny-budget.md) |
+| `flushTwice` restarted the host | Each of its tests runs both with and without those restarts |
+| No test raced a call with a first `open` | `TestACallAfterAFirstOpenIsNotRefusedByAnOlderLookup` |
+| Scenarios had no deeds | All have. That changed their delays, and showed [S1592](S1592-an-image-for-a-peer-starves-a-full-follower.md). Two scenarios had rested on their seed: one cut a link up to 5 ms late, and one didn't expect its callee to reject a call on purpose |
+
 ## Other tests
 
 | | the change | as strict? | now |

@@ -14,8 +14,8 @@ import (
 	"meridian/internal/storage/store"
 )
 
-// longestRepayment is the most entries that slow services wait for an overrun to be made up for, however small the budget is.
-const longestRepayment = 1000
+// leastRepayment is about how much of an overrun, or of services' debts, an entry makes up for, however small its budget is.
+const leastRepayment = sandbox.MaxFuel / 8
 
 // post puts a message in a service's mailbox. That is also where a frozen service's calls are held.
 func (h *Host) post(s *service, message []byte) {
@@ -98,9 +98,9 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 		}
 	}
 	// Each entry makes up for a budget's worth of overrun. So those that are queued behind a long one are short.
-	h.overrun = max(h.overrun-whole, 0)
+	h.overrun = max(h.overrun-max(whole, leastRepayment), 0)
 	if over := -budget; h.isLong(over) {
-		h.overrun = min(h.overrun+over, 2*sandbox.MaxFuel, longestRepayment*whole)
+		h.overrun = min(h.overrun+over, 2*sandbox.MaxFuel)
 	}
 	for _, w := range h.shards {
 		w.recallPassed()
@@ -163,6 +163,7 @@ func (w *shard) serve(sh *share) {
 		gatherByModule(&sh.woken)
 	}
 	turnWork, satOut := fuel(w.limits.TurnWork.Use()), int64(0)
+	discount := max(1, leastRepayment/w.host.round.budget)
 	for prefetched := 0; sh.len() > 0 && !w.done(satOut); prefetched-- {
 		from := sh.next(w.spent-before, sh.budget)
 		if prefetched == 0 {
@@ -175,7 +176,7 @@ func (w *shard) serve(sh *share) {
 		}
 		if s.debt >= 0 { // otherwise it goes on with a turn that the last round cut short
 			turn := turnWork * int64(w.host.weight(sh.tenant, 1, s.mail.Queued()))
-			satOut += min(s.debt, turn)
+			satOut += (min(s.debt, turn) + discount - 1) / discount
 			s.debt -= turn
 		}
 		idle := w.turn(s, satOut-turnWork)

@@ -19,10 +19,7 @@ func (s *simulation) maySurge(d time.Duration) {
 			end = s.Now() + time.Second/2 // its quota takes 18 s to pay for that much
 		}
 		s.count("surge at a service of tenant " + strconv.Quote(grid.Prefix(hot.address)))
-		work := 2 * s.shared.Host.DefaultWork.Get()
-		if s.setup.drawn.values["Replica.MaxWork"] == 0 { // a lowered one may allow an entry a microsecond, and each call would take thousands
-			work = max(work, 4*time.Millisecond)
-		}
+		work := max(2*s.shared.Host.DefaultWork.Get(), 4*time.Millisecond)
 		newSession := s.newSession
 		if end%3 == 0 {
 			newSession = s.newLiarsSession

@@ -53,3 +53,18 @@ func TestCallsEndThoughEntriesHaveAlmostNoTimeForHandlers(t *testing.T) {
 		s.awaitCalls()
 	})
 }
+
+// S1591: after each of those handlers the group logged dozens of entries in which nothing ran.
+func TestABacklogDrainsThoughEntriesHaveAlmostNoTimeForHandlers(t *testing.T) {
+	scenario(t, rationed(time.Microsecond), func(s *simulation) {
+		const calls = 50
+		services, g := s.deployOn(0, 0), s.groups[0]
+		before := g.committed.index()
+		s.outcomeOf(s.ask(services[0], testservice.Task{
+			Path: []string{services[1].address}, Fan: calls, CalleeWork: 4 * time.Millisecond, Ending: testservice.AfterCalls,
+		}))
+		entries := g.committed.index() - before
+		s.say("%d calls took %d entries", calls, entries)
+		s.expect(entries < 5*calls, "%d calls took %d entries", calls, entries)
+	})
+}
