@@ -65,14 +65,14 @@ func (n *Node) Rewind() error {
 	if _, err := os.Stat(n.copyDir()); err != nil {
 		return fmt.Errorf("node %v has no older disk to go back to: %w", n.ID, err)
 	}
-	if err := errors.Join(n.end(syscall.SIGKILL), n.emptyDisk(), n.forgetLaterLogs()); err != nil {
+	if err := errors.Join(n.end(syscall.SIGKILL), n.emptyDisk(), n.ForgetLaterLogs()); err != nil {
 		return err
 	}
 	return copyTree(n.copyDir(), n.data)
 }
 
-// forgetLaterLogs leaves the replica no way to tell that its disk is old, as when a whole machine's snapshot is restored.
-func (n *Node) forgetLaterLogs() error {
+// ForgetLaterLogs leaves the replica no way to tell that its disk is old, as when a whole machine's snapshot is restored.
+func (n *Node) ForgetLaterLogs() error {
 	entries, err := os.ReadDir(string(n.folder))
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), wal.SerialPrefix) {

@@ -34,6 +34,9 @@ func TestRecordedDisksOpen(t *testing.T) {
 		disks := filepath.Join(g.dir(), recordedDisks)
 		g.must(shell(disks, `find . -type f ! -name 'owner-*' -delete`))
 		g.must(os.CopyFS(disks, os.DirFS(filepath.Join(r.dir, recordedDisks))))
+		for _, n := range g.local.Nodes() {
+			g.must(n.ForgetLaterLogs()) // its folder has run with other disks than the recorded ones
+		}
 		g.setClocks(time.Until(r.Crashed)) // so that sessions and deferred replies have not expired
 		if g.release == g.present {
 			g.run(g.present, "up --detach")
