@@ -646,6 +646,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P811](P811-a-migration-overtook-clients.md): a migration overtook the clients' calls that were waiting.
 - [L1421](L1421-a-queued-schedule-lost-its-place.md): a schedule whose first step was queued lost its place to a later timer.
 - [P1463](P1463-outcomes-pass-those-put-off.md): later outcomes passed those that full disks had put off.
+- [P1507](P1507-a-past-timer-goes-behind-those-due.md): a timer for a past time goes behind those that are due (open).
 
 ### What was needed after a restart was only in memory
 
@@ -750,6 +751,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S965](S965-calls-wait-for-a-slow-checkpoint.md): all of a group's calls wait for a slow checkpoint.
 - [P819](P819-a-wait-for-a-module-was-a-backlog.md): an idle group refused calls when its budget for modules was lowered.
 - [P1502](P1502-a-warm-group-hid-an-idle-one.md): a warm group hid an idle one from `rebalance`.
+- [P1506](P1506-a-second-rebalance-overfilled.md): a second `rebalance` overfilled its destination.
 
 ### Slips and omissions with no common cause
 

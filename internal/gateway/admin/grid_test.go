@@ -140,8 +140,11 @@ func (d day) move(t *testing.T) {
 		t.Errorf("the forecast is %v", f)
 	}
 	request.DryRun = false
-	order := ask(t, d.Order, request)
+	ordered, order := time.Now(), ask(t, d.Order, request)
 	d.follow(t, order)
+	if ask(t, d.Plan, &apiv1.PlanRequest{Goal: &apiv1.PlanRequest_Rebalance_{}}); time.Since(ordered) < time.Second {
+		t.Error("a rebalancing was planned before the loads after those moves could be known") // P1506
+	}
 	d.expect(t, "c0", "10", 2)
 	d.expect(t, "c1", "11", 2)
 	d.expect(t, "c2", "12", 1)

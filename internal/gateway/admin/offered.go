@@ -2,10 +2,14 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/router"
+	"meridian/internal/platform/process"
 	"meridian/internal/protocol/control"
+	"meridian/internal/statemachine/registry/request"
 )
 
 // Plans go by what the calls that are offered would cost. A group measures only the calls that it runs, and averages them over
@@ -25,6 +29,32 @@ func (s *Server) loadOfAll(ctx context.Context, group uint32, timeout time.Durat
 	load := s.load(ctx, group, &control.LoadQuestion{All: true}, timeout)
 	countHeld(load, s.backlogs(ctx), s.cfg.Router.Gateways())
 	return load
+}
+
+const (
+	averagesLag = 5 * time.Second // behind a move, by over 3% of its load
+	freshLook   = time.Second
+)
+
+// readingsAfterMoves returns nil if the groups' averages are fit for a plan. Just after a move they aren't. It then reads
+// every group, and returns once those readings are old enough for since.
+func (s *Server) readingsAfterMoves(ctx context.Context) (map[uint32]*control.Load, error) {
+	latest := new(apiv1.ListMovesResponse)
+	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Moves{Moves: new(apiv1.ListMovesRequest)}}, latest, queryTimeout); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(latest.Moves, func(m *apiv1.Move) bool {
+		return m.Receipt != nil && s.cfg.Router.Now().Sub(m.Timeline[len(m.Timeline)-1].At.AsTime()) < averagesLag
+	}) {
+		return nil, nil
+	}
+	groups, _ := s.knownGroups(ctx)
+	readings := map[uint32]*control.Load{}
+	for i, load := range inParallel(groups, func(g *apiv1.Group) *control.Load { return s.loadOfAll(ctx, g.Group, 2*glanceTimeout) }) {
+		readings[groups[i].Group] = load
+	}
+	process.Sleep(ctx, freshLook)
+	return readings, nil
 }
 
 // countHeld takes each gateway to hold as many calls as this one. A group sees no more than 100 ms of a surge of clients' calls.

@@ -221,7 +221,11 @@ func (s *Server) planRebalance(ctx context.Context, goal *apiv1.PlanRequest_Reba
 	if !(limits.Hot > 0 && limits.Hot <= 1) || limits.Bytes < 0 {
 		return nil, invalid("hot is above 0 and at most 1, and no limit is negative")
 	}
-	land, err := s.landscape(ctx, func(uint32) bool { return true })
+	earlier, err := s.readingsAfterMoves(ctx)
+	if err != nil {
+		return nil, err
+	}
+	land, err := s.landscapeSince(ctx, earlier, func(uint32) bool { return true })
 	if err != nil {
 		return nil, err
 	}

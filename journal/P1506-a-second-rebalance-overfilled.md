@@ -1,0 +1,13 @@
+# P1506: a second `rebalance` overfilled its destination
+
+**Found by** a model that tested the core and had written none of the code, on real processes.
+
+**How it showed.** Run again after a second, `rebalance --apply` left its destination at 27%, with `--hot` at 20.5%.
+
+**The cause.** Loads are averages over some seconds, so they didn't show the moves that had just ended.
+
+**The fix.** Within 5 s of a move, that plan measures all groups afresh, for one second. That is its cost.
+
+The autopilot is unchanged. It measures its sources afresh, and takes its destinations' averages after its cool-down. In one trial it left a destination at 18.2% with `--hot` at 16.8%, which was within the noise.
+
+**The test.** `TestAnOperatorsDay/move`, in `admin`, checks only that the plan takes that second.
