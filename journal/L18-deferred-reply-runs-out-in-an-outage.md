@@ -154,7 +154,9 @@ In the simulation, with 150 s of pauses in all:
 | 214 of 0.7 s, two groups in turn | 64 s | 120 | 21 s |
 | 214 of 0.7 s, every fourth in its own group | 64 s | 162 | 35 s |
 
-With no fault, a forgotten reply ended after 121 s in six groups, idle or called, with delays of 0 to 75 ms on every link.
+On real processes, with another group paused for half of each second for 150 s, "no reply" came after 120 s before, and after 232 s now (one run each).
+
+In the simulation with no fault, a forgotten reply ended after 121 s in six groups, idle or called, with delays of 0 to 75 ms on every link.
 
 Two simpler rules were weighed, and not built. Excusing each span as it comes loses those that come after a later one of another group. Adding up the groups' totals counts one machine's pause once for each group on it.
 

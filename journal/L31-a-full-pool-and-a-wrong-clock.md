@@ -25,7 +25,11 @@ Nor can it refuse new sessions in place of forgetting: it can't tell a wrong tim
 A filter of forgotten names only takes more sessions to fill. A gateway can't lend an era to a client's identity, since it would lend a new one to the resend. And to forget the spans once clocks are right would run a resend twice,
 which `TestCallsWithErasAreServedWhenTheTrueTimeReachesForgottenStamps` forbids. So the safe answer stays: `expired` says only that the call may have run, and won't now.
 
-A client with eras could avoid the loss of its first refusal by fetching an era before its first call to each service. That was weighed, and not built. It would double the time of every such call in every grid, to turn a true "may have run" into a reply in this one case.
+A client with eras could avoid the loss of its first refusal by fetching an era before its first call to each service. It would double the time of every such call in every grid, to turn a true "may have run" into a reply in this one case.
+
+A prototype of that was built in the Go client, and not kept. It gave each first call an era that never begins. The service refuses that and names its own, so a lost refusal leaves no doubt.
+57 of the client's tests passed, and 8 failed. In its model a call ran and was told that it was refused. The likely cause is that the prototype trusted the refusal also where a gateway takes no eras, so this doesn't rule the design out.
+It could not help a call with no era.
 
 **The tests.** In `internal/testing/sim`: `TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock`, and `TestAServiceThatIsShortOfRoomForgetsItsSessionsAfterAnOutage` for the other side;
 `TestAServiceThatIsShortOfRoomServesOnceClocksAreRightAgain`, `TestFreshCallsAreServedOnceClocksAreRightAgain` and `TestFreshCallsAreServedAfterAMoveOnceClocksAreRightAgain`. In `host`:

@@ -9,6 +9,9 @@ None of its next 120 calls to the same callee ran in 68 s. All ran afterwards, i
 with ten such callees, one group's outage filled a healthy group's disks. Then a bystander's writes were rejected, and up to 84 of 1,000 calls, whose replies ended as "no reply". That is worse than a wait. A bound for the whole group would only put the wait off,
 and would still add to what a group that is down costs the others' disks. The reply has to be somewhere, or its call must wait.
 
+**No fix can end the wait altogether.** A caller's calls run in order, so the later ones can't pass the one that gives the reply. That one can run only if its reply is kept or dropped, and D20 forbids dropping it.
+A group that is down may be owed more deferred replies than any disk holds. So from some point on the call must wait, and more room only moves that point.
+
 **The test,** which is expected to fail, is `TestACallerDoesNotWaitForTheRoomOfAThirdService`, in `internal/statemachine/host`.
 
 **Attacked.** By reading, nothing of the withheld replies is left in the host. On real processes the outage that had filled a healthy group's disks left 1,158 of 1,280 MiB free, all 1,000 replies arrived whole, and a bystander's 16 writes all succeeded.

@@ -31,3 +31,5 @@ D20 demands that this client has been told nothing by then, and the bug's test t
 Calls that carry tickets could only prove that a call does serve one, and never that it doesn't.
 
 So the choice is between two promises. The third row is the smallest loss, and would keep one tenant from delaying another's `no_reply`. It would add a tenant to each answer to the roll, and lose the call back that comes through a client of two tenants.
+
+**That was also run.** With lines left out of the roll call, this bug's test passed, and five tests of L301 failed, the chain's among them.

@@ -60,7 +60,13 @@ func (r *Replica) sendToGateway(index uint16, frame []byte) {
 // tellLeadership answers a probe, or a frame that was meant for the leader.
 func (r *Replica) tellLeadership(to sender) {
 	if leadership := r.node.Leadership(); to.Group == grid.Gateways {
-		r.reply(to, leadership.FrameWithCount(r.gateways[to.Index].answerFrames))
+		g := r.gateways[to.Index]
+		frame := leadership.FrameWithCount(g.answerFrames)
+		// A gateway that has timed an outage keeps what it knows, until the group has made up for that.
+		if l := r.leader; l != nil && l.wallTime() != 0 && g.clock != nil && l.observations.lostTime(g.clockNow(r.world.Elapsed())) == 0 {
+			frame = grid.GroupTime{Wall: l.wallTime(), Steady: l.observations.steady.now()}.Append(frame)
+		}
+		r.reply(to, frame)
 	} else {
 		r.reply(to, leadership.Frame())
 	}
@@ -89,12 +95,21 @@ func (r *Replica) noteGateway(from sender, kind grid.FrameKind, content []byte) 
 func (r *Replica) gatewayClocks() (clocks []*control.GatewayClock) {
 	for _, index := range slices.Sorted(maps.Keys(r.gateways)) {
 		g := r.gateways[index]
-		if age := r.world.Elapsed() - g.clockAt; g.clock != nil && !r.cfg.Limits.Clock.ReadingTTL.Exceeded(age) {
-			now := &control.Clock{Shown: g.clock.Shown + int64(age), Followed: g.clock.Followed + int64(age), Gateways: g.clock.Gateways}
-			clocks = append(clocks, &control.GatewayClock{Index: uint32(index), Clock: now})
+		if now := r.world.Elapsed(); g.clock != nil && !r.cfg.Limits.Clock.ReadingTTL.Exceeded(now-g.clockAt) {
+			clocks = append(clocks, &control.GatewayClock{Index: uint32(index), Clock: g.clockNow(now)})
 		}
 	}
 	return clocks
+}
+
+// clockNow carries on the times that the gateway has last told of.
+func (g gateway) clockNow(now time.Duration) *control.Clock {
+	age := int64(now - g.clockAt)
+	c := &control.Clock{Shown: g.clock.Shown + age, Followed: g.clock.Followed + age, Gateways: g.clock.Gateways}
+	if g.clock.Carried != 0 {
+		c.Carried, c.CarriedOffset = g.clock.Carried+age, g.clock.CarriedOffset
+	}
+	return c
 }
 
 // hearsGateway reports whether any has lately probed this replica, as each does with or without work.

@@ -22,6 +22,10 @@ import (
 //
 // The kept time gathers small errors of its own: it loses each brief outage, and drifts with its leader's machine. So that it
 // doesn't side with wrong clocks for good, a small correction needs fewer witnesses: see clockMedians.correction.
+//
+// A gateway that stays up times an outage: it carries on the group's last time by its monotonic clock. The kept time
+// makes up what two witnesses say it has lost, so that it doesn't side with slow clocks after an outage.
+//
 // journal/wrong-clocks.md has the designs that were rejected.
 
 // A wallEstimate is what a leader knows of the wall time.
@@ -30,6 +34,7 @@ type wallEstimate struct {
 	readings [grid.MaxReplicas]time.Duration // of each replica's clock
 	// heard sums up the recent readings. In all, each replica and gateway that has none is counted as showing the kept time.
 	heard, all clockMedians
+	carried    time.Duration // the kept time with the outage that gateways have timed, or 0
 
 	known         bool // a majority of the replicas has been heard from
 	hearsGateways bool
@@ -111,16 +116,34 @@ func (f *observations) readClocks() {
 	if len(replicas) < grid.Majority(len(f.statuses)) {
 		return
 	}
-	allGateways := 0
+	allGateways, witnesses := 0, []time.Duration{slices.Max(replicas)} // one replica may be the second
 	for _, g := range f.r.gatewayClocks() {
 		gateways = append(gateways, time.Duration(g.Clock.Followed)-now)
 		allGateways = max(allGateways, len(gateways), int(min(g.Clock.Gateways, maxGateways)))
+		if lost := f.lostTime(g.Clock); lost > 0 {
+			witnesses = append(witnesses, w.kept+f.steady.offset+lost)
+		}
+	}
+	if w.carried = 0; len(witnesses) > 1 {
+		slices.Sort(witnesses)
+		w.carried = witnesses[len(witnesses)-2]
 	}
 	padded := func(readings []time.Duration, n int) []time.Duration {
 		return append(readings, slices.Repeat([]time.Duration{w.kept + f.steady.offset}, n-len(readings))...)
 	}
 	w.heard, w.known, w.hearsGateways = mediansOf(replicas, gateways), true, len(gateways) > 0
 	w.all = mediansOf(padded(replicas, len(f.statuses)), padded(gateways, allGateways))
+}
+
+// lostTime returns how much the kept time has lost, by both of a gateway's clocks. Its word doesn't count if the group
+// has gone back since it last heard of that.
+func (f *observations) lostTime(c *control.Clock) time.Duration {
+	l, kept := &f.r.cfg.Limits.Clock, f.wall.kept
+	lost := grid.Time(min(c.Carried, c.Followed)).Sub(f.steady.now().Add(kept))
+	if c.Carried == 0 || kept == 0 || !f.steady.known || !l.MaxDrift.Exceeded(lost) || l.MaxCorrection.Exceeded(time.Duration(c.CarriedOffset)-kept) {
+		return 0
+	}
+	return lost
 }
 
 // median returns the earlier of two middle values, which does less harm.
@@ -136,10 +159,14 @@ func (l *leader) wallOffset() time.Duration {
 	if !w.hearsGateways {
 		return cmp.Or(w.kept, w.heard.replicas-steady) // a new group has no time to keep
 	}
-	if corrected, ok := w.heard.correction(w.kept+steady, &l.r.cfg.Limits.Clock); ok {
+	kept := w.kept + steady
+	if w.carried != 0 {
+		kept = max(kept, w.carried)
+	}
+	if corrected, ok := w.heard.correction(kept, &l.r.cfg.Limits.Clock); ok {
 		return corrected - steady
 	}
-	return w.heard.middle(w.kept+steady) - steady
+	return w.heard.middle(kept) - steady
 }
 
 // needsGatewayClock reports whether following the replicas' clocks would be a jump. For a new group it always

@@ -46,6 +46,9 @@ type group struct {
 
 	answerFrames map[uint16]uint64 // by replica: how many it has sent us, if none has been lost since it last said
 
+	time   grid.GroupTime // as its leader last told it
+	timeAt time.Duration
+
 	large      largeCalls
 	answerTime answerTime
 

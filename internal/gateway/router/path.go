@@ -27,11 +27,14 @@ func (l *links) sendBy(p grid.Path, to grid.NodeID, frame []byte) {
 	l.world.Send(p.Next(to), grid.Urgent, p.Wrap(l.self(), to, frame))
 }
 
-// probeFrame carries this gateway's clock, against which a group checks its own: see replica/wall.go. It also
-// carries the long waits for the group's services, so that any gateway's status can show them.
+// probeFrame carries this gateway's clock and the group's last time, against which the group checks its own: see replica/wall.go.
+// It also carries the long waits for the group's services, so that any gateway's status can show them.
 func (l *links) probeFrame(g *group) []byte {
 	clock := &control.Clock{
 		Shown: int64(l.world.Now()), Followed: int64(l.wall.Now()), Gateways: uint32(l.cfg.Gateways), LongWaits: g.longWaits,
+	}
+	if g.time.Wall != 0 {
+		clock.Carried, clock.CarriedOffset = int64(g.time.Wall.Add(l.now-g.timeAt)), int64(g.time.Wall-g.time.Steady)
 	}
 	return control.Append([]byte{byte(grid.FrameProbe)}, clock)
 }

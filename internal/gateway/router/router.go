@@ -145,6 +145,9 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 			if hint, err := grid.DecodeLeadership(content); err == nil {
 				r.links.takeHint(g, from.Index, by, hint)
 			}
+			if t, ok := grid.DecodeGroupTime(content); ok && g.leads(from.Index) {
+				g.time, g.timeAt = t, r.now
+			}
 			// A count that has come by another path than the answers may have overtaken some.
 			if count, ok := grid.DecodeAnswerCount(content); ok && by == g.path.Path && g.takeAnswerCount(from.Index, count) {
 				r.tracker.resendTakenSoon(g)

@@ -6165,10 +6165,12 @@ func (x *Health) GetGaveWay() *SlowReplica {
 // A Clock is a reading of a node's wall clock. The two times differ for a while after a step.
 type Clock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shown         int64                  `protobuf:"varint,1,opt,name=shown,proto3" json:"shown,omitempty"`                         // by its machine
-	Followed      int64                  `protobuf:"varint,2,opt,name=followed,proto3" json:"followed,omitempty"`                   // by the node
-	Gateways      uint32                 `protobuf:"varint,3,opt,name=gateways,proto3" json:"gateways,omitempty"`                   // in a gateway's probe, how many gateways the grid has
-	LongWaits     []*LongWait            `protobuf:"bytes,4,rep,name=long_waits,json=longWaits,proto3" json:"long_waits,omitempty"` // in a gateway's probe, those of its clients' calls to the group's services
+	Shown         int64                  `protobuf:"varint,1,opt,name=shown,proto3" json:"shown,omitempty"`                                         // by its machine
+	Followed      int64                  `protobuf:"varint,2,opt,name=followed,proto3" json:"followed,omitempty"`                                   // by the node
+	Gateways      uint32                 `protobuf:"varint,3,opt,name=gateways,proto3" json:"gateways,omitempty"`                                   // in a gateway's probe, how many gateways the grid has
+	LongWaits     []*LongWait            `protobuf:"bytes,4,rep,name=long_waits,json=longWaits,proto3" json:"long_waits,omitempty"`                 // in a gateway's probe, those of its clients' calls to the group's services
+	Carried       int64                  `protobuf:"varint,1600,opt,name=carried,proto3" json:"carried,omitempty"`                                  // in a gateway's probe, the group's wall time as it last heard it, carried on by its monotonic clock; or 0
+	CarriedOffset int64                  `protobuf:"varint,1601,opt,name=carried_offset,json=carriedOffset,proto3" json:"carried_offset,omitempty"` // the group's wall time less its steady time, when it heard that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6229,6 +6231,20 @@ func (x *Clock) GetLongWaits() []*LongWait {
 		return x.LongWaits
 	}
 	return nil
+}
+
+func (x *Clock) GetCarried() int64 {
+	if x != nil {
+		return x.Carried
+	}
+	return 0
+}
+
+func (x *Clock) GetCarriedOffset() int64 {
+	if x != nil {
+		return x.CarriedOffset
+	}
+	return 0
 }
 
 type GatewayClock struct {
@@ -7960,13 +7976,15 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x0ecatch_up_bytes\x18< \x01(\x03R\fcatchUpBytes\x12&\n" +
 	"\x0fcatch_up_sender\x18= \x01(\rR\rcatchUpSender\x121\n" +
 	"\x04slow\x18n \x03(\v2\x1d.meridian.control.SlowReplicaR\x04slow\x128\n" +
-	"\bgave_way\x18o \x01(\v2\x1d.meridian.control.SlowReplicaR\agaveWay\"\x90\x01\n" +
+	"\bgave_way\x18o \x01(\v2\x1d.meridian.control.SlowReplicaR\agaveWay\"\xd3\x01\n" +
 	"\x05Clock\x12\x14\n" +
 	"\x05shown\x18\x01 \x01(\x03R\x05shown\x12\x1a\n" +
 	"\bfollowed\x18\x02 \x01(\x03R\bfollowed\x12\x1a\n" +
 	"\bgateways\x18\x03 \x01(\rR\bgateways\x129\n" +
 	"\n" +
-	"long_waits\x18\x04 \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\"S\n" +
+	"long_waits\x18\x04 \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\x12\x19\n" +
+	"\acarried\x18\xc0\f \x01(\x03R\acarried\x12&\n" +
+	"\x0ecarried_offset\x18\xc1\f \x01(\x03R\rcarriedOffset\"S\n" +
 	"\fGatewayClock\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
 	"\x05clock\x18\x02 \x01(\v2\x17.meridian.control.ClockR\x05clock\"\x9f\x01\n" +

@@ -29,7 +29,7 @@ const (
 	FrameProbe FrameKind = iota + 1
 	// FrameLeader holds a Leadership of the sender's group. It answers a probe, or anything that was sent
 	// to a replica that doesn't lead and was therefore dropped. A new leader also announces itself so.
-	// In the answer to a gateway, a count follows: see Leadership.FrameWithCount.
+	// In the answer to a gateway, a count follows: see Leadership.FrameWithCount. A leader may add its GroupTime.
 	FrameLeader
 	// FrameCalls holds ClientCalls for the leader, each behind its length.
 	FrameCalls
@@ -112,6 +112,20 @@ func DecodeAnswerCount(content []byte) (answerFrames uint64, ok bool) {
 	r := wire.Read(content)
 	readLeadership(&r)
 	return r.Uint(), r.Err() == nil
+}
+
+// A GroupTime is a group's two times, at one moment. A gateway needs them to time an outage: see replica/wall.go.
+type GroupTime struct{ Wall, Steady Time }
+
+// Append adds it to a FrameWithCount.
+func (t GroupTime) Append(frame []byte) []byte { return wire.Uint(wire.Uint(frame, t.Wall), t.Steady) }
+
+// DecodeGroupTime takes a FrameLeader without its first byte, and returns its GroupTime if it has one.
+func DecodeGroupTime(content []byte) (t GroupTime, ok bool) {
+	r := wire.Read(content)
+	readLeadership(&r)
+	r.Uint() // the count
+	return GroupTime{Time(r.Uint()), Time(r.Uint())}, r.Err() == nil
 }
 
 // Learn takes a hint, and reports whether it is news. If so, all that was sent to the group and has not

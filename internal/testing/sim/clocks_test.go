@@ -10,7 +10,6 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	code "meridian/internal/protocol/outcome"
-	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/simworld"
 	"meridian/internal/testing/sim/testservice"
 )
@@ -307,11 +306,8 @@ func TestOneSlowReplicaAndOneSlowGatewayOfTwoDoNotHoldAGroupBack(t *testing.T) {
 	})
 }
 
-// The group sees the same after an outage of half an hour, if the other clocks are ahead.
+// Only the gateways can tell this from an outage of half an hour, with the other clocks ahead.
 func TestReplicasThatAreBehindByLessThanTheOutageDoNotHoldAGroupBack(t *testing.T) {
-	if knownbug.Open(t, "S1003", `1 calls have no outcome`) {
-		return
-	}
 	expectOnTimeAfterAnHoursOutage(t, time.Hour/2, func(s *simulation) []*simworld.Hardware { return clocksOf(s.groups[0].members[:2]...) })
 }
 

@@ -211,7 +211,7 @@ var mutants = []mutant{
 	}}},
 	{"jump-on-the-replicas-word-alone", []edit{{
 		"internal/replica/wall.go",
-		"	return w.heard.middle(w.kept+steady) - steady",
+		"	return w.heard.middle(kept) - steady",
 		"	return w.heard.replicas - steady",
 	}}},
 	{"expire-calls-by-an-unsettled-clock", []edit{{
