@@ -17,6 +17,8 @@ const (
 	ackIdleBytes = 4 << 10   // are acknowledged once the flow has been idle for ackEvery
 	ackLeftBytes = 256 << 10 // are left at one service by all idle flows together. Each further flow acknowledges whatever it owes
 	ackEvery     = time.Second
+	// mostPinnedBytes may wait behind a call that is younger than ackEvery.
+	mostPinnedBytes = 16 << 20
 	// maxHurriedAcks is how often one is sent again at once, for as long as the service has more to drop.
 	maxHurriedAcks = 128
 	// outcomeBytes is about what a service keeps beside an outcome's body.
@@ -38,6 +40,26 @@ func (f *flow) owe(c *call, o *pipeline.Outcome) {
 		f.owed = 0
 	}
 	f.owed += len(o.Body) + outcomeBytes
+	if c == f.first {
+		f.pinned = 0
+	} else if o.Code.Ran() {
+		f.pinned, f.begun = f.pinned+len(o.Body)+outcomeBytes, max(f.begun, c.number)
+	}
+}
+
+// setAside takes a flow from its session, if calls whose replies are put off keep it from acknowledging many later outcomes. It reports
+// whether it did. All of the flow's calls must have had their turns, so that those of the session's next flow can't overtake them.
+func (l *link) setAside(f *flow) bool {
+	if f.pinned < ackSoonBytes || f.last == nil || f.held != nil || f.hole != nil || f.last.number > f.begun {
+		return false
+	}
+	if f.pinned < mostPinnedBytes && l.now-f.first.stampedAt < ackEvery { // each name costs the service a record
+		return false
+	}
+	f.session.raiseFloor(f.generation + 1)
+	f.session = l.client.NewSession() // it keeps its present name
+	l.flows[f.flowKey] = f
+	return true
 }
 
 // acknowledge begins an ack, if the flow owes enough. What has ended behind a call that has not stays owed.

@@ -38,6 +38,7 @@ type connection struct {
 	socket                 net.Conn // under any TLS
 	in                     *bufio.Reader
 	takesEras, takesDoubts bool // an older gateway does not
+	unready                bool // it failed /readyz as the connection was made
 	*watch
 }
 
@@ -89,6 +90,7 @@ func (c *Client) upgrade(conn *connection, gateway *url.URL) error {
 	if response.StatusCode == http.StatusSwitchingProtocols && response.Header.Get("Upgrade") == pipeline.Protocol {
 		conn.takesEras = response.Header.Get(pipeline.ErasHeader) != ""
 		conn.takesDoubts = response.Header.Get(pipeline.DoubtsHeader) != ""
+		conn.unready = response.Header.Get(apiv1.UnreadyHeader) != ""
 		return nil
 	}
 	var problem outcome.Problem
@@ -153,13 +155,13 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 		order = append(order, (first+turn)%int64(len(gateways)))
 	}
 	for turn := 0; turn < len(order); turn++ {
-		i, last := order[turn], turn == len(order)-1
+		i, last, again := order[turn], turn == len(order)-1, turn >= len(gateways)
 		var connected atomic.Bool
 		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
 		attempt := request.Clone(httptrace.WithClientTrace(request.Context(), trace))
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = gateways[i].Scheme, gateways[i].Host, ""
 		attempt.Header.Set("Authorization", "Bearer "+f.client.cfg.Token)
-		if turn < len(gateways)-1 && request.GetBody != nil {
+		if len(gateways) > 1 && !again && request.GetBody != nil {
 			attempt.Header.Set(apiv1.UnreadyHeader, apiv1.PassOver)
 		}
 		if turn > 0 {
@@ -167,21 +169,31 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 				return nil, err
 			}
 		}
-		if response, err = f.routes[i].roundTrip(attempt); err == nil {
+		send := f.routes[i].roundTrip
+		if len(gateways) > 1 {
+			send = f.routes[i].watchedRoundTrip
+		}
+		if response, err = send(attempt); err == nil {
 			response, err = f.routes[i].checkAuthor(response)
 		}
 		// Without TLS, a gateway that hangs seems to take a connection. These only read, and commands begin with them.
 		path := request.URL.Path
 		reads := path == apiv1connect.GridExportProcedure || path == apiv1connect.GridDirectoryProcedure || path == apiv1connect.GridStatusProcedure
 		unready := err == nil && response.Header.Get(apiv1.UnreadyHeader) != ""
-		if err != nil || unready || turnsTokenAway(response) || response.StatusCode == http.StatusServiceUnavailable {
-			f.preferred.Store(i + 1)
-		}
 		if unready && response.Header.Get(apiv1.UnreadyHeader) == attempt.Header.Get(apiv1.UnreadyHeader) {
 			response.Body.Close()
 			order = append(order, i)
 			continue
-		} else if err == nil {
+		}
+		if unready && again { // no other is readier, so it is judged by its answer alone
+			unready = response.StatusCode >= http.StatusInternalServerError
+		}
+		if err != nil || unready || turnsTokenAway(response) || response.StatusCode == http.StatusServiceUnavailable {
+			f.preferred.Store(i + 1)
+		} else if turn > 0 {
+			f.preferred.Store(i)
+		}
+		if err == nil {
 			if !turnsTokenAway(response) && (!unready || !reads || last) || request.GetBody == nil {
 				return response, nil
 			} else if fallback != nil {

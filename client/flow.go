@@ -36,10 +36,12 @@ type flow struct {
 	made       uint64 // how many calls it has had
 	number     uint64 // the last one given out
 	expired    uint64 // the highest whose call has expired
+	begun      uint64 // the highest whose call is known to have run, so all lower ones have had their turns
 	closed     bool
 	acked      uint64 // the highest that has had an ack of its own
 	owed       int    // about the bytes of outcomes that the service keeps for want of one
-	left       int    // how many of those are counted in link.left
+	pinned     int    // about the bytes of those behind the first call, which none can cover until that has ended
+	left       int    // how many of the owed bytes are counted in link.left
 
 	first, last *call
 	held        *call // the first with no number
@@ -132,7 +134,7 @@ func newFlow(key flowKey, era *grid.Era) *flow {
 
 func (f *flow) begin(generation uint64) {
 	f.generation, f.number, f.expired, f.closed = generation, 0, 0, false
-	f.acked, f.owed = 0, 0
+	f.acked, f.owed, f.pinned, f.begun = 0, 0, 0, 0
 	f.name = strconv.AppendUint(append(append(f.name[:0], f.session.name...), '.'), generation, 10)
 }
 

@@ -29,8 +29,9 @@ const (
 )
 
 var (
-	errClosed = errors.New("the client is closed")
-	errBarren = errors.New("the gateway seems cut off from the grid")
+	errClosed  = errors.New("the client is closed")
+	errUnready = errors.New("the gateway is not ready")
+	errBarren  = errors.New("the gateway seems cut off from the grid")
 )
 
 // A link is one connection, to whichever gateway works, and the flows that use it. A flow never changes its
@@ -135,7 +136,7 @@ func (l *link) add(key flowKey, c *call) {
 		l.client.running.Go(l.tend)
 	}
 	f := l.flows[key]
-	if f == nil {
+	if f == nil || l.setAside(f) {
 		f = newFlow(key, l.eras.of(key.target))
 		l.flows[key] = f
 	}
@@ -253,12 +254,16 @@ func (l *link) retry() {
 // run keeps the link connected, going round the gateways.
 func (l *link) run() {
 	c := l.client
-	silence, refusals := shortestSilence, 0
+	silence, refusals, tried := shortestSilence, 0, 0
 	var verdict tokenVerdict
 	for pause := shortestRedial; ; l.gateway++ {
 		conn, err := c.connect(c.ctx, c.gateways[l.gateway%len(c.gateways)], silence)
-		if err = verdict.take(err, len(c.gateways)); err == nil {
-			err = l.serve(conn)
+		tried++
+		if err = verdict.take(err, len(c.gateways)); err == nil && conn.unready && len(c.gateways) > 1 && tried <= len(c.gateways) {
+			conn.Close() // it has its turn again if no other is ready
+			err = errUnready
+		} else if err == nil {
+			tried, err = 0, l.serve(conn)
 			if silence = conn.silenceLimit(time.Now()); time.Since(conn.began) > longestRedial {
 				pause = shortestRedial
 			}

@@ -110,7 +110,7 @@ func newRoute(c *Client) *route {
 		return &http.Transport{
 			DialContext: dial, TLSClientConfig: c.tls.Clone(), TLSHandshakeTimeout: longestSilence,
 			IdleConnTimeout: time.Minute, Protocols: new(http.Protocols),
-			HTTP2: &http.HTTP2Config{SendPingTimeout: longestSilence, PingTimeout: 2 * longestSilence},
+			HTTP2: &http.HTTP2Config{SendPingTimeout: probeEvery, PingTimeout: probeTimeout},
 		}
 	}
 	r := &route{negotiating: transport(), plainHTTP2: transport()}

@@ -4,6 +4,8 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+
+	"meridian/internal/testing/knownbug"
 )
 
 // compileTypeScript returns a folder with the client, and with the scripts of testdata beside it.
@@ -26,15 +28,24 @@ func compileTypeScript(t *testing.T) string {
 // L810, L890, S806, S816, S913, S915, P813, S941, P942, S943, S944, L1120, S1122.
 func TestTheTypeScriptClientAgainstAModel(t *testing.T) {
 	dir := compileTypeScript(t)
-	for _, scenario := range []string{"faults", "acknowledgements", "poll", "silence", "oddText", "slowReply", "slowBody", "manyBodies", "pausedInABody", "clock", "ownClock", "paused", "patience", "backlog", "resentBurst", "lowRate", "clockAndWait", "shortLived", "sideBySide", "oldDoubt"} {
+	for _, scenario := range []string{"faults", "acknowledgements", "poll", "silence", "oddText", "slowReply", "slowBody", "manyBodies", "pausedInABody", "clock", "ownClock", "paused", "patience", "backlog", "resentBurst", "doubtInAFlood", "lowRate", "clockAndWait", "shortLived", "sideBySide", "oldDoubt"} {
 		for _, host := range []string{"node", "browser"} {
-			t.Run(scenario+" in "+host, func(t *testing.T) {
-				node := exec.CommandContext(t.Context(), "node", "model.mjs", scenario, host)
-				node.Dir = dir
-				if output, err := node.CombinedOutput(); err != nil {
-					t.Errorf("%v: %s", err, output)
-				}
-			})
+			t.Run(scenario+" in "+host, func(t *testing.T) { runModel(t, dir, scenario, host) })
 		}
 	}
+}
+
+func runModel(t *testing.T, dir, scenario, host string) {
+	node := exec.CommandContext(t.Context(), "node", "model.mjs", scenario, host)
+	node.Dir = dir
+	if output, err := node.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}
+
+func TestATypeScriptCallOutlastsAnOutageOfOverFiveMinutes(t *testing.T) {
+	if knownbug.Open(t, "P1526", `got outcome_unknown expired`) {
+		return
+	}
+	runModel(t, compileTypeScript(t), "longOutage", "node")
 }

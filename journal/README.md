@@ -733,6 +733,16 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1580](S1580-acknowledgements-counted-as-a-backlog.md): acknowledgements counted as a backlog.
 - [S1581](S1581-a-typescript-call-was-refused-for-a-short-wait.md): a TypeScript call was refused for a wait of a second.
 - [S1582](S1582-a-small-burst-was-taken-for-a-flood.md): a small burst was taken for a flood.
+- [S1521](S1521-calls-went-to-an-unready-gateway.md): new Go clients went to a gateway that knew it was cut off.
+- [S1522](S1522-commands-used-only-the-last-gateway.md): while no gateway was ready, commands used only the last.
+- [S1523](S1523-a-short-cut-broke-waiting-calls.md): a cut of 18 s broke the connections of waiting calls.
+- [S1525](S1525-a-long-poll-turns-its-service-busy.md): a long poll in a Go session turns its service `busy`.
+- [P1526](P1526-a-typescript-call-does-not-outlast-a-long-outage.md): a TypeScript call doesn't outlast an outage of over 5 minutes.
+- [S1528](S1528-commands-stayed-with-a-paused-gateway-behind-a-proxy.md): behind a proxy, commands never left a paused gateway.
+- [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.
+- [P1584](P1584-dearer-calls-are-refused-late.md): if calls grow dearer, refusals begin only after 5 s.
+- [P1585](P1585-status-misses-a-wait-in-three-queues.md): `status` misses a wait that is spread over three queues.
+- [H1586](H1586-a-log-takes-calls-in-order-of-arrival.md): a group's log takes all tenants' calls in order of arrival.
 - [S961](S961-a-backlog-crawled-to-a-slow-group.md): a backlog crawled to a group that was slow to answer.
 - [S1040](S1040-a-backlog-went-one-message-a-round-trip.md): with a very short stream, a backlog went at one message a round trip.
 - [S1220](S1220-a-flood-of-dear-calls-slips-in.md): a flood of dear calls was let in again after each move, until minutes of work waited.

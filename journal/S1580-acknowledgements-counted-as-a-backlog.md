@@ -9,7 +9,7 @@ No answer was wrong.
 **The cause.** A gateway queued an acknowledgement alone like a call, and counted it as one. Each reply brings one, so a queue that was draining seemed to stand. With the next round it seemed to grow.
 On starved cores the gateway counted up to 85 waiting calls for a client that had 30. It also expected each acknowledgement to take as long as a call. [S960](S960-acknowledgements-made-an-idle-service-overloaded.md) had mended only one effect of this.
 
-The test below shows the refusal. On real processes only the wrong count was seen again, so it is likely, and not shown, that CI's failure had this cause.
+With each flush of a table slowed by 1.5 s, 2 runs of 3 failed. Both times 26 of the 50 or so held calls were acknowledgements. With the fix all 3 passed. CI's own failures left no such trace.
 
 **The fix** (`needsTurn`, in `router/call.go`). An acknowledgement is sent at once. It has no place in a window, and counts in no queue, rate or claim. A service with nothing else under way has no window.
 

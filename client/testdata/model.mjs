@@ -212,6 +212,24 @@ await {
     want(await finish(connect().text("s", "m", "1")), "1");
   },
 
+  // S1221: the call has run, and its answer is lost. From then on all new calls are refused.
+  async doubtInAFlood() {
+    const service = new Service();
+    globalThis.fetch = async (_, request) => {
+      if (service.ran.length > 0) return respond(request.headers["Meridian-In-Doubt"] ? service.serve(request) : refusal("overloaded"));
+      service.serve(request);
+      throw new TypeError("no connection");
+    };
+    want(await finish(connect().text("s", "m", "1")), "1");
+  },
+
+  // P1526: the service's group is down for longer than a stamp lasts.
+  async longOutage() {
+    const service = new Service();
+    globalThis.fetch = async (_, request) => respond(now < 320_000 ? refusal("unavailable") : service.serve(request));
+    want(await finish(connect(600_000).text("s", "m", "1")), "1");
+  },
+
   // The token's rate is 1, and one call is lost. A call whose timeout is too short to end that doubt leaves less for the next.
   async lowRate() {
     for (const [timeoutMs, wanted] of [[10_000, "2,3,4"], [500, "refusal rate_limited,3,4"]]) {

@@ -42,6 +42,7 @@ interface Attempt {
   identity: string;
   received: number;
   body?: Body;
+  inDoubt?: boolean; // an earlier attempt may have run, so a refusal of this one would settle nothing
   withdrawn?: boolean; // it gets its number's outcome, or else uses that number up with a reject
 }
 
@@ -143,7 +144,7 @@ export class Client {
     let refusal: Problem | undefined; // that is reported if a withdrawal shows it to be true
     for (let attempt = 0; ; attempt++) {
       if (!inDoubt && !unseen) identity = this.identify(flow, flow.used + 1);
-      const answer = await this.post(flow, { path, identity, received: flow.used, body, withdrawn: !!refusal }, attempt, wait);
+      const answer = await this.post(flow, { path, identity, received: flow.used, body, inDoubt, withdrawn: !!refusal }, attempt, wait);
       if (hadTurn(answer)) {
         Object.assign(flow, { used: flow.used + 1, usedAt: Date.now(), owed: isLarge(answer) });
         if ("reply" in answer) return answer.reply;
@@ -182,7 +183,7 @@ export class Client {
   private async endDoubt(flow: Flow, wait: Wait): Promise<void> {
     for (let attempt = 0; ; attempt++) {
       const own = flow.withdrawsOwn, number = flow.used + (own ? 1 : 2), identity = this.identify(flow, number);
-      const answer = await this.post(flow, { path: flow.path, identity, received: number - 1, withdrawn: true }, attempt >> 1, wait);
+      const answer = await this.post(flow, { path: flow.path, identity, received: number - 1, inDoubt: true, withdrawn: true }, attempt >> 1, wait);
       const problem = "problem" in answer ? answer.problem : undefined, lost = sessionLost.includes(problem?.code ?? "");
       const wrongTime = this.mendClock(identity, answer); // then it is only this request that has expired
       if (!problem || hadTurn(answer) || (problem.reason === "expired" && !wrongTime) || (own && lost)) {
@@ -268,6 +269,7 @@ export class Client {
           "Meridian-Received": `${request.received}`,
           "Meridian-Timeout": `${timeout}`,
           "Meridian-Patience": `${Math.max(timeout, Math.ceil(Math.min(end - performance.now(), longestPatienceMs)))}`,
+          ...(request.inDoubt && { "Meridian-In-Doubt": "1" }),
           ...(request.withdrawn && { "Meridian-Deadline": "1" }),
         },
       });

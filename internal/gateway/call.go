@@ -85,7 +85,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	var session pooledSession
 	if lent {
 		session = g.sessions.take(borrower{b.Tenant, b.Subject, address}, &b.Claims, began)
-		c.Session, c.Patience = session.name, 0 // its client can't resend it
+		c.Session, c.Patience, c.InDoubt = session.name, 0, false // its client can't resend it
 		c.Number, c.Received, c.FirstSent = session.number+1, session.number, uint64(g.cfg.Router.Now().UnixMilli())
 	} else {
 		session.id = b.Session(c.Session)
@@ -270,6 +270,10 @@ func parseRequestHeaders(header http.Header, c *pipeline.Call) *denial {
 	}
 	if !parseNumber(header.Get("Meridian-Patience"), &c.Patience) {
 		return &denial{outcome.Malformed, "Meridian-Patience is a number of milliseconds"}
+	}
+	doubt := header.Get("Meridian-In-Doubt")
+	if c.InDoubt = doubt == "1"; doubt != "" && !c.InDoubt {
+		return &denial{outcome.Malformed, "Meridian-In-Doubt is 1, or is left out"}
 	}
 	return nil
 }

@@ -115,8 +115,10 @@ func (g *testGrid) take(gateway uint16, group grid.GroupID, frame []byte) map[ui
 	case grid.FrameCalls:
 		for r, lost := wire.Read(frame[1:]), rand.Float64() < g.loss; r.More() && !lost; {
 			var c grid.ClientCall
-			c.Decode(r.Bytes())
-			g.deliver(group, c, replies)
+			if message := r.Bytes(); grid.Kind(message[0]) != grid.KindTurnBack {
+				c.Decode(message)
+				g.deliver(group, c, replies)
+			}
 		}
 		if rand.Float64() < g.loss {
 			return nil

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
 	"meridian/internal/gateway/router"
 	"meridian/internal/identity/token"
+	"meridian/internal/protocol/grid"
 )
 
 // S1581.
@@ -23,4 +25,14 @@ func TestAPatientCallKeepsItsPlaceInABacklogAfterItsRequestHasEnded(t *testing.T
 		b := <-backlogs
 		return told == "outcome_unknown outcome_unknown retryable" && len(b) == 1 && b[0].Held == 1
 	})
+}
+
+// S1221.
+func TestAResendOverHTTPCanBeMarkedAsInDoubt(t *testing.T) {
+	for _, value := range []string{"", "1", "yes"} {
+		c, _, denied := parseCall(callPath+"a/m", http.Header{"Meridian-Call": {"x/1/1"}, "Meridian-In-Doubt": {value}})
+		if got := new(bearer).routed(&c, grid.SessionID{}).InDoubt; got != (value == "1") || (denied != nil) != (value == "yes") {
+			t.Errorf("%q is read as %v, and denied with %v", value, got, denied)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
@@ -267,7 +268,11 @@ func (p *pipe) discard() {
 // writeOutcomes sends all that gathered during its last write, so batches grow with the load.
 func (p *pipe) writeOutcomes(conn net.Conn) error {
 	conn.SetWriteDeadline(time.Now().Add(bodyTimeout))
-	_, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+pipeline.Protocol+"\r\n"+pipeline.ErasHeader+": 1\r\n"+pipeline.DoubtsHeader+": 1\r\n\r\n")
+	headers := pipeline.ErasHeader + ": 1\r\n" + pipeline.DoubtsHeader + ": 1\r\n"
+	if p.gateway.unready() != "" {
+		headers += apiv1.UnreadyHeader + ": 1\r\n"
+	}
+	_, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+pipeline.Protocol+"\r\n"+headers+"\r\n")
 	heartbeat := time.NewTicker(pipeline.Heartbeat)
 	defer heartbeat.Stop()
 	var outcomes unsent

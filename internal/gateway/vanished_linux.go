@@ -7,10 +7,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// endIfUnacknowledged has the kernel break a connection whose peer has acknowledged nothing for so long. It would else try for minutes.
+// endIfUnacknowledged has the kernel break a connection whose peer has been cut off for longer than this. It would else try for minutes.
+// The kernel counts from the last packet that came, and an idle connection has none until it is probed. So that time is added.
 func endIfUnacknowledged(conn net.Conn, after time.Duration) {
+	const idle, interval = 8 * time.Second, time.Second
+	after += idle + 2*interval
 	if socket, ok := conn.(*net.TCPConn); ok {
-		socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: after / 3, Interval: after / 6}) // so that there is something to acknowledge
+		socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idle, Interval: interval, Count: int(after / interval)})
 		if raw, err := socket.SyscallConn(); err == nil {
 			raw.Control(func(fd uintptr) {
 				unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(after.Milliseconds()))

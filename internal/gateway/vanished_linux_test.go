@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -41,4 +42,29 @@ func TestThePipelineOfAClientThatHasVanishedIsClosed(t *testing.T) {
 		t.Fatal(err)
 	}
 	await(0)
+}
+
+// S1523: a cut may begin just before a probe, and end just after one.
+func TestAnIdleConnectionIsProbedAgainAfterTheLongestCut(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	const cut = 30 // seconds
+	endIfUnacknowledged(conn, cut*time.Second)
+	raw, _ := conn.(*net.TCPConn).SyscallConn()
+	option := func(name int) (value int) {
+		raw.Control(func(fd uintptr) { value, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, name) })
+		return value
+	}
+	idle, interval, limit := option(unix.TCP_KEEPIDLE), option(unix.TCP_KEEPINTVL), option(unix.TCP_USER_TIMEOUT)/1000
+	if idle+cut+interval >= limit {
+		t.Errorf("it is probed after %d s and then every %d s, and given up after %d s", idle, interval, limit)
+	}
 }
