@@ -84,6 +84,8 @@ func (v *revival) load(ctx context.Context, s *apiv1.Service, catalog backup.Cat
 		_, err := ask(ctx, v.remote, v.api.Import, &apiv1.ImportRequest{Address: s.Address, Page: page, Revival: true})
 		return err
 	}, func(old *apiv1.Module) error {
+		// It may have been upgraded since confirm made its list. We say so first, since this run may not live to hear the answer.
+		v.note("%s goes back to module %x. Once it is resumed, repeat its upgrades since the backup, also any made during this revival.", s.Address, old.Hash)
 		_, err := ask(ctx, v.remote, upgrade, &apiv1.UpgradeRequest{Address: s.Address, Module: old, Revival: true})
 		return err
 	})

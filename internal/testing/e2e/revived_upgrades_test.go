@@ -81,7 +81,9 @@ func TestAPausedRevivalDoesNotUndoALaterUpgrade(t *testing.T) {
 		t.Fatal("the first run was not paused:", err)
 	case <-paused.Done():
 	}
-	u.run("revive 1 backups --yes --resume")
+	_, notes, err := u.try(nil, "revive 1 backups --yes --resume")
+	u.must(err)
+	u.contains(notes, "visits goes back to module") // P1544: the group is retired, so this run begins with no list
 	if module() == upgraded {
 		t.Fatal("the service has not gone back to its backup's code")
 	}
