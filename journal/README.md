@@ -812,6 +812,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1440](P1440-revive-does-not-name-an-imports-migration.md): `revive` doesn't name the migration of a service that was imported after the backup.
 - [P1443](P1443-a-quota-of-cpu-fails-a-repeated-revive.md): a tenant's quota of CPU makes `revive` fail.
 - [P1444](P1444-no-wait-after-a-slow-backup.md): `restore --no-wait` doesn't wait after a backup that took over a minute.
+- [S1541](S1541-a-backup-flooded-a-slow-link.md): no backup ended over a slow link to the gateway.
 - [P1544](P1544-revive-undid-an-upgrade-in-silence.md): `revive` undid an upgrade that was made while it ran, and didn't name it.
 - [P1560](P1560-a-restored-grid-was-ready-too-soon.md): `restore` said ready before the modules were compiled.
 - [S1561](S1561-budgets-still-stopped-a-revival.md): budgets for modules still stopped a revival.

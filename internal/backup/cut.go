@@ -52,6 +52,7 @@ type cut struct {
 type lessons struct {
 	hold    time.Duration
 	laggard sync.Map // has as keys the replicas that have not reached a cut in time
+	pages   window
 }
 
 type cutGroup struct {

@@ -164,7 +164,7 @@ func (s span) split(keys [][]byte) (parts []span) {
 func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int, write pageWriter) (next []byte, err error) {
 	defer u.cut.steps.Add(1)
 	hash, _ := hex.DecodeString(known.hash())
-	page, err := u.cut.grid.Snapshot(ctx, &apiv1.SnapshotRequest{
+	page, err := u.askForPage(ctx, &apiv1.SnapshotRequest{
 		Group: uint32(u.group.id), Replica: u.group.holding()[0], Cut: u.cut.number, Step: apiv1.SnapshotRequest_STEP_READ,
 		From: s.from, End: s.end, MaxBytes: uint32(maxBytes), KnownHash: hash, KnownVersion: known.Version,
 	})
