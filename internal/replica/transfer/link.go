@@ -44,7 +44,9 @@ func (p *Puller) slowSendersGrace(l *pull, sender int) time.Duration {
 // noteAnswer is given every answer. Refusals count too, since a sender may have to give several before its first page.
 func (p *Puller) noteAnswer(from grid.NodeID, got page) {
 	now, before := p.World.Elapsed(), p.answerTime(from.Group, int(from.Index))
-	took := max(before*3/4, min(now-got.askedAt, max(p.longestUsualWait(), 2*before))) // one late answer may only have met a pause
+	// A late answer may only have met a pause, and so may all that come with it.
+	growth := min(before, now-p.end(from.Group).link.slow[from.Index].at)
+	took := max(before*3/4, min(now-got.askedAt, max(p.longestUsualWait(), before+growth)))
 	if took <= p.longestUsualWait()/2 {
 		took = 0
 	}

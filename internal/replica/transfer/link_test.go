@@ -24,3 +24,14 @@ func TestOnlyASeriesOfSlowPagesMakesTimeoutsLong(t *testing.T) {
 		}
 	}
 }
+
+// S1593: all the pages of a window meet the same pause.
+func TestManyAnswersThatMetOnePauseDoNotMakeTimeoutsLong(t *testing.T) {
+	p := &Puller{Replicas: 3, World: nearWorld{}, PageBytes: 100, Limits: &limits.Default().Transfer}
+	for range 12 {
+		p.noteAnswer(grid.NodeID{}, page{askedAt: -time.Minute})
+	}
+	if got, want := p.timeoutAt(new(pull)), 8*time.Second; got != want {
+		t.Errorf("a page is given %v, and not %v", got, want)
+	}
+}
