@@ -426,6 +426,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
 - [P11](P11-where-the-documents-promised-less.md): where the documents promised less than the design asked.
 - [P932](P932-a-move-after-close-refuses-accepted-calls.md): after `close`, a move refused the calls that the service had accepted.
+- [L1530](L1530-calls-expired-while-they-waited-for-a-quota.md): calls expired while they waited for a quota of CPU.
+- [P1529](P1529-calls-expire-while-held-for-a-rate.md): calls expire while they are held for their token's rate (open).
 
 ### The calls in a dead group were guessed at
 
@@ -500,6 +502,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1524](P1524-a-tenants-late-origins.md): a tenant's late change of origins undid its next.
 - [L1542](L1542-a-stalled-export-replaced-a-later-one.md): a stalled export replaced a deleted service's only copy.
 - [L1543](L1543-two-grids-in-a-new-place.md): a second grid pruned the first one's only backup.
+- [S1610](S1610-an-import-read-two-files.md): an import could check one file and send another.
 
 ### Work was not charged at its real cost
 
@@ -763,6 +766,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P819](P819-a-wait-for-a-module-was-a-backlog.md): an idle group refused calls when its budget for modules was lowered.
 - [P1502](P1502-a-warm-group-hid-an-idle-one.md): a warm group hid an idle one from `rebalance`.
 - [P1506](P1506-a-second-rebalance-overfilled.md): a second `rebalance` overfilled its destination.
+- [S1508](S1508-retries-hid-the-remedy-for-an-overload.md): retries hid the remedy for an overload.
 
 ### Slips and omissions with no common cause
 

@@ -170,10 +170,11 @@ Anyone else's import is their own.`,
 		Args:    arguments("FILE"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
 			// A damaged file must be found out first, as even a failed import uses up its address.
-			summary, err := readArchive(args[0], func([]byte) error { return nil })
+			file, summary, err := openArchive(args[0])
 			if err != nil {
 				return advise(err, `Nothing was imported. "meridian export" makes such files.`)
 			}
+			defer file.Close()
 			if address == "" {
 				address = summary.Head.Address
 			}
@@ -189,7 +190,7 @@ Anyone else's import is their own.`,
 			if err != nil {
 				return err
 			}
-			if err := r.load(ctx, args[0], summary, service); err != nil {
+			if err := r.load(ctx, file, summary, service); err != nil {
 				return err
 			}
 			whose := fmt.Sprintf("%q", service.Owner)
@@ -205,20 +206,26 @@ Anyone else's import is their own.`,
 	return cmd
 }
 
-func readArchive(path string, page func([]byte) error) (archive.Summary, error) {
+// openArchive checks an export, and returns it open at its start. By the second reading, another may have its name.
+func openArchive(path string) (*os.File, archive.Summary, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return archive.Summary{}, fmt.Errorf("%s is no plain file, and an export must be read twice", path)
+		return nil, archive.Summary{}, fmt.Errorf("%s is no plain file, and an export must be read twice", path)
 	}
 	f, err := os.Open(path)
 	if err != nil {
-		return archive.Summary{}, err
+		return nil, archive.Summary{}, err
 	}
-	defer f.Close()
-	summary, err := archive.Read(bufio.NewReader(f), page)
+	summary, err := archive.Read(bufio.NewReader(f), func([]byte) error { return nil })
 	if errors.Is(err, archive.ErrDamaged) {
 		err = fmt.Errorf("%s: %w", path, err)
+	} else if err == nil {
+		_, err = f.Seek(0, io.SeekStart)
 	}
-	return summary, err
+	if err != nil {
+		f.Close()
+		return nil, summary, err
+	}
+	return f, summary, nil
 }
 
 // beginImport creates the service that an archive is to fill.
@@ -235,10 +242,10 @@ func (r *remote) beginImport(ctx context.Context, summary archive.Summary, servi
 }
 
 // load fills a new service from an archive that has been checked, and opens it.
-func (r *remote) load(ctx context.Context, path string, summary archive.Summary, service *apiv1.Service) error {
+func (r *remote) load(ctx context.Context, file io.Reader, summary archive.Summary, service *apiv1.Service) error {
 	progress := r.newGauge("imported", summary.PageBytes)
 	defer progress.close()
-	_, err := readArchive(path, func(page []byte) error {
+	_, err := archive.Read(bufio.NewReader(file), func(page []byte) error {
 		_, err := ask(ctx, r, r.api.Import, &apiv1.ImportRequest{Address: service.Address, Page: page})
 		progress.add(len(page))
 		return err

@@ -15,7 +15,7 @@ func TestAPipeIsRefusedAtTheFirstReadingOfAnExport(t *testing.T) {
 	}
 	defer out.Close()
 	in.Close()
-	if _, err := readArchive(fmt.Sprint("/dev/fd/", out.Fd()), nil); !strings.Contains(fmt.Sprint(err), "no plain file") {
+	if _, _, err := openArchive(fmt.Sprint("/dev/fd/", out.Fd())); !strings.Contains(fmt.Sprint(err), "no plain file") {
 		t.Error(err)
 	}
 }

@@ -194,10 +194,11 @@ func exportAndDelete(ctx context.Context, r *remote, request *apiv1.ExportReques
 		return err
 	}
 	r.note("%s is saved in %s: %s", request.Address, file, contentsText(end))
-	saved, err := readArchive(file, func([]byte) error { return nil })
+	checked, saved, err := openArchive(file)
 	if err != nil {
 		return err
 	}
+	checked.Close()
 	exported := &apiv1.Exported{Address: request.Address, Digest: end.Digest, DataOnly: request.DataOnly, Module: saved.Head.Module.GetHash()}
 	err = deleteService(ctx, r, &apiv1.DeleteRequest{Exported: exported}, false)
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition {

@@ -292,3 +292,12 @@ func TestAServiceThatStoresNothingIsNotDrainedToFullDisks(t *testing.T) {
 		}
 	}
 }
+
+// S1508.
+func TestServicesThatAllSeemTooLargeAreGivenIdleGroups(t *testing.T) {
+	services := []Service{{Address: "a", Busy: 1.35}, {Address: "b", Busy: 1.35}, {Address: "c", Busy: 1.35}}
+	g := Grid{{ID: 0, Busy: 4.05, Services: services}, {ID: 1, Count: 6000}, {ID: 2, Busy: 0.2}, {ID: 3}, {ID: 4, Count: 7000}}
+	if p := g.Rebalance(Limits{Hot: DefaultHot, Moves: 10}); len(p.Moves) != 2 || p.Moves[0].To != 3 || p.Moves[1].To != 1 {
+		t.Errorf("got %+v", p)
+	}
+}

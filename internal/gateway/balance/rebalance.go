@@ -137,7 +137,7 @@ func (r *rebalancing) cool(from *Group, target, ceiling, least float64) {
 
 	why := "its other load is pinned, has just moved, or is spread too thin"
 	// When room runs out, what is left of it isn't worth a crowd of moves of next to nothing.
-	crumb := 0.0
+	crumb, before := 0.0, from.Busy
 	for _, s := range services {
 		to, most := r.destination(from.ID, s, ceiling), ceiling
 		if from.Busy >= saturated && s.Staged != nil && s.Staged.Ready { // its callers would suffer through any other copy
@@ -160,10 +160,27 @@ func (r *rebalancing) cool(from *Group, target, ceiling, least float64) {
 			r.move(Move{s, from.ID, to.ID})
 		}
 	}
+	if from.Busy == before {
+		r.split(from, services, ceiling)
+	}
 	if from.Hides {
 		why = "it has other tenants' services, which only an operator's plan can move"
 	}
 	if from.Busy > r.left.Hot {
 		r.plan.note("group %d stays at %.0f%%: %s", from.ID, 100*from.Busy, why)
+	}
+}
+
+// idleBelow is the load under which a group has hardly any callers to disturb.
+const idleBelow = 0.05
+
+// split gives idle groups one service each of a saturated group whose services all seem too large to move. They may seem so
+// only because their clients repeat the calls that are refused. So it goes by their shares of what that group gets done.
+func (r *rebalancing) split(from *Group, services []Service, ceiling float64) {
+	for _, s := range services {
+		to := r.destination(from.ID, s, s.Busy+idleBelow)
+		if from.Busy >= saturated && to != nil && to.Busy <= idleBelow && s.Busy <= ceiling*from.Busy && r.left.Moves > 0 && s.bytesTo(to.ID) <= r.left.Bytes {
+			r.move(Move{s, from.ID, to.ID})
+		}
 	}
 }

@@ -63,15 +63,24 @@ func (w *shard) runCall(t *handler, deadline grid.Time) int64 {
 	if deadline != 0 && deadline < w.env.Wall() {
 		w.env.Note("past its deadline")
 		w.countRefusal(t.service.id, control.Refused_DEADLINE)
-		w.rejects++
-		t.attempt = 0
-		w.conclude(t.service, &t.asker, grid.Rejected, []byte(grid.ReasonDeadline))
+		w.rejectUnrun(t, grid.ReasonDeadline)
 		return 0
 	}
-	if t.source == fromClients && !t.service.deleted && w.stepsRevival(t) {
-		return 0
+	if t.source == fromClients && !t.service.deleted {
+		if w.stepsRevival(t) {
+			return 0
+		} else if t.service.outwaitedQuota(t.asker.Stamp) {
+			w.rejectUnrun(t, reasonQuotaWait)
+			return 0
+		}
 	}
 	return w.run(t).Fuel
+}
+
+func (w *shard) rejectUnrun(t *handler, reason string) {
+	w.rejects++
+	t.attempt = 0
+	w.conclude(t.service, &t.asker, grid.Rejected, []byte(reason))
 }
 
 // run runs a handler and carries out its effects, or rejects its call. Every handler ends here, however it ends.

@@ -225,6 +225,14 @@ func (s *service) overCPU() bool {
 	return s.tenant.quota.paidAt.Sub(s.shard.env.Now) > s.shard.limits.CPUBurst.Get()
 }
 
+const reasonQuotaWait = "the call has waited for 4 minutes, and its tenant is over its quota of cpu"
+
+// outwaitedQuota reports whether a client's call is to be rejected. The calls behind it would expire while it was paid for, and
+// their clients could not tell whether those had run.
+func (s *service) outwaitedQuota(stamp grid.Time) bool {
+	return s.shard.env.Wall().Sub(stamp) > grid.OutcomeTTL-time.Minute && s.overCPU()
+}
+
 // waitsForQuota reports whether the work that a tenant has had accepted, such as timers, is by itself more than its quota of CPU.
 func (s *service) waitsForQuota() bool {
 	debt := s.tenant.quota.paidAt.Sub(s.shard.env.Now)

@@ -1,0 +1,15 @@
+# L1530: calls expired while they waited for a quota of CPU
+
+**Found by** a model that tested the clients and had written none of the code, on real processes.
+
+**How it showed.** A tenant with 0.002 cores sent 100 calls of 16 ms at once. After 5 minutes 12 that had been let in were told `expired`, which doesn't say whether they ran.
+
+**The cause.** A burst is let in before its cost is known, and a stamp's age is judged at the call's turn.
+
+**The fix.** While its tenant is over the quota, a client's call that is 4 minutes old is rejected. That costs almost nothing, so the calls behind it get their turns in time.
+
+To judge a stamp as of its arrival would let a call run later than its client is promised. A mere refusal would not end the doubt of a client whose earlier attempts have timed out.
+
+**The cost.** A call that would have run in its fifth minute is rejected. One can still expire if its service gets no turn in that minute, as when a single handler takes a minute's quota.
+
+**The test.** `TestNoCallExpiresWhileItWaitsForAQuotaOfCPU`, in `host`.
