@@ -233,6 +233,10 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L1030](L1030-a-mount-point-was-known-only-once.md): a mount point was known for one only once.
 - [S1240](S1240-a-mounted-state-filled-unseen.md): a mounted `log` or `state` filled unseen.
 - [L1461](L1461-two-logs-with-one-number.md): two whole logs with one number both counted.
+- [L1622](L1622-replace-gave-a-logs-number-again.md): after `replace` a log's number was given again.
+- [S1620](S1620-superseded-disks-outnumber-a-current-one.md): a group waits though all are back and one disk is current.
+- [S1621](S1621-one-old-disk-is-allowed-for-twice.md): with `--old-disks 1`, one old disk stops five of seven.
+- [S1623](S1623-a-full-system-disk-stops-a-replica.md): a full btrfs system disk keeps a restarted replica from counting.
 - [S1462](S1462-a-low-log-disk-stops-a-catch-up.md): a low disk for the log kept a follower from catching up.
 - [P1464](P1464-init-refuses-a-mounted-log-or-state.md): `node --init` refused a mounted `log` or `state`.
 - [S210](S210-one-bit-in-a-list-of-peers.md): one flipped bit in a replica's list of peers ended another replica for good.

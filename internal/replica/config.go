@@ -37,8 +37,10 @@ type Config struct {
 	FS  vfs.FS
 	Dir string
 	// Home, if set, is the node's folder, which records its current log: see wal.Options.
-	Home   string
-	Mounts diskspace.Mounts
+	Home string
+	// Generation is that of the node: see wal.Options.
+	Generation uint64
+	Mounts     diskspace.Mounts
 	// Ballast, if set, holds the disk's reserve against other programs.
 	Ballast diskspace.Ballast
 	// UnrankedCompactions and Lockstep are for a simulation: see store.Options.

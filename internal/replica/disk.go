@@ -107,7 +107,7 @@ func (r *Replica) openState() (err error) {
 }
 
 func (r *Replica) openLog(early wal.EarlyReader) (err error) {
-	if r.log, err = r.cfg.openLog(wal.Options{Space: r.space, Home: r.cfg.Home, Early: early}); err != nil {
+	if r.log, err = r.cfg.openLog(wal.Options{Space: r.space, Home: r.cfg.Home, Generation: r.cfg.Generation, Early: early}); err != nil {
 		return err
 	}
 	if record := r.log.Superseded(); record != "" {

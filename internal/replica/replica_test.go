@@ -25,12 +25,14 @@ type trio struct {
 
 func newTrio(t *testing.T) *trio { return newTrioWith(t, func(*Config) {}) }
 
-func newTrioWith(t *testing.T, change func(*Config)) *trio {
+func newTrioWith(t *testing.T, change func(*Config)) *trio { return startReplicas(t, 3, change) }
+
+func startReplicas(t *testing.T, count uint16, change func(*Config)) *trio {
 	g := &trio{Universe: simworld.New(1)}
 	g.Weather = simworld.Calm
 	tuning := DefaultTuning()
 	tuning.CacheBytes, tuning.BlockCacheBytes, tuning.SegmentBytes, tuning.Direct = 1<<20, 1<<20, 32<<10, false
-	for i := range uint16(3) {
+	for i := range count {
 		cfg := Config{
 			Self: grid.NodeID{Index: i}, Replicas: 3, FS: vfs.NewMem(), Dir: "replica", Log: slog.New(slog.DiscardHandler),
 			Tuning: tuning, Stopped: func(err error) { t.Errorf("replica %d has stopped: %v", i, err) },

@@ -17,6 +17,7 @@ import (
 // folder, which stays when disks come and go, records it. No number is given twice.
 type lineage struct {
 	home        string // or none
+	floor       uint64 // above the numbers of all earlier generations, whose home folders are gone
 	own, record serial // in the log's folder, and in the home folder
 }
 
@@ -61,11 +62,12 @@ const (
 	renewHealed
 )
 
-func (l *Log) loadLineage(home string) (err error) {
+func (l *Log) loadLineage(home string, generation uint64) (err error) {
 	d, n := l.disk, &l.disk.lineage
 	if n.home = home; home == "" {
 		return nil
 	}
+	n.floor = (max(generation, 1) - 1) << 32
 	if n.own, err = d.readSerial(d.dir); err != nil {
 		return err
 	}
@@ -86,7 +88,7 @@ func (d *disk) renew(why renewal) error {
 	if why == noRenewal || n.home == "" {
 		return nil
 	}
-	next := max(n.own.number, n.record.issued) + 1
+	next := max(n.own.number, n.record.issued, n.floor) + 1
 	announced := serial{n.record.number, next}
 	if why == renewHealed {
 		announced = settled(next)

@@ -60,3 +60,19 @@ func TestAPowerCutNeitherDisownsAWholeLogNorLetsItsNumberBeGivenAgain(t *testing
 		}
 	}
 }
+
+// L1622. A replacement has a new home folder.
+func TestAReplacementsLogSupersedesItsPredecessors(t *testing.T) {
+	m := newMachine(t, vfs.NewMem())
+	m.admit("disk")
+	must(t, m.fs.RemoveAll("home"))
+	must(t, m.fs.MkdirAll("home", 0o700))
+	l, err := Open(m.fs, "new disk", Options{Home: "home", Generation: 2})
+	must(t, err)
+	l.MarkDamaged()
+	l.Healed()
+	extend(t, l, 1)
+	if must(t, l.Close()); !m.counts("new disk") || m.counts("disk") {
+		t.Errorf("the new disk counts: %v, and the old one: %v", m.counts("new disk"), m.counts("disk"))
+	}
+}

@@ -60,6 +60,8 @@ type Options struct {
 	Founding bool
 	// Home, if set, is a folder that records which of a replica's logs is its current one. See lineage.
 	Home string
+	// Generation rises from 1 each time that the replica is replaced, which gives it a new Home.
+	Generation uint64
 	// Early, if it has a Take, is given committed entries during Open.
 	Early EarlyReader
 }

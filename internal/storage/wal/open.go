@@ -65,7 +65,7 @@ func (l *Log) load(o Options) error {
 	if err != nil {
 		return err
 	}
-	if err := l.loadLineage(o.Home); err != nil {
+	if err := l.loadLineage(o.Home, o.Generation); err != nil {
 		return err
 	}
 	labelled, err := d.readLabel()
