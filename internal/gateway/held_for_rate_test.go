@@ -32,7 +32,11 @@ func TestACallIsNotHeldForItsTokensRateUntilItHasExpired(t *testing.T) {
 	batch.AddCall(&pipeline.Call{Tag: 1, Address: []byte("s"), Method: []byte("add"), Session: []byte("x"), Number: 1, FirstSent: stamp, Timeout: 5000})
 	batch.Flush(conn)
 	defer time.AfterFunc(time.Until(expires), func() { conn.Close() }).Stop()
-	if _, err := pipeline.ReadFrame(bufio.NewReader(conn)); err != nil {
-		t.Errorf("the call is still held, and has expired: %v", err)
+	for in := bufio.NewReader(conn); ; {
+		if frame, err := pipeline.ReadFrame(in); err != nil {
+			t.Fatalf("the call is still held, and has expired: %v", err)
+		} else if len(frame) > 0 { // the others are heartbeats
+			return
+		}
 	}
 }
