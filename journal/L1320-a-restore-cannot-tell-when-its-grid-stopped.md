@@ -1,9 +1,9 @@
 # L1320: a restore can't tell when its old grid has stopped
 
-**Open for slow clocks.** Found by reading the code, after [L829](L829-the-manuals-restore-did-not-wait.md) and [L921](L921-a-slow-clock-at-a-restore.md).
+**Open.** Found by reading the code, after [L829](L829-the-manuals-restore-did-not-wait.md) and [L921](L921-a-slow-clock-at-a-restore.md).
 
 **How it shows.** The old grid runs a call whose stamp is 50 s ahead, and stops. A restore follows at once, from an earlier backup. The clocks of the restoring machine and of the new nodes are all a minute behind. The call's resend is taken for a new call, and runs.
-With right clocks, `--no-wait` had the same effect. That is fixed: [a restore now always waits](P1444-no-wait-after-a-slow-backup.md).
+With right clocks, `--no-wait` has the same effect if it is given too soon. To ignore that flag was [tried, and undone](P1444-no-wait-after-a-slow-backup.md).
 
 **The cause.** Only its stamp says that such a call is the old grid's. The last stamp that the old grid has accepted was lost with it.
 
@@ -16,4 +16,4 @@ With right clocks, `--no-wait` had the same effect. That is fixed: [a restore no
 - Refusing a backup from the future, or waiting for its time without a bound. The old grid's clocks may have been the wrong ones, and its only backup would then be of no use.
 - Asking the old grid. A backup has neither its addresses nor its keys, and silence doesn't say for how long it has been down.
 
-**The tests.** `TestARestoreWaitsAMinuteAndLongerIfItsClockIsBehind` in `backup`. `TestALostCallExpiresThoughAllNewClocksAreSlow` in `sim` is expected to fail.
+**The tests.** `TestARestoreWaitsForAsLongAsItsBackupsShowToBeNeeded` in `backup`. `TestALostCallExpiresThoughAllNewClocksAreSlow` in `sim` is expected to fail.

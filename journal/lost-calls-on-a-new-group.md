@@ -18,7 +18,7 @@ The new group counts its five minutes from then, which is only longer than neede
 
 A lost call whose stamp was later than the restore was taken for a fresh one. One that was stamped 40 s ahead ran again, in a grid that was restored 3 s after the old one had stopped.
 Stamps now count as lost up to a minute after `restore` began. By itself that would refuse every fresh call in that minute, so the command
-makes no grid until it has passed. The copying overlaps the wait. At first `--no-wait` skipped it: see [P1444](P1444-no-wait-after-a-slow-backup.md).
+makes no grid until it has passed. The copying overlaps the wait, and `--no-wait` is for an old grid that has long been down.
 
 ## The tests
 

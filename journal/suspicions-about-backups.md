@@ -28,6 +28,6 @@ Models that had written none of the code read it, and listed these without havin
 ## True, and left as they are
 
 - A revival takes some services back and not others, so money can be in two places, and timers fire again. The data that would prevent that was lost with the group.
-- Nothing checks that the old grid has stopped before a restore. A backup has neither its addresses nor its keys.
+- Nothing checks that the old grid has stopped before a restore, and [little for how long](L1320-a-restore-cannot-tell-when-its-grid-stopped.md). A backup has neither its addresses nor its keys.
 - A place keeps deleted values until their part is stored whole again, or until `--full` and a prune. Backups are not encrypted.
 - `restore` and `prune` go by the order of a place's backups, whatever their histories. They have no grid to ask. So a restored copy that runs beside its original needs a place of its own.

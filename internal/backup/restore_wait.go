@@ -8,18 +8,28 @@ import (
 	"meridian/internal/protocol/grid"
 )
 
-// LastSeenRunning returns the latest time at which a place shows that a backup's grid was up, by that grid's clocks.
-func LastSeenRunning(ctx context.Context, p place.Place, m *Manifest) time.Time {
-	if newest, err := Find(ctx, p, ""); err == nil && newest.Began.After(m.Began) {
-		return newest.Began
+// SinceSeenRunning returns how long ago a place last shows that a backup's grid was up. That is negative if this machine's
+// clock is behind that grid's.
+func SinceSeenRunning(ctx context.Context, p place.Place, m *Manifest, now time.Time) time.Duration {
+	since := now.Sub(m.Began)
+	if newest, err := Find(ctx, p, ""); err == nil {
+		since = min(since, now.Sub(newest.Began))
 	}
-	return m.Began
+	manifests, _ := listIDs(ctx, p, manifestFolder)
+	for _, o := range manifests { // the grid ran until its backup ended, of which only the place's clock tells
+		since = min(since, max(0, now.Sub(o.Written)))
+	}
+	return since
 }
 
-// RestoreWait returns how long it takes until all stamps of the old grid's calls have passed. That grid was seen running so long ago,
-// which is negative if this machine's clock is behind. However long ago that was, it may only just have stopped.
+// RestoreWait returns how long it takes until all stamps of the old grid's calls have passed. The operator's word that
+// it has long been down counts only as far as it fits.
 //
 // The wait has a bound, since the wrong clock may be the old grid's. See journal/L1320-a-restore-cannot-tell-when-its-grid-stopped.md.
-func RestoreWait(sinceSeen time.Duration) time.Duration {
-	return grid.MaxStampLead + min(max(0, -sinceSeen), grid.MaxStampLead)
+func RestoreWait(sinceSeen time.Duration, longDown bool) time.Duration {
+	least := grid.MaxStampLead
+	if longDown {
+		least = 0
+	}
+	return min(max(least, grid.MaxStampLead-sinceSeen), 2*grid.MaxStampLead)
 }

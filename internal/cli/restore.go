@@ -20,6 +20,7 @@ import (
 
 func restoreCommand() *cobra.Command {
 	var id string
+	var noWait bool
 	var spec provision.Spec
 	var local localgrid.Options
 	elsewhere := provisionCommandFor(&spec)
@@ -59,11 +60,11 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 			if spec.Groups = m.GroupNumbers(); !f.Changed("replicas") {
 				spec.Replicas = m.Replicas
 			}
-			sinceSeen := time.Since(backup.LastSeenRunning(cmd.Context(), from, m))
+			sinceSeen := backup.SinceSeenRunning(cmd.Context(), from, m, time.Now())
 			if sinceSeen < -time.Second {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: this machine's clock is at least %s behind the old grid's. If the new grid's clocks are too, a lost call may run again.\n", durationText(-sinceSeen))
 			}
-			lead := backup.RestoreWait(sinceSeen)
+			lead := backup.RestoreWait(sinceSeen, noWait)
 			lostUntil := time.Now().Add(lead)
 			spec.Furnish = func(plan *provision.Plan) error {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restoring %s and %s from backup %s, which began at %s.\n",
@@ -98,7 +99,9 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 	}
 	f := cmd.Flags()
 	addBackupIDFlag(cmd, &id)
-	f.Bool("no-wait", false, "has no effect, and is accepted for older scripts")
+	// Gains up to a minute. Off, since a lost call whose stamp is ahead could run again. Give it if the old grid has been down
+	// for over a minute. See journal/lost-calls-on-a-new-group.md.
+	f.BoolVar(&noWait, "no-wait", false, "the old grid has been down for over a minute, so wait only until its last backup is a minute old")
 	f.IntVar(&local.Gateways, "gateways", 1, "gateways of a grid on this machine")
 	f.BoolVar(&local.Detach, "detach", true, "leave a grid on this machine running, and return")
 	elsewhere.Flags().VisitAll(func(flag *pflag.Flag) {

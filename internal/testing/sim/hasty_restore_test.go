@@ -12,10 +12,9 @@ import (
 // too old to show either.
 func lostJustBefore(behind time.Duration) lostCall {
 	const age = 2 * time.Minute
-	return lostCall{afterBackup: age, lead: 50 * time.Second, restoredAfter: backup.RestoreWait(age-behind) - behind}
+	return lostCall{afterBackup: age, lead: 50 * time.Second, restoredAfter: backup.RestoreWait(age-behind, false) - behind}
 }
 
-// P1444.
 func TestALostCallExpiresThoughItsGridHasOnlyJustStopped(t *testing.T) {
 	resendAfterRestore(t, lostJustBefore(0))
 }

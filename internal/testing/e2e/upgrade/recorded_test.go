@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"meridian/internal/node/localgrid/gridtest"
-	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/formats"
 )
 
@@ -82,12 +81,7 @@ func (g *oldGrid) setClocks(offset time.Duration) {
 
 func (r recording) restore(t *testing.T) *oldGrid {
 	present := gridtest.Binary(t)
-	began := time.Now()
-	g := startGrid(t, builds{release: present, present: present}, "restore --no-wait --port 0 "+filepath.Join(r.dir, recordedBackup))
-	if took := time.Since(began); took < grid.MaxStampLead { // P1444
-		t.Errorf("the restore took only %v, so a lost call could run again", took)
-	}
-	return g
+	return startGrid(t, builds{release: present, present: present}, "restore --no-wait --port 0 "+filepath.Join(r.dir, recordedBackup))
 }
 
 func (r recording) ledgers(g *oldGrid) *ledgers { return &ledgers{g, r.Addresses, r.Sums} }
