@@ -8,6 +8,6 @@
 
 **The fix.** Within 5 s of a move, that plan measures all groups afresh, for one second. That is its cost.
 
-The autopilot is unchanged. It measures its sources afresh, and takes its destinations' averages after its cool-down. In one trial it left a destination at 18.2% with `--hot` at 16.8%, which was within the noise.
+The autopilot doesn't wait. For such a destination it takes the higher of the average and its own last look.
 
-**The test.** `TestAnOperatorsDay/move`, in `admin`, checks only that the plan takes that second.
+**The test.** `TestAnOperatorsDay/move`, in `admin`, checks only that the plan takes that second. `TestTheAutopilotAllowsForTheLatestMoves` has the autopilot's part.

@@ -507,6 +507,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L1542](L1542-a-stalled-export-replaced-a-later-one.md): a stalled export replaced a deleted service's only copy.
 - [L1543](L1543-two-grids-in-a-new-place.md): a second grid pruned the first one's only backup.
 - [S1610](S1610-an-import-read-two-files.md): an import could check one file and send another.
+- [P1632](P1632-a-leftover-blocked-exports.md): another user's leftover blocked exports to a path.
 
 ### Work was not charged at its real cost
 
@@ -771,6 +772,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1502](P1502-a-warm-group-hid-an-idle-one.md): a warm group hid an idle one from `rebalance`.
 - [P1506](P1506-a-second-rebalance-overfilled.md): a second `rebalance` overfilled its destination.
 - [S1508](S1508-retries-hid-the-remedy-for-an-overload.md): retries hid the remedy for an overload.
+- [P1630](P1630-the-autopilot-shunned-healthy-groups.md): the autopilot shunned healthy groups, and overloaded another.
+- [P1631](P1631-a-viewers-plan-blamed-the-wrong-services.md): a viewer's plan blamed the wrong services.
 
 ### Slips and omissions with no common cause
 

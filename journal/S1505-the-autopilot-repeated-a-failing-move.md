@@ -6,8 +6,8 @@
 
 **The cause.** A plan knew nothing of moves that had failed.
 
-**The fix.** For 10 minutes after a move to a group has stalled, the autopilot uses that group only if it has no plan without it.
+**The fix.** After one of its moves has been aborted, the autopilot gives that destination only what fits nowhere else. That lasts for 10 minutes, or until any move to it succeeds. The first form caused [P1630](P1630-the-autopilot-shunned-healthy-groups.md).
 
-**The cost.** A gateway keeps that in memory, so after its restart one more move may stall.
+**The cost.** One more question to the registry for each plan.
 
-**The test.** `TestADestinationWhoseMovesStallIsChosenLast`, in `admin`.
+**The test.** `TestTheAutopilotAllowsForTheLatestMoves`, in `admin`.

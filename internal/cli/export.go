@@ -128,11 +128,9 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
-	if err := removePartials(path, filepath.Base(f.Name())); err != nil {
-		return err
-	}
+	removePartials(path, filepath.Base(f.Name()))
 	if err := os.Rename(f.Name(), path); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("nothing was saved, since another command has written %s meanwhile", path)
+		return fmt.Errorf("nothing was saved, since another command was writing %s too", path)
 	} else if err != nil {
 		return err
 	}
@@ -142,17 +140,15 @@ func writeWhole(path string, write func(io.Writer) error) error {
 const partialInfix = ".partial-"
 
 // removePartials removes the unfinished files of a path's other writers. Unlike a lock, that isn't held up by one that is paused.
-func removePartials(path, own string) error {
-	entries, err := os.ReadDir(filepath.Dir(path))
+// It passes over those that it may not remove, such as another user's leftovers.
+func removePartials(path, own string) {
+	entries, _ := os.ReadDir(filepath.Dir(path))
 	for _, e := range entries {
 		number, partial := strings.CutPrefix(e.Name(), filepath.Base(path)+partialInfix)
-		if _, other := strconv.ParseUint(number, 10, 64); partial && other == nil && e.Name() != own {
-			if err := os.Remove(filepath.Join(filepath.Dir(path), e.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
+		if _, err := strconv.ParseUint(number, 10, 64); partial && err == nil && e.Name() != own {
+			os.Remove(filepath.Join(filepath.Dir(path), e.Name()))
 		}
 	}
-	return err
 }
 
 func importCommand() *cobra.Command {

@@ -106,3 +106,11 @@ func TestAnExportThatWasOvertakenDoesNotReplaceTheLaterOne(t *testing.T) {
 		t.Errorf("the file has %q, the earlier export got %v, and the later one %v", got, earlier, later)
 	}
 }
+
+// P1632.
+func TestALeftoverThatCannotBeRemovedStopsNoExport(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "s.export")
+	if err := errors.Join(os.MkdirAll(path+partialInfix+"1/kept", 0o700), writeWhole(path, func(io.Writer) error { return nil })); err != nil {
+		t.Error(err)
+	}
+}

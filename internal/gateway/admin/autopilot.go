@@ -24,7 +24,7 @@ const (
 	prepareEvery = 3 * time.Second
 	longestRetry = 2 * time.Second  // the pause doubles up to this while it can't relieve a group
 	unstageAfter = 10 * time.Minute // that a copy has been needless
-	avoidFor     = 10 * time.Minute // a group to which a move has stalled
+	avoidFor     = 10 * time.Minute // a group to which one of its moves has failed
 	// maxAutopilotMoves keeps one misjudged overload from spending the whole budget.
 	maxAutopilotMoves = 250
 )
@@ -52,7 +52,7 @@ type autopilot struct {
 	last       map[uint32]*control.Load // of the last look
 	baselines  map[uint32]*control.Load // with all services, from when a group was first suspected
 	needless   map[uint64]time.Time     // since when, by staged move
-	stalledAt  map[uint32]time.Time     // a move to each group, last
+	lately     map[uint32]float64       // how busy each group was between the last two looks
 }
 
 // fly runs the autopilot until ctx ends.
@@ -60,7 +60,7 @@ func (s *Server) fly(ctx context.Context) {
 	ctx = WithCaller(ctx, token.Claims{Subject: "autopilot"})
 	for process.Sleep(ctx, lookWhileOff) {
 		a := &autopilot{
-			Server: s, began: time.Now(), preparedAt: time.Now(), stalledAt: map[uint32]time.Time{},
+			Server: s, began: time.Now(), preparedAt: time.Now(), lately: map[uint32]float64{},
 			watches: map[uint32]*balance.Watch{}, last: map[uint32]*control.Load{}, baselines: map[uint32]*control.Load{},
 		}
 		for a.step(ctx) && process.Sleep(ctx, lookEvery) {
@@ -74,7 +74,6 @@ func (a *autopilot) step(ctx context.Context) bool {
 	if err != nil || !survey.Autopilot.GetOn() {
 		return false
 	}
-	a.noteStalls(survey)
 	overloaded, warm := a.look(ctx, survey)
 	if time.Since(a.failedAt) > 3*longestRetry {
 		a.retryAfter = 0
@@ -122,7 +121,7 @@ func (a *autopilot) look(ctx context.Context, survey *request.Survey) (overloade
 		}
 		group, watch := groupOf(g, load), cmp.Or(a.watches[id], new(balance.Watch))
 		lately, _ := busySince(a.last[id], load)
-		a.watches[id], a.last[id] = watch, load
+		a.watches[id], a.last[id], a.lately[id] = watch, load, lately
 		reading := balance.Reading{Busy: load.Busy, Lately: lately, Waiting: load.Waiting, Refusing: len(refused[id]) > 0, Short: group.Short()}
 		switch {
 		case watch.Look(time.Since(a.began), reading, hot):
@@ -165,24 +164,20 @@ func limitsOf(pilot *apiv1.Autopilot) balance.Limits {
 	}
 }
 
-func (a *autopilot) noteStalls(survey *request.Survey) {
-	for _, stuck := range survey.Stuck {
-		if stuck.Stalled {
-			a.stalledAt[stuck.Destination] = time.Now()
+// allowFor corrects a grid for the latest moves. A group's average has yet to show a service that has just arrived.
+// And a move that has failed may fail again.
+func (a *autopilot) allowFor(latest []*apiv1.Move, g balance.Grid, now time.Time) {
+	for _, m := range latest {
+		switch to := g.Find(m.Destination); {
+		case to == nil:
+		case m.Receipt != nil:
+			if to.Avoided = false; sinceLastStep(m, now) < averagesLag {
+				to.Busy = max(to.Busy, a.lately[to.ID])
+			}
+		case m.Phase == apiv1.Phase_PHASE_ABORTED && m.ByAutopilot && !m.Staged:
+			to.Avoided = sinceLastStep(m, now) < avoidFor
 		}
 	}
-}
-
-// plan sends nothing to a group to which a move has lately stalled, unless no other will do.
-func (a *autopilot) plan(g balance.Grid, limits balance.Limits) balance.Plan {
-	wary := slices.Clone(g)
-	for i := range wary {
-		wary[i].Closed = wary[i].Closed || time.Since(a.stalledAt[wary[i].ID]) < avoidFor
-	}
-	if plan := wary.Rebalance(limits); len(plan.Moves) > 0 {
-		return plan
-	}
-	return g.Rebalance(limits)
 }
 
 func (a *autopilot) relieve(ctx context.Context, overloaded []uint32, lastOrder uint64) error {
@@ -190,7 +185,12 @@ func (a *autopilot) relieve(ctx context.Context, overloaded []uint32, lastOrder 
 	if err != nil {
 		return err
 	}
-	plan := a.plan(land.grid, limitsOf(land.survey.Autopilot))
+	latest, err := a.latestMoves(ctx)
+	if err != nil {
+		return err
+	}
+	a.allowFor(latest, land.grid, a.cfg.Router.Now())
+	plan := land.grid.Rebalance(limitsOf(land.survey.Autopilot))
 	if len(plan.Moves) == 0 {
 		return errors.New(strings.Join(plan.Notes, "; "))
 	}

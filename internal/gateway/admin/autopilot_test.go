@@ -3,12 +3,15 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/balance"
-	"meridian/internal/statemachine/registry/request"
 )
 
 // S1500.
@@ -34,14 +37,38 @@ func TestAHotGroupIsFoundBesideOneThatCannotBeRelieved(t *testing.T) {
 	}
 }
 
-// S1505.
-func TestADestinationWhoseMovesStallIsChosenLast(t *testing.T) {
-	a := &autopilot{stalledAt: map[uint32]time.Time{}}
-	g := balance.Grid{{ID: 0, Busy: 0.8, Services: []balance.Service{{Address: "a", Busy: 0.3}}}, {ID: 1}, {ID: 2, Busy: 0.1}}
-	for _, want := range []uint32{1, 2, 1} {
-		if p := a.plan(g, balance.Limits{Hot: balance.DefaultHot, Moves: 1}); len(p.Moves) != 1 || p.Moves[0].To != want {
-			t.Fatalf("got %+v, want a move to group %d", p, want)
+// S1505, P1630.
+func TestTheAutopilotAllowsForTheLatestMoves(t *testing.T) {
+	now := time.Now()
+	ended := func(to uint32, ago time.Duration, phase apiv1.Phase) *apiv1.Move {
+		m := &apiv1.Move{Destination: to, Phase: phase, ByAutopilot: true, Timeline: []*apiv1.Step{{At: timestamppb.New(now.Add(-ago))}}}
+		if phase == apiv1.Phase_PHASE_DONE {
+			m.Receipt = new(apiv1.Receipt)
 		}
-		a.noteStalls(&request.Survey{Stuck: []*request.StuckMoves{{Destination: want, Stalled: true}}})
+		return m
+	}
+	destinations := func(services int, latest ...*apiv1.Move) (groups string) {
+		g := balance.Grid{{ID: 0, Busy: 0.45 + 0.35*float64(services)}, {ID: 1}, {ID: 2, Busy: 0.1}}
+		for i := range services {
+			g[0].Services = append(g[0].Services, balance.Service{Address: fmt.Sprint(i), Busy: 0.35})
+		}
+		(&autopilot{lately: map[uint32]float64{1: 0.6}}).allowFor(latest, g, now)
+		for _, m := range g.Rebalance(balance.Limits{Hot: balance.DefaultHot, Moves: 10}).Moves {
+			groups += fmt.Sprint(m.To)
+		}
+		return groups
+	}
+	const done, aborted = apiv1.Phase_PHASE_DONE, apiv1.Phase_PHASE_ABORTED
+	for _, c := range [][3]string{
+		{"no move", destinations(1), "1"},
+		{"a failure", destinations(1, ended(1, time.Minute, aborted)), "2"},
+		{"a failure, and too much for the other group", destinations(2, ended(1, time.Minute, aborted)), "21"},
+		{"an old failure", destinations(1, ended(1, time.Hour, aborted)), "1"},
+		{"a failure and a success", destinations(1, ended(1, time.Minute, aborted), ended(1, time.Minute, done)), "1"},
+		{"an arrival just now", destinations(2, ended(1, time.Second, done)), "2"},
+	} {
+		if c[1] != c[2] {
+			t.Errorf("after %s, services go to the groups %s, want %s", c[0], c[1], c[2])
+		}
 	}
 }

@@ -36,17 +36,28 @@ const (
 	freshLook   = time.Second
 )
 
+// latestMoves returns them oldest first.
+func (s *Server) latestMoves(ctx context.Context) ([]*apiv1.Move, error) {
+	latest := new(apiv1.ListMovesResponse)
+	_, err := s.query(ctx, &request.Query{Kind: &request.Query_Moves{Moves: new(apiv1.ListMovesRequest)}}, latest, queryTimeout)
+	return latest.Moves, err
+}
+
+func sinceLastStep(m *apiv1.Move, now time.Time) time.Duration {
+	return now.Sub(m.Timeline[len(m.Timeline)-1].At.AsTime())
+}
+
 // readingsAfterMoves returns nil if the groups' averages are fit for a plan. Just after a move they aren't. It then reads
 // every group, and returns once those readings are old enough for since.
 func (s *Server) readingsAfterMoves(ctx context.Context) (map[uint32]*control.Load, error) {
-	latest := new(apiv1.ListMovesResponse)
-	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Moves{Moves: new(apiv1.ListMovesRequest)}}, latest, queryTimeout); err != nil {
-		return nil, err
-	}
-	if !slices.ContainsFunc(latest.Moves, func(m *apiv1.Move) bool {
-		return m.Receipt != nil && s.cfg.Router.Now().Sub(m.Timeline[len(m.Timeline)-1].At.AsTime()) < averagesLag
-	}) {
+	if scopeOf(ctx) != nil { // since needs all services, and this caller can order no move
 		return nil, nil
+	}
+	latest, err := s.latestMoves(ctx)
+	if !slices.ContainsFunc(latest, func(m *apiv1.Move) bool {
+		return m.Receipt != nil && sinceLastStep(m, s.cfg.Router.Now()) < averagesLag
+	}) {
+		return nil, err
 	}
 	groups, _ := s.knownGroups(ctx)
 	readings := map[uint32]*control.Load{}

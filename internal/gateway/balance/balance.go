@@ -56,6 +56,7 @@ type Group struct {
 	Disk     Space
 	Memory   Space // for its services' records
 	Closed   bool  // it takes no services
+	Avoided  bool  // it takes only services that fit nowhere else
 	Hides    bool  // it has services of other tenants, which the asker may not see
 	Modules  Modules
 	Services []Service
@@ -115,6 +116,13 @@ func (g *Group) pressure() float64 {
 	return g.Busy + float64(g.Count)/10_000 + float64(g.Bytes)/(32<<30)
 }
 
+func (g *Group) goesBefore(other *Group) bool {
+	if g.Avoided != other.Avoided {
+		return other.Avoided
+	}
+	return g.pressure() < other.pressure()
+}
+
 // destination returns a group that has space for a service, or nil. It prefers one that would be no busier than ceiling:
 // the one that the service is staged on, or else the coolest.
 func (g Grid) destination(from uint32, s Service, ceiling float64) *Group {
@@ -127,7 +135,7 @@ func (g Grid) destination(from uint32, s Service, ceiling float64) *Group {
 // coolest returns the open group, other than from, that has room for a module, is suitable, and is least pressed; or nil.
 func (g Grid) coolest(from uint32, m Module, suitable func(*Group) bool) (best *Group) {
 	for i := range g {
-		if group := &g[i]; !group.Closed && group.ID != from && suitable(group) && group.Modules.fit(m) && (best == nil || group.pressure() < best.pressure()) {
+		if group := &g[i]; !group.Closed && group.ID != from && suitable(group) && group.Modules.fit(m) && (best == nil || group.goesBefore(best)) {
 			best = group
 		}
 	}
