@@ -14,6 +14,6 @@ Three other ways were rejected:
 - A look at the file before the rename leaves a gap for the same pause.
 - Removing the others' files at the start would let overlapping jobs keep each other from ever finishing.
 
-**The cost.** Of two exports to one file at once, the slower fails, and [now and then both](P1632-a-leftover-blocked-exports.md).
+**The cost.** Of two exports to one file at once, the slower fails. The first form caused [P1632](P1632-a-leftover-blocked-exports.md).
 
 **The test.** `TestAnExportThatWasOvertakenDoesNotReplaceTheLaterOne`, in `cli`.

@@ -6,6 +6,6 @@
 
 **The fix.** Such a file is passed over. So in a sticky folder, a paused export of root's can still replace another user's.
 
-Two exports that finish together remove each other's files, in about 1 try of 100. Both then fail. The message no longer says that the other has succeeded.
+Two exports that finish together also removed each other's files, in about 1 try of 100. They now take turns by a lock on the folder, for which each waits at most 2 s.
 
-**The test.** `TestALeftoverThatCannotBeRemovedStopsNoExport`, in `cli`.
+**The tests.** `TestALeftoverThatCannotBeRemovedStopsNoExport` and `TestOfExportsThatFinishTogetherOneSucceeds`, in `cli`.

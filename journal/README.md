@@ -774,6 +774,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1508](S1508-retries-hid-the-remedy-for-an-overload.md): retries hid the remedy for an overload.
 - [P1630](P1630-the-autopilot-shunned-healthy-groups.md): the autopilot shunned healthy groups, and overloaded another.
 - [P1631](P1631-a-viewers-plan-blamed-the-wrong-services.md): a viewer's plan blamed the wrong services.
+- [P1633](P1633-a-plan-missed-an-old-moves-arrival.md): a plan missed the arrival of a move that was ordered long before.
+- [P1634](P1634-a-distant-backup-asked-for-one-page.md): a distant backup asked for one page at a time.
 
 ### Slips and omissions with no common cause
 

@@ -71,7 +71,7 @@ func Take(ctx context.Context, g Grid, p place.Place, o Options) (*Manifest, err
 
 func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string, learned *lessons) (*Manifest, error) {
 	// This gives the grid the greatest age of its backups, also if the place has never worked.
-	before, err := g.Backup(ctx, new(apiv1.BackupRequest))
+	before, err := learned.pages.timeStep(ctx, g, new(apiv1.BackupRequest))
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string, l
 	if err != nil {
 		return nil, err
 	}
-	begun, err := g.Backup(ctx, &apiv1.BackupRequest{Step: &apiv1.BackupRequest_Begin{Begin: o.Nonce}, HoldsAnswers: true})
+	begun, err := learned.pages.timeStep(ctx, g, &apiv1.BackupRequest{Step: &apiv1.BackupRequest_Begin{Begin: o.Nonce}, HoldsAnswers: true})
 	if err != nil {
 		return nil, err
 	} else if parent.ID != "" && parent.Grid != begun.Status.Grid {

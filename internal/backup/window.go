@@ -19,11 +19,23 @@ const (
 // A window bounds how many pages a backup asks for at once, of all groups together. They share the gateway's link with each other,
 // and with clients' calls. Its zero value allows one. See journal/S1541-a-backup-flooded-a-slow-link.md.
 type window struct {
+	roundTrip time.Duration // of the quickest request that brought no page. That much of a page's time is no sign of a full link
+
 	mu      sync.Mutex
 	extra   int // pages that are allowed beyond the first
 	open    int
 	failed  bool            // a page has timed out, so small ones no longer count as proof that the link has room
 	waiting []chan struct{} // in order of arrival, so that no group starves
+}
+
+// timeStep is Grid.Backup, and comes before any page.
+func (w *window) timeStep(ctx context.Context, g Grid, q *apiv1.BackupRequest) (*apiv1.BackupResponse, error) {
+	began := time.Now()
+	response, err := g.Backup(ctx, q)
+	if took := time.Since(began); err == nil && (w.roundTrip == 0 || took < w.roundTrip) {
+		w.roundTrip = took
+	}
+	return response, err
 }
 
 // enter needs no context, since those that it waits for have one.
@@ -55,7 +67,7 @@ func (u *upload) askForPage(ctx context.Context, q *apiv1.SnapshotRequest) (*api
 	defer w.leave()
 	began := time.Now()
 	page, err := u.cut.grid.Snapshot(ctx, q)
-	took := time.Since(began)
+	took := time.Since(began) - w.roundTrip
 	if ctx.Err() != nil {
 		return page, err
 	}

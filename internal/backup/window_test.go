@@ -41,6 +41,11 @@ func (l *slowLink) Snapshot(context.Context, *apiv1.SnapshotRequest) (*apiv1.Sna
 	return &apiv1.SnapshotResponse{Pairs: l.page}, nil
 }
 
+func (l *slowLink) Backup(context.Context, *apiv1.BackupRequest) (*apiv1.BackupResponse, error) {
+	time.Sleep(l.latency)
+	return nil, nil
+}
+
 func (*slowLink) Sleep(_ context.Context, d time.Duration) error {
 	time.Sleep(d)
 	return nil
@@ -53,10 +58,12 @@ func TestABackupAsksForNoMorePagesThanItsLinkCarries(t *testing.T) {
 		"20 Mbit/s":    {420 * ms, ms, pages * 450 * ms},
 		"5 Mbit/s":     {1700 * ms, ms, pages * 5000 * ms},
 		"fast and far": {ms, 100 * ms, pages * 10 * ms},
+		"very far":     {ms, 500 * ms, pages * 50 * ms}, // P1634
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			link := &slowLink{perPage: c.perPage, latency: c.latency, page: make([]byte, defaultChunkBytes)}
 			u := &upload{cut: &cut{grid: link, lessons: new(lessons)}, group: &cutGroup{holders: []uint32{0}}, options: Options{Workers: defaultWorkers, ChunkBytes: defaultChunkBytes}}
+			must(u.cut.lessons.pages.timeStep(t.Context(), link, nil))
 			began := time.Now()
 			err := each(t.Context(), defaultWorkers*defaultWorkers, pages, func(ctx context.Context, _ int) error {
 				_, err := u.read(ctx, span{}, chunk{}, defaultChunkBytes, func(span, chunk, *apiv1.SnapshotResponse) error { return nil })

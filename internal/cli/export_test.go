@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -112,5 +113,22 @@ func TestALeftoverThatCannotBeRemovedStopsNoExport(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "s.export")
 	if err := errors.Join(os.MkdirAll(path+partialInfix+"1/kept", 0o700), writeWhole(path, func(io.Writer) error { return nil })); err != nil {
 		t.Error(err)
+	}
+}
+
+// P1632.
+func TestOfExportsThatFinishTogetherOneSucceeds(t *testing.T) {
+	dir := t.TempDir()
+	for round := range 200 {
+		path := filepath.Join(dir, fmt.Sprint(round))
+		var writing, writers sync.WaitGroup
+		writing.Add(2)
+		for range 2 {
+			writers.Go(func() { _ = writeWhole(path, func(io.Writer) error { writing.Done(); writing.Wait(); return nil }) })
+		}
+		writers.Wait()
+		if err := os.Remove(path); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

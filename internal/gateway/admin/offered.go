@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -36,11 +37,22 @@ const (
 	freshLook   = time.Second
 )
 
-// latestMoves returns them oldest first.
+// latestMoves returns those that were ordered last and those that have changed last, in the order of their changes. Some come twice.
 func (s *Server) latestMoves(ctx context.Context) ([]*apiv1.Move, error) {
-	latest := new(apiv1.ListMovesResponse)
-	_, err := s.query(ctx, &request.Query{Kind: &request.Query_Moves{Moves: new(apiv1.ListMovesRequest)}}, latest, queryTimeout)
-	return latest.Moves, err
+	const entries, most = 256, 1000
+	list := func(q *apiv1.ListMovesRequest) (*apiv1.ListMovesResponse, error) {
+		listed := new(apiv1.ListMovesResponse)
+		_, err := s.query(ctx, &request.Query{Kind: &request.Query_Moves{Moves: q}}, listed, queryTimeout)
+		return listed, err
+	}
+	ordered, err := list(new(apiv1.ListMovesRequest))
+	if err != nil {
+		return nil, err
+	}
+	changed, err := list(&apiv1.ListMovesRequest{ChangedSince: new(max(ordered.Sequence, entries) - entries), Limit: most})
+	moves := append(ordered.Moves, changed.Moves...)
+	slices.SortStableFunc(moves, func(a, b *apiv1.Move) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return moves, err
 }
 
 func sinceLastStep(m *apiv1.Move, now time.Time) time.Duration {
