@@ -28,6 +28,6 @@ The 2.5 s were later halved. Moves had become shorter, so each wait gained less 
 **What it costs.** Nothing while all replicas keep up. Otherwise mirrors last longer, by as long as that replica needs to catch up. On the full grid moves also waited for replicas that were behind for lack of CPU time, which [no longer count](delays-that-copies-do-not-cause.md).
 
 **What is left.** A replica that is known to be slow, or short of disk space, is never waited for. Nor is one that needs over 5 s for each copy. One that needs over 10 s for the moves that run at once still loses ground, though more slowly.
-Each catches up when the moves stop, or takes a peer's state. That is [S641](S641-moves-outpace-a-slow-follower.md). [S1280](S1280-a-slow-follower-is-never-ready-amid-moves.md) later widened the wait.
+Each catches up when the moves stop, or takes a peer's state. That is [S641](S641-moves-outpace-a-slow-follower.md).
 
 **The test.** `TestAFollowerThatWasLeftBehindDoesNotLoseGroundWhileMovesKeepComing` (`sim`), which fails without the fix.

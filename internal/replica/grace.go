@@ -155,9 +155,6 @@ func (f *observations) liveReplicas(has func(*control.ReplicaStatus) bool) (set 
 
 // awaited returns the replicas that are given time for a task.
 func (f *observations) awaited(c task) (set replicaSet) {
-	if c.stage == control.Ready_VERIFIED {
-		set = f.stragglers
-	}
 	for i, s := range f.statuses {
 		if f.live.has(i) && (s == nil || s.Sound) && !f.slow(i) && !f.hadItsGrace(c, i) {
 			set |= 1 << i

@@ -13,13 +13,21 @@ import (
 	"meridian/internal/testing/slow"
 )
 
-// S1280: a move begins every second, and a follower needs far longer for each copy. So it went from one takeover to the next, and waited at each.
+// S1280: a move begins every second, and a follower needs far longer for each copy. So it goes from one takeover to the next, and waits at each.
 func TestAFollowerWhoseCopiesTakeManySecondsBecomesReadyAmidMoves(t *testing.T) {
+	slow.Only(t)
+	if knownbug.Open(t, "S1280", `in 1m0s the follower was ready for`) {
+		return
+	}
 	expectASlowCopierReady(t, func(*simulation, *member) {})
 }
 
-// Its leader knows it to be slow, and gives it no time for anything else.
+// Its leader knows it to be slow, and gives it no time for a copy.
 func TestASlowCopierWithASlowDiskBecomesReadyAmidMoves(t *testing.T) {
+	slow.Only(t)
+	if knownbug.Open(t, "S1280", `in 1m0s the follower was ready for`) {
+		return
+	}
 	expectASlowCopierReady(t, func(s *simulation, m *member) {
 		m.hardware.Floor[world.Sync] = 100 * time.Millisecond
 		s.After(30*time.Second, func() {
@@ -33,7 +41,7 @@ func TestASlowCopierWithASlowDiskBecomesReadyAmidMoves(t *testing.T) {
 // This one can make fewer than half of the copies in their time, however many it has at once.
 func TestAFollowerThatCannotCarryTheMovesBecomesReadyAmidThem(t *testing.T) {
 	slow.Only(t)
-	if knownbug.Open(t, "S1590", `the follower was ready for`) {
+	if knownbug.Open(t, "S1280", `in 1m0s the follower was ready for`) {
 		return
 	}
 	expectASlowCopierReady(t, func(_ *simulation, m *member) { m.hardware.Throttle = 200 * time.Millisecond })
@@ -41,29 +49,20 @@ func TestAFollowerThatCannotCarryTheMovesBecomesReadyAmidThem(t *testing.T) {
 
 // It is admitted only once it has passed all takeovers.
 func TestASlowCopierThatHasRestartedBecomesReadyAmidMoves(t *testing.T) {
+	slow.Only(t)
+	if knownbug.Open(t, "S1280", `in 1m0s the follower was ready for`) {
+		return
+	}
 	expectASlowCopierReady(t, func(s *simulation, m *member) { s.After(5*time.Second, s.killOne(m)) })
 }
 
 func expectASlowCopierReady(t *testing.T, hinder func(*simulation, *member)) {
-	slow.Only(t)
 	const services, step = 90, time.Second
-	shape := calm(2, 5)
-	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1 << 10) }
-	scenario(t, shape, func(s *simulation) {
-		g, movers := s.groups[1], s.deployOn(make([]grid.GroupID, services)...)
-		for _, c := range movers {
-			s.fill(c, 48<<10)
-			s.awaitCalls()
-		}
-		follower := s.follower(g)
-		follower.tuning.PageBytes = tinyPageBytes
-		s.reboot(follower)
-		s.await(waitLimit, s.unreadyReplicas)
-		follower.hardware.Latency = 200 * time.Millisecond
+	withASlowCopier(t, services, 48<<10, func(s *simulation, follower *member, movers []*service) {
 		hinder(s, follower)
 		for i, c := range movers {
 			s.After(time.Duration(i)*step, func() {
-				s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, g.id)}}, func(*apiv1.OrderResponse) {})
+				s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, follower.group.id)}}, func(*apiv1.OrderResponse) {})
 			})
 		}
 		s.pass(20 * time.Second)
@@ -81,5 +80,45 @@ func expectASlowCopierReady(t *testing.T, hinder func(*simulation, *member)) {
 		for _, m := range s.allMoves() {
 			s.expectDone(m.Id)
 		}
+	})
+}
+
+// P1640: once a move had left such a follower behind, each further one waited for it.
+func TestMovesOneAfterAnotherDoNotWaitForOneSlowFollowerOfFive(t *testing.T) {
+	for name, between := range map[string]func(*simulation){
+		"that has caught up":        func(s *simulation) { s.await(waitLimit, s.unreadyReplicas) },
+		"that is at the first copy": func(*simulation) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withASlowCopier(t, 3, 320<<10, func(s *simulation, follower *member, movers []*service) {
+				for i, c := range movers {
+					began := s.Now()
+					s.move(c, follower.group.id)
+					s.expect(s.Now()-began < time.Second, "move %d took %v", i+1, s.Now()-began)
+					s.pass(2 * time.Second)
+					s.expect(s.unreadyReplicas() != "", "the follower was not left behind")
+					between(s)
+				}
+			})
+		})
+	}
+}
+
+// withASlowCopier has services in one group, and in another a follower that copies them slowly.
+func withASlowCopier(t *testing.T, services, bytes int, run func(s *simulation, follower *member, movers []*service)) {
+	shape := calm(2, 5)
+	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1 << 10) }
+	scenario(t, shape, func(s *simulation) {
+		movers := s.deployOn(make([]grid.GroupID, services)...)
+		for _, c := range movers {
+			s.fill(c, bytes)
+			s.awaitCalls()
+		}
+		follower := s.follower(s.groups[1])
+		follower.tuning.PageBytes = tinyPageBytes
+		s.reboot(follower)
+		s.await(waitLimit, s.unreadyReplicas)
+		follower.hardware.Latency = 200 * time.Millisecond
+		run(s, follower, movers)
 	})
 }

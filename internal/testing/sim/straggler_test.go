@@ -39,7 +39,7 @@ func TestAFollowerAmongManyModulesWhoseCopiesTakeManySecondsDoesNotLoseGround(t 
 	leaveAFollowerBehind(t, 200, 1500*time.Millisecond, 20*time.Second, func(l *limits.Set) { l.Host.ManyModules.Set(1) })
 }
 
-// S641: a replica that has yet to catch up after a restart is left behind by the first moves.
+// S641: no move waits for a replica that has yet to catch up after a restart.
 func TestAReturningFollowerCatchesUpWhileMovesKeepComing(t *testing.T) {
 	slow.Only(t)
 	const services, step = 300, 150 * time.Millisecond
