@@ -36,7 +36,7 @@ type ack struct {
 
 // owe counts an outcome that a flow has had.
 func (f *flow) owe(c *call, o *pipeline.Outcome) {
-	if c.acksAll && o.Code.Ran() {
+	if c.acksAll && c.number == f.number && o.Code.Ran() {
 		f.owed = 0
 	}
 	f.owed += len(o.Body) + outcomeBytes
@@ -78,7 +78,7 @@ func (l *link) acknowledge(f *flow, least int) {
 	if f.acked = upTo; upTo == f.number {
 		f.owed = 0
 	} else {
-		f.owed = ackIdleBytes
+		f.owed = max(ackIdleBytes, f.pinned)
 	}
 }
 

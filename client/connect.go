@@ -143,19 +143,19 @@ func (f *failover) Do(request *http.Request) (*http.Response, error) {
 }
 
 func (f *failover) tryGateways(request *http.Request) (response *http.Response, err error) {
-	gateways, first := f.client.gateways, f.preferred.Load()
+	gateways := f.client.gateways
 	var fallback *http.Response // if no other gateway answers
 	defer func() {
 		if fallback != nil && fallback != response {
 			fallback.Body.Close()
 		}
 	}()
-	var order []int64 // those that aren't ready come again at the end
-	for turn := range int64(len(gateways)) {
-		order = append(order, (first+turn)%int64(len(gateways)))
-	}
+	// Without TLS, a gateway that hangs seems to take a connection. These only read, and commands begin with them.
+	path := request.URL.Path
+	reads := path == apiv1connect.GridExportProcedure || path == apiv1connect.GridDirectoryProcedure || path == apiv1connect.GridStatusProcedure
+	order := f.visits(reads)
 	for turn := 0; turn < len(order); turn++ {
-		i, last, again := order[turn], turn == len(order)-1, turn >= len(gateways)
+		i, last, again := order[turn].gateway, turn == len(order)-1, order[turn].again
 		var connected atomic.Bool
 		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
 		attempt := request.Clone(httptrace.WithClientTrace(request.Context(), trace))
@@ -176,22 +176,29 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 		if response, err = send(attempt); err == nil {
 			response, err = f.routes[i].checkAuthor(response)
 		}
-		// Without TLS, a gateway that hangs seems to take a connection. These only read, and commands begin with them.
-		path := request.URL.Path
-		reads := path == apiv1connect.GridExportProcedure || path == apiv1connect.GridDirectoryProcedure || path == apiv1connect.GridStatusProcedure
 		unready := err == nil && response.Header.Get(apiv1.UnreadyHeader) != ""
 		if unready && response.Header.Get(apiv1.UnreadyHeader) == attempt.Header.Get(apiv1.UnreadyHeader) {
 			response.Body.Close()
-			order = append(order, i)
+			order = comeAgain(order, turn)
 			continue
 		}
 		if unready && again { // no other is readier, so it is judged by its answer alone
 			unready = response.StatusCode >= http.StatusInternalServerError
 		}
+		failure, ok := errors.AsType[*net.OpError](err)
+		proxy, proxied := errors.AsType[*ProxyError](err)
+		unsent := !connected.Load() || ok && failure.Op == "dial" || proxied && proxy.Refused()
 		if err != nil || unready || turnsTokenAway(response) || response.StatusCode == http.StatusServiceUnavailable {
-			f.preferred.Store(i + 1)
-		} else if turn > 0 {
-			f.preferred.Store(i)
+			if f.preferred.Store(i + 1); request.Context().Err() != context.Canceled {
+				f.routes[i].fail(err != nil && !unsent)
+			}
+		} else {
+			if turn > 0 {
+				f.preferred.Store(i)
+			}
+			if !reads || !again { // one that is cut off may still answer a read
+				f.routes[i].setback.Store(nil)
+			}
 		}
 		if err == nil {
 			if !turnsTokenAway(response) && (!unready || !reads || last) || request.GetBody == nil {
@@ -202,9 +209,6 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 			fallback = response
 			continue
 		}
-		failure, ok := errors.AsType[*net.OpError](err)
-		proxy, proxied := errors.AsType[*ProxyError](err)
-		unsent := !connected.Load() || ok && failure.Op == "dial" || proxied && proxy.Refused()
 		if !unsent && !reads || request.GetBody == nil || request.Context().Err() != nil {
 			return nil, err
 		}

@@ -89,7 +89,7 @@ type call struct {
 	doubted   bool          // some earlier attempt may have run, or may yet
 	orphaned  bool          // the call before it had expired when the latest attempt was sent
 	wasFirst  bool          // all calls before it had ended by then
-	acksAll   bool          // it was alone at its latest attempt, which so acknowledged all other outcomes
+	acksAll   bool          // it was alone at its latest attempt, which so acknowledged all earlier outcomes
 	overdue   bool          // counted in its flow's
 	refusal   outcome.Code  // of the latest attempt; 0 if there was none
 }

@@ -62,3 +62,31 @@ func TestALongPollPinsFewRepliesThoughCallsAlwaysOverlap(t *testing.T) {
 	}
 	readBehindAPoll(t, 2)
 }
+
+// S1650. The poll was alone when it was sent, but acknowledged only what came before it.
+func TestRepliesBehindAPollAreAcknowledgedOnceItHasEnded(t *testing.T) {
+	for _, replies := range []int{2, mostPinnedBytes >> 20} {
+		c := clientOf(t, "http://localhost:1")
+		socket, _ := net.Pipe()
+		l := c.links[0]
+		l.started, l.conn = true, &connection{Conn: socket, socket: socket}
+		start := func() *call {
+			_, call := c.session.start(time.Time{}, "a", "m", nil, func(Reply, error) {})
+			return call
+		}
+		poll := start()
+		f := poll.flow
+		answer := func(call *call, bytes int) {
+			l.lock()
+			defer l.unlock()
+			l.settle(call, &pipeline.Outcome{Code: outcome.Replied, Body: make([]byte, bytes)})
+			l.sweep(f)
+		}
+		for range replies {
+			answer(start(), 1<<20)
+		}
+		if answer(poll, 0); f.acked != f.number {
+			t.Errorf("%d of %d outcomes are acknowledged", f.acked, f.number)
+		}
+	}
+}

@@ -100,6 +100,9 @@ type route struct {
 	onlyHTTP1               atomic.Bool
 	reached                 atomic.Bool // some request has succeeded
 	namesFormats            atomic.Bool // the last such response did, as all of that gateway's do
+	setback                 atomic.Pointer[setback]
+	uploading               atomic.Int64  // the bytes of the watched requests that have no answer yet
+	heard                   atomic.Uint64 // counts the pieces of their answers
 }
 
 func newRoute(c *Client) *route {

@@ -748,6 +748,9 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1525](S1525-a-long-poll-turns-its-service-busy.md): a long poll in a Go session turns its service `busy`.
 - [P1526](P1526-a-typescript-call-does-not-outlast-a-long-outage.md): a TypeScript call doesn't outlast an outage of over 5 minutes.
 - [S1528](S1528-commands-stayed-with-a-paused-gateway-behind-a-proxy.md): behind a proxy, commands never left a paused gateway.
+- [S1650](S1650-replies-behind-an-ended-poll.md): replies behind a poll that had ended were never acknowledged.
+- [S1651](S1651-probes-cut-off-slow-transfers.md): with two gateways, no deploy ended over a slow tunnel.
+- [S1652](S1652-a-dead-gateway-hid-an-unready-one.md): behind proxies, a dead gateway kept changes from an unready one.
 - [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.
 - [P1584](P1584-dearer-calls-are-refused-late.md): if calls grow dearer, refusals begin only after 5 s.
 - [P1585](P1585-status-misses-a-wait-in-three-queues.md): `status` misses a wait that is spread over three queues.
