@@ -40,7 +40,9 @@ type Config struct {
 	Home string
 	// Generation is that of the node: see wal.Options.
 	Generation uint64
-	Mounts     diskspace.Mounts
+	// Route is that of the log: see wal.Options.
+	Route  string
+	Mounts diskspace.Mounts
 	// Ballast, if set, holds the disk's reserve against other programs.
 	Ballast diskspace.Ballast
 	// UnrankedCompactions and Lockstep are for a simulation: see store.Options.

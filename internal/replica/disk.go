@@ -107,7 +107,11 @@ func (r *Replica) openState() (err error) {
 }
 
 func (r *Replica) openLog(early wal.EarlyReader) (err error) {
-	if r.log, err = r.cfg.openLog(wal.Options{Space: r.space, Home: r.cfg.Home, Generation: r.cfg.Generation, Early: early}); err != nil {
+	options := wal.Options{Space: r.space, Home: r.cfg.Home, Generation: r.cfg.Generation, Route: r.cfg.Route, Early: early}
+	options.Unrecorded = func(err error) {
+		r.cfg.Log.Warn("the node's folder can't be written. Until it can, an older copy of this replica's data would not be known to be old", "error", err)
+	}
+	if r.log, err = r.cfg.openLog(options); err != nil {
 		return err
 	}
 	if record := r.log.Superseded(); record != "" {

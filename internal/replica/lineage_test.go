@@ -28,7 +28,7 @@ func TestAReplicaThatCountsHasSupersededItsOtherLog(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer log.Close()
-		return !log.Damaged()
+		return !log.Damaged() && log.Superseded() == ""
 	}
 	for i, r := range g.replicas {
 		if ready, own, other := r.Health().Ready, countsAfterPowerCut(r.cfg), countsAfterPowerCut(others[i]); !ready || !own || other {

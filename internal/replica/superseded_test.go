@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/storage/wal"
-	"meridian/internal/testing/knownbug"
 )
 
 // supersede gives a replica a home folder which knows of a later log than its own.
@@ -36,9 +35,6 @@ func (g *trio) expectToServe(t *testing.T) {
 }
 
 func TestAGroupThatIsAllBackServesFromItsOneCurrentDisk(t *testing.T) {
-	if knownbug.Open(t, "S1620", `the group waits for a majority`) {
-		return
-	}
 	newTrioWith(t, func(cfg *Config) {
 		if cfg.Self.Index > 0 {
 			supersede(t, cfg)
@@ -46,10 +42,32 @@ func TestAGroupThatIsAllBackServesFromItsOneCurrentDisk(t *testing.T) {
 	}).expectToServe(t)
 }
 
-func TestFiveOfSevenServeWithTheOneOldDiskThatTheyAllowFor(t *testing.T) {
-	if knownbug.Open(t, "S1621", `the group waits for more replicas`) {
-		return
+// L1000: the later logs may have calls that no other has.
+func TestAGroupWaitsForItsLaterLogsOrAnOperator(t *testing.T) {
+	for name, spoil := range map[string]func(*Config){
+		"no log is current": func(cfg *Config) { supersede(t, cfg) },
+		"only one has its mount": func(cfg *Config) {
+			if cfg.Self.Index > 0 {
+				supersede(t, cfg)
+				cfg.Route = "under the mount"
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newTrioWith(t, spoil)
+			g.pass(10 * time.Second)
+			for _, r := range g.replicas {
+				if h := r.Health(); h.Ready || !strings.Contains(h.WaitingFor, "check the mounts") {
+					t.Fatalf("a replica is ready: %v, and waits for %q", h.Ready, h.WaitingFor)
+				}
+				r.node.Vouch([]uint64{r.node.Life()})
+			}
+			g.expectToServe(t)
+		})
 	}
+}
+
+func TestFiveOfSevenServeWithTheOneOldDiskThatTheyAllowFor(t *testing.T) {
 	startReplicas(t, 5, func(cfg *Config) {
 		if cfg.Replicas, cfg.OldDisks = 7, 1; cfg.Self.Index == 1 {
 			supersede(t, cfg)
@@ -68,9 +86,6 @@ func (fs fullHomeFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 }
 
 func TestAFullSystemDiskDoesNotStopAReplica(t *testing.T) {
-	if knownbug.Open(t, "S1623", `has stopped: flushing the log`) {
-		return
-	}
 	newTrioWith(t, func(cfg *Config) {
 		cfg.FS, cfg.Home = fullHomeFS{cfg.FS}, "home"
 		if err := cfg.FS.MkdirAll(cfg.Home, 0o700); err != nil {

@@ -155,7 +155,7 @@ func New(c Config) (*Node, error) {
 	if base, _ := c.Log.Base(); base == 0 {
 		c.Log.MarkDamaged() // or a restart before it has caught up would hide that its disk was empty
 	}
-	n.trust.blank = c.Log.Damaged()
+	n.trust.blank, n.trust.age = c.Log.Damaged(), ageOf(c.Log)
 	n.vote.ledAt = c.World.Elapsed()
 	n.vote.at = n.vote.ledAt + time.Duration(c.Self.Index)*c.Limits.RankGap.Get()
 	n.Distrust()

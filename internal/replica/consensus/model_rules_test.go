@@ -128,6 +128,12 @@ var missingClauses = []mutant{
 	{"a blank disk is as good as any", of(5, budget{campaigns: 1, badDisks: 2, powerCuts: 1}), func(r *rules) {
 		r.add = func(q quorum, s lifeStatus) quorum { s.blank = false; q.add(s); return q }
 	}},
+	{"all are enough with one current disk, though the rest are astray", of(3, budget{campaigns: 1, badDisks: 2}).knowingAges(), func(r *rules) {
+		r.add = func(q quorum, s lifeStatus) quorum { q.add(s); q.astray = 0; return q }
+	}},
+	{"a power cut allows for any number of disks that are known to be old", of(5, budget{campaigns: 1, badDisks: 2, powerCuts: 1}).knowingAges(), func(r *rules) {
+		r.add = func(q quorum, s lifeStatus) quorum { q.add(s); q.old = 0; return q }
+	}},
 	{"a vote is repeated", of(3, budget{campaigns: 2, badDisks: 1}), func(r *rules) { r.repeatsVotes = true }},
 	{"a recovering peer is not a learner", of(3, budget{campaigns: 1, appends: 1, badDisks: 1}), func(r *rules) {
 		r.commitsWith = func(t *trust, _ lifeStatus) bool { return t.commitsWith(standings[counted]) }

@@ -55,10 +55,12 @@ const (
 	restarted
 	vouched
 	blank
+	rewound
+	astray
 	classes
 )
 
-var classNames = [classes]string{"counted", "rebuilding", "restarted", "vouched for", "blank"}
+var classNames = [classes]string{"counted", "rebuilding", "restarted", "vouched for", "blank", "rewound", "astray"}
 
 // The model has no use for the names of lives, except to tell the real rules whether two are the same.
 const presentLife, otherLife = 1, 2
@@ -69,6 +71,8 @@ var standings = [classes]lifeStatus{
 	restarted:  {life: presentLife, recovering: true},
 	vouched:    {life: presentLife, recovering: true, vouched: true},
 	blank:      {life: presentLife, recovering: true, blank: true},
+	rewound:    {life: presentLife, recovering: true, age: ageRewound},
+	astray:     {life: presentLife, recovering: true, age: ageAstray},
 }
 
 // A fault is how a life began.
@@ -81,6 +85,8 @@ const (
 	currentDisk
 	oldDisk
 	emptyDisk
+	rewoundDisk // an old disk that is known to be
+	astrayDisk  // the same, and the later one is elsewhere
 )
 
 type groupState struct {
@@ -236,6 +242,7 @@ func (s step) String() string {
 		text += [...]string{
 			lostState: "loses its state", reopened: "is opened again", currentDisk: "restarts",
 			oldDisk: "restarts with an old disk", emptyDisk: "restarts with an empty or damaged disk",
+			rewoundDisk: "restarts with a disk that it knows to be old", astrayDisk: "restarts without its mount",
 		}[s.fault]
 	case switches:
 		text = "every replica starts the next build"

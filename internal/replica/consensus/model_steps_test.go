@@ -25,6 +25,8 @@ type bounds struct {
 	// atOnce has each life count in full as soon as it acts on its admission, which saves most states after a power cut.
 	// Such a life can give every answer that a steady one could, and none of them weighs less.
 	atOnce bool
+	// knowing also lets a replica know that its disk is old.
+	knowing bool
 }
 
 // A goal ends the search at a commit for which a replica that has recovered from a fault has counted, in a
@@ -307,7 +309,7 @@ func (t *turn) vouch() {
 // to the base and forgets its vote: by taking old appends it can reach any log and term that it ever had.
 func (t *turn) fail() {
 	left, class := t.from.left, t.from.replicas[t.index].class
-	for _, f := range [...]fault{lostState, reopened, currentDisk, oldDisk, emptyDisk} {
+	for _, f := range [...]fault{lostState, reopened, currentDisk, oldDisk, emptyDisk, rewoundDisk, astrayDisk} {
 		var spent *uint8
 		switch {
 		case f == lostState && left.rebuilds > 0 && class == counted:
@@ -316,7 +318,7 @@ func (t *turn) fail() {
 			spent = &t.to.left.reopens // otherwise it is a restart
 		case f == currentDisk && left.restarts > 0:
 			spent = &t.to.left.restarts
-		case f >= oldDisk && left.badDisks > 0:
+		case f >= oldDisk && left.badDisks > 0 && (f <= emptyDisk || t.knowing):
 			spent = &t.to.left.badDisks
 		default:
 			continue
@@ -375,6 +377,10 @@ func (m *groupModel) restart(r *modelReplica, f fault) {
 		r.class, r.runs = rebuilding, 0
 	case f == emptyDisk && !(stillBad && m.rules.forgetsEmptyDisk):
 		r.class, r.runs = blank, 0
+	case f == rewoundDisk:
+		r.class, r.runs = rewound, 0
+	case f == astrayDisk:
+		r.class, r.runs = astray, 0
 	case r.class == vouched && m.rules.vouchesForLaterLives:
 		r.runs = 0
 	default:
@@ -386,20 +392,23 @@ func (m *groupModel) restart(r *modelReplica, f fault) {
 func (r *modelReplica) bad() bool { return r.class > rebuilding && r.fault >= oldDisk }
 
 // tolerated is the table in docs/guarantees.md. At most a minority of the disks is bad, unless all the bad
-// ones were empty or damaged. While no majority counts, at most oldDisks of them are old.
+// ones were empty, damaged or astray. While no majority counts, at most oldDisks of them are old.
 func (m *groupModel) tolerated(w *groupState) bool {
-	var up, bad, old int
+	var up, bad, old, elsewhere int
 	for _, r := range w.replicas[:m.replicas] {
 		switch {
 		case r.class <= rebuilding:
 			up++
 		case r.bad():
 			bad++
-			if r.fault == oldDisk {
+			if r.fault != emptyDisk {
 				old++
+			}
+			if r.fault == astrayDisk {
+				elsewhere++
 			}
 		}
 	}
 	majority := grid.Majority(m.replicas)
-	return old == 0 || bad <= m.replicas-majority && (up >= majority || old <= m.oldDisks || m.allReturn)
+	return old == elsewhere || bad <= m.replicas-majority && (up >= majority || old <= m.oldDisks || m.allReturn)
 }

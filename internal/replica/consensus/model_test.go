@@ -20,6 +20,7 @@ func of(replicas int, b budget) bounds { return bounds{replicas: replicas, oldDi
 
 func (b bounds) whenAllReturn() bounds       { b.allReturn = true; return b }
 func (b bounds) countingAtOnce() bounds      { b.atOnce = true; return b }
+func (b bounds) knowingAges() bounds         { b.knowing = true; return b }
 func (b bounds) tolerating(disks int) bounds { b.oldDisks = disks; return b }
 
 func (b bounds) String() string {
@@ -32,6 +33,9 @@ func (b bounds) String() string {
 	}
 	if b.allReturn {
 		s += ",allReturn"
+	}
+	if b.knowing {
+		s += ",knowing"
 	}
 	if b.atOnce {
 		s += ",atOnce"
@@ -60,6 +64,10 @@ var smallBounds = []bounds{
 	of(7, budget{campaigns: 1, badDisks: 2, powerCuts: 1}).tolerating(2),
 	of(5, budget{campaigns: 1, appends: 1, badDisks: 2, powerCuts: 1}).tolerating(2),
 	of(7, budget{campaigns: 1, badDisks: 3, powerCuts: 1}).tolerating(3),
+	of(3, budget{campaigns: 2, badDisks: 2, powerCuts: 1}).knowingAges(),
+	of(3, budget{campaigns: 1, appends: 1, badDisks: 3, powerCuts: 1, words: 1}).knowingAges(),
+	of(5, budget{campaigns: 1, badDisks: 3, powerCuts: 1}).knowingAges(),
+	of(7, budget{campaigns: 1, badDisks: 2, powerCuts: 1}).knowingAges(),
 }
 
 var largeBounds = []bounds{
@@ -157,6 +165,7 @@ func TestTheModelCommitsAfterEachKindOfRecovery(t *testing.T) {
 		{"all return, one with an old disk", of(3, budget{campaigns: 1, badDisks: 1, powerCuts: 1}), goal{oldDisk, byEveryone}},
 		{"all return, one with an empty disk", of(3, budget{campaigns: 1, badDisks: 1, powerCuts: 1}), goal{emptyDisk, byEveryone}},
 		{"four of five return, one with an old disk", of(5, budget{campaigns: 1, badDisks: 1, powerCuts: 1}), goal{oldDisk, byPowerCut}},
+		{"four of five return, one rewound", of(5, budget{campaigns: 1, badDisks: 1, powerCuts: 1}).knowingAges(), goal{rewoundDisk, byPowerCut}},
 		{"five of seven return", of(7, budget{campaigns: 1, powerCuts: 1}), goal{currentDisk, byPowerCut}},
 		{"two of three are vouched for", of(3, budget{campaigns: 1, powerCuts: 1, words: 2}), goal{currentDisk, byWord}},
 	} {

@@ -48,6 +48,10 @@ import (
 //   - After the same wait: a majority that is steady, or that an operator has vouched for. The word names lives, so it
 //     says nothing of a disk that starts later, however late the word itself arrives.
 //
+// A replica may know that its whole log is old: see logAge. It counts like any that has restarted, except where that knowledge shows
+// that too many disks are bad, and that waiting may bring what they lack. So the second rule needs one log that isn't known to be old,
+// and a majority that isn't astray. The third needs its honest majority among those that aren't known to be old. The fourth takes any.
+//
 // Messages may be delayed for any time, so an answer is weighed as of the moment when it was given:
 //
 //   - What a life has said never counts for more, though the life is admitted or catches up before it arrives.
@@ -60,6 +64,25 @@ import (
 // The rejected design gave each life a fresh Raft id, swapped in by joint consensus. It needs the same
 // argument for a cold start, and adds membership changes that can themselves be forgotten.
 
+// A logAge is what the node's folder says of the log on which a life began.
+type logAge uint8
+
+const (
+	ageUnknown logAge = iota
+	ageRewound        // a later log has counted, and this one was put in its place
+	ageAstray         // the later log is elsewhere, as on a disk that is yet to be mounted
+)
+
+func ageOf(log *wal.Log) logAge {
+	switch {
+	case log.Astray():
+		return ageAstray
+	case log.Superseded() != "":
+		return ageRewound
+	}
+	return ageUnknown
+}
+
 // A lifeStatus is what a replica says of itself in every message.
 type lifeStatus struct {
 	life       uint64
@@ -67,6 +90,7 @@ type lifeStatus struct {
 	blank      bool // it knows that its disk was empty or damaged
 	steady     bool // it has been admitted since its process started: it may lack a state, but has forgotten nothing
 	vouched    bool // an operator has said that the disk on which this life began was current
+	age        logAge
 }
 
 // counts reports whether the replica can be believed without any assumption about its disk.
@@ -101,6 +125,8 @@ type trust struct {
 type quorum struct {
 	counted, restarted, blank int
 	vouched                   int // of the restarted
+	old                       int // of the restarted: known to be, and not vouched for
+	astray                    int // of the old
 }
 
 func (q *quorum) add(s lifeStatus) {
@@ -112,6 +138,12 @@ func (q *quorum) add(s lifeStatus) {
 	case s.vouched:
 		q.restarted++
 		q.vouched++
+	case s.age == ageAstray:
+		q.astray++
+		fallthrough
+	case s.age == ageRewound:
+		q.old++
+		fallthrough
 	default:
 		q.restarted++
 	}
@@ -120,8 +152,8 @@ func (q *quorum) add(s lifeStatus) {
 func (q quorum) enough(replicas, oldDisks int, waited bool) bool {
 	majority, disks := grid.Majority(replicas), q.counted+q.restarted
 	return q.counted >= majority ||
-		disks >= majority && disks+q.blank == replicas ||
-		waited && disks >= majority+oldDisks && q.restarted+q.blank >= majority ||
+		disks-q.astray >= majority && disks > q.old && disks+q.blank == replicas ||
+		waited && disks >= majority+oldDisks && disks-q.old >= majority && q.restarted+q.blank >= majority ||
 		waited && q.counted+q.vouched >= majority
 }
 
@@ -213,7 +245,7 @@ func (n *Node) SetState(applied uint64, fit bool) {
 		t.healing = true
 	case !t.healing:
 		n.Event("admitted")
-		t.recovering, t.blank, t.steady = false, false, true
+		t.recovering, t.blank, t.steady, t.age = false, false, true, ageUnknown
 		n.greet()
 	}
 }
@@ -396,6 +428,9 @@ func (n *Node) WaitingFor() string {
 	switch stranded := n.lead == raft.None || n.Leading(); {
 	case stranded && disks < majority:
 		return fmt.Sprintf("a majority: %d of %d replicas are in touch and have their data", disks, n.Replicas)
+	case stranded && !n.enough(present, true) && present.old > 0:
+		return fmt.Sprintf("more replicas or newer disks: %d of %d replicas are in touch and have their data, and %d more have an older copy. Start any that are down, and check the mounts. "+
+			"If the later data is lost, give up the calls that only it had with: meridian trust-disks %v", disks-present.old, n.Replicas, present.old, n.Self.Group)
 	case stranded && !n.enough(present, true):
 		return fmt.Sprintf("more replicas: %d of %d are in touch, but %d have restarted and a disk may be old. "+
 			"Start or mend the others, or if their disks are current run: meridian trust-disks %v", disks, n.Replicas, present.restarted, n.Self.Group)

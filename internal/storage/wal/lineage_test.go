@@ -2,6 +2,8 @@ package wal
 
 import (
 	"errors"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +39,7 @@ func (m machine) catchUp(dir string) error {
 		l.MarkDamaged()
 	}
 	extend(m.t, l, 1)
+	l.SupersedeCopies()
 	l.Healed()
 	return l.Pending().Flush()
 }
@@ -44,7 +47,7 @@ func (m machine) catchUp(dir string) error {
 func (m machine) counts(dir string) bool {
 	l := m.open(dir)
 	defer l.Close()
-	return !l.Damaged()
+	return !l.Damaged() && l.Superseded() == ""
 }
 
 // cutPower opens "disk", and loses the power after so many steps of the flush that follows a change. It returns that flush's error.
@@ -110,12 +113,57 @@ func TestAPowerCutNeverLeavesTwoLogsThatCount(t *testing.T) {
 		mem := vfs.NewCrashableMem()
 		m := newMachine(t, mem)
 		must(t, m.catchUp("mount point"))
-		err := m.cutPower(mem, steps, (*Log).Healed)
+		err := m.cutPower(mem, steps, func(l *Log) { l.SupersedeCopies() })
 		if m.counts("disk") && m.counts("mount point") || err == nil && !m.counts("disk") {
 			t.Fatalf("after %d steps (%v) the disk counts: %v, and the mount point: %v", steps, err, m.counts("disk"), m.counts("mount point"))
 		}
 		if err == nil {
 			return
+		}
+	}
+}
+
+func TestALogIsAstrayOnlyIfItsSuccessorHadAnotherRoute(t *testing.T) {
+	m := newMachine(t, vfs.NewMem())
+	l, err := Open(m.fs, "later", Options{Home: "home", Route: "mounted"})
+	must(t, err)
+	l.SupersedeCopies()
+	must(t, errors.Join(l.Pending().Flush(), l.Close()))
+	for _, dir := range []string{"disk", "later"} {
+		for _, route := range []string{"mounted", "bare"} {
+			l, err := Open(m.fs, dir, Options{Home: "home", Route: route})
+			if must(t, err); l.Astray() != (dir == "disk" && route == "bare") {
+				t.Errorf("%s, %s, is astray: %v", dir, route, l.Astray())
+			}
+			must(t, l.Close())
+		}
+	}
+}
+
+// S1623.
+func TestALogCountsWhileItsHomeIsReadOnlyAndSupersedesTheOthersAfterwards(t *testing.T) {
+	for _, dirs := range [][2]string{{"disk", "mount point"}, {"mount point", "disk"}} {
+		readOnly := false
+		m := newMachine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if readOnly && strings.HasPrefix(op.Path, "home/") {
+				return syscall.EROFS
+			}
+			return nil
+		})))
+		must(t, m.catchUp("mount point"))
+		readOnly = true
+		if m.admit(dirs[0]); !m.counts(dirs[0]) {
+			t.Fatalf("the %s has caught up, and doesn't count", dirs[0])
+		}
+		m.copyLog(dirs[0], "copy")
+		l := m.open(dirs[0])
+		l.SupersedeCopies()
+		for i := range 10 {
+			readOnly = i < 4
+			extend(t, l, 1)
+		}
+		if must(t, l.Close()); !m.counts(dirs[0]) || m.counts(dirs[1]) || m.counts("copy") {
+			t.Errorf("the %s is not the only one to count", dirs[0])
 		}
 	}
 }

@@ -62,6 +62,10 @@ type Options struct {
 	Home string
 	// Generation rises from 1 each time that the replica is replaced, which gives it a new Home.
 	Generation uint64
+	// Route names the links and mounts by which the log is reached. See Log.Astray.
+	Route string
+	// Unrecorded, if set, is told during a flush why Home can't be written, the first time.
+	Unrecorded func(error)
 	// Early, if it has a Take, is given committed entries during Open.
 	Early EarlyReader
 }
@@ -74,6 +78,7 @@ type Log struct {
 	state               State
 	damaged             bool
 	superseded          string  // see Superseded
+	rerouted            bool    // see Astray
 	numbered            bool    // this opening has a serial number of its own, or will have before its next frame
 	renewal             renewal // before the next frame
 	baseIndex, baseTerm uint64
@@ -133,7 +138,7 @@ func (l *Log) Flushed() uint64 {
 
 // Damaged reports whether the log has lost entries that it had acknowledged. It stays true across
 // restarts until a call to Healed has been flushed.
-func (l *Log) Damaged() bool { return l.damaged || l.superseded != "" }
+func (l *Log) Damaged() bool { return l.damaged }
 
 // MarkDamaged is for a log that is empty because its disk was lost. The mark is written with whatever is flushed
 // next, so the log never holds anything without it.

@@ -25,7 +25,7 @@ func (l *Log) Mark() Mark {
 // Resume reports whether a log that has just been opened is whole, and ends with the same frame as when it was marked.
 // If so, it takes back the term and vote that it had then, so that it lacks only entries that were never flushed.
 func (l *Log) Resume(m Mark) bool {
-	if m == (Mark{}) || m.frame != l.disk.last || l.Damaged() {
+	if m == (Mark{}) || m.frame != l.disk.last || l.damaged || l.superseded != "" {
 		return false
 	}
 	state := l.state

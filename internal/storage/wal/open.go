@@ -31,10 +31,11 @@ var Formats = []int{formatVersion}
 // other loss the log keeps the entries before the hole and the newest term and vote that it can
 // read, and reports [Log.Damaged].
 func Open(fsys vfs.FS, dir string, o Options) (*Log, error) {
+	plain := fsys
 	if o.Space != nil {
 		fsys = o.Space.FS(func(vfs.DiskWriteCategory) diskspace.Rank { return diskspace.Essential })
 	}
-	d := &disk{fs: fsys, space: o.Space, dir: fsys.PathJoin(dir), alignment: frameAlignment, keep: keptSpares}
+	d := &disk{fs: fsys, space: o.Space, dir: fsys.PathJoin(dir), alignment: frameAlignment, keep: keptSpares, lineage: lineage{fs: plain}}
 	if d.real = vfs.Root(fsys) == vfs.Default; !o.Founding {
 		d.lastFile = foundingFile
 	}
@@ -65,7 +66,7 @@ func (l *Log) load(o Options) error {
 	if err != nil {
 		return err
 	}
-	if err := l.loadLineage(o.Home, o.Generation); err != nil {
+	if err := l.loadLineage(o); err != nil {
 		return err
 	}
 	labelled, err := d.readLabel()
