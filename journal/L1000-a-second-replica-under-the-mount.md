@@ -17,6 +17,7 @@ A log with a lower number is known to be bad, like a damaged one, but nothing on
 If a majority come back on superseded disks, the group waits for the right ones, even where a minority has all the calls.
 
 **What it left.** Two whole logs with the same number both counted. Since [L1461](L1461-two-logs-with-one-number.md), every start takes a new number after all.
+Since [S1620](S1620-superseded-disks-outnumber-a-current-one.md), a log with a lower number counts as old, and not as damaged.
 
 **The tests.** `TestAGroupDoesNotServeFromWhatItLeftUnderItsMounts`, in `e2e`, reads 5 for 10 without the fix. `TestOnlyTheLogThatLastCaughtUpCounts` and the rest of its file are in `wal`.
 

@@ -17,8 +17,8 @@ and a leader flushes no further entry before it. So a log that has confirmed a c
 
 So there are three renames: the node's folder notes that the number is issued, the log takes it, and the node's folder requires it.
 
-**What it costs.** Three syncs of a folder and one flush at each start. A replica whose node's folder can neither rename nor make an empty file doesn't count until it can.
-Data that is put back from before a replica's last start is now known to be bad. If a majority's is, the group waits for an operator, even if another disk has all the calls.
+**What it costs.** Three syncs of a folder and one flush at each start. It also caused three outages, which are mended:
+[S1620](S1620-superseded-disks-outnumber-a-current-one.md), [S1621](S1621-one-old-disk-is-allowed-for-twice.md) and [S1623](S1623-a-full-system-disk-stops-a-replica.md).
 `localgrid`'s `Rewind` removes the record too, so that the tests of old disks still get disks that nothing betrays.
 
 **What no start can tell.** Take a group whose power was cut at some moment, and which must serve when it is back. If all its machines show the same bytes as they would then, it serves. Three cases are like that:

@@ -237,6 +237,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1620](S1620-superseded-disks-outnumber-a-current-one.md): a group waits though all are back and one disk is current.
 - [S1621](S1621-one-old-disk-is-allowed-for-twice.md): with `--old-disks 1`, one old disk stops five of seven.
 - [S1623](S1623-a-full-system-disk-stops-a-replica.md): a full btrfs system disk keeps a restarted replica from counting.
+- [S1624](S1624-the-reserve-holds-no-btrfs-metadata.md): the reserve holds none of btrfs's metadata.
 - [S1462](S1462-a-low-log-disk-stops-a-catch-up.md): a low disk for the log kept a follower from catching up.
 - [P1464](P1464-init-refuses-a-mounted-log-or-state.md): `node --init` refused a mounted `log` or `state`.
 - [S210](S210-one-bit-in-a-list-of-peers.md): one flipped bit in a replica's list of peers ended another replica for good.

@@ -1,13 +1,15 @@
 # S1621: with `--old-disks 1`, one old disk stops five of seven
 
-**Open.** Nothing is lost. It came with [L1461's fix](L1461-two-logs-with-one-number.md).
+Nothing was lost. It came with [L1461's fix](L1461-two-logs-with-one-number.md).
 
-**How it shows.** Five of seven come back from a power cut, one with data from before its last start. They wait. Release 25 served after 2.6 s.
+**How it showed.** Five of seven came back from a power cut, one with data from before its last start. They waited. Release 25 served after 2.6 s.
 
-**The cause.** `quorum.enough` leaves the superseded log out, and then allows for an old disk among the rest.
+**The cause.** `quorum.enough` left the superseded log out, and then allowed for an old disk among the rest.
 
-**A way to mend it.** No fix has been tried. Let up to `OldDisks` whole superseded logs count in that rule, in the model first.
+**The fix.** The log counts, as in [S1620](S1620-superseded-disks-outnumber-a-current-one.md). A majority must be left without the logs that are known to be old.
 
-**The test.** `TestFiveOfSevenServeWithTheOneOldDiskThatTheyAllowFor`, in `replica`, is expected to fail.
+**What it costs.** A log under a missing mount uses up the allowance. The model loses a call if a second disk is old too, which is more than `--old-disks 1` tolerates.
+
+**The test.** `TestFiveOfSevenServeWithTheOneOldDiskThatTheyAllowFor`, in `replica`, fails without the fix.
 
 **Found by** a model that attacked L1461's fix and had written none of the code, on real processes.

@@ -58,14 +58,19 @@ func (n *Node) CopyDisk() (err error) {
 // DropCopy frees what CopyDisk has kept.
 func (n *Node) DropCopy() error { return os.RemoveAll(n.copyDir()) }
 
-// Rewind kills a replica and puts back the disk that CopyDisk last kept. Restart brings it back.
-func (n *Node) Rewind() error {
+// Rewind kills a replica and puts back the disk that CopyDisk last kept, so that nothing shows it to be old. Restart brings it back.
+func (n *Node) Rewind() error { return n.rewind(n.ForgetLaterLogs) }
+
+// RewindData is Rewind, but the node's folder goes on knowing of later logs.
+func (n *Node) RewindData() error { return n.rewind(func() error { return nil }) }
+
+func (n *Node) rewind(rewindFolder func() error) error {
 	n.changes.Lock()
 	defer n.changes.Unlock()
 	if _, err := os.Stat(n.copyDir()); err != nil {
 		return fmt.Errorf("node %v has no older disk to go back to: %w", n.ID, err)
 	}
-	if err := errors.Join(n.end(syscall.SIGKILL), n.emptyDisk(), n.ForgetLaterLogs()); err != nil {
+	if err := errors.Join(n.end(syscall.SIGKILL), n.emptyDisk(), rewindFolder()); err != nil {
 		return err
 	}
 	return copyTree(n.copyDir(), n.data)

@@ -158,3 +158,43 @@ func TestFilesCanBeMadeWhileAnotherProgramTakesEveryInode(t *testing.T) {
 		t.Errorf("the reserve is down to %d bytes", reserve)
 	}
 }
+
+func TestTheReserveLetsFilesBeMadeOnABtrfsThatSmallFilesHaveFilled(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "S1624", `the reserve is no help`) {
+		return
+	}
+	dir := loopdisk.New(t, "btrfs", "defaults").Dir
+	ballast, err := OpenBallast(filepath.Join(dir, "reserve"))
+	must(t, err)
+	fs := diskspace.New(FS(), dir, 16<<20, ballast).FS(func(vfs.DiskWriteCategory) diskspace.Rank { return diskspace.Essential })
+	filler, err := os.Create(filepath.Join(dir, "filler"))
+	must(t, err)
+	defer filler.Close()
+	taken, files := int64(0), 0
+	for before := -1; files > before; { // until a commit has freed nothing
+		before = files
+		must(t, unix.Syncfs(int(filler.Fd())))
+		for _, step := range []int64{4 << 20, 64 << 10} {
+			for fallocate(filler, taken, step) == nil {
+				taken += step
+			}
+		}
+		for _, size := range []int{1500, 0} {
+			for os.WriteFile(filepath.Join(dir, fmt.Sprintf("%0200d", files)), make([]byte, size), 0o600) == nil {
+				files++
+			}
+		}
+	}
+	for i := range 100 {
+		path := filepath.Join(dir, fmt.Sprint("temporary.", i))
+		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			must(t, file.Close())
+			err = fs.Rename(path, path+".done")
+		}
+		if err != nil {
+			t.Fatalf("the reserve is no help with file %d: %v", i, err)
+		}
+	}
+}
