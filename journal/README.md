@@ -411,6 +411,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S915](S915-typescript-client-fails-after-its-clock-is-put-right.md): after its clock was put right, all of a TypeScript client's calls expired.
 - [S944](S944-a-slow-client-undid-its-correction.md): a TypeScript client with a slow clock undid its own correction.
 - [S1003](S1003-slow-clocks-after-an-outage.md): slow clocks and an outage left a group refusing every call.
+- [S1641](S1641-one-gateway-cannot-time-an-outage.md): one gateway can't time an outage for a group whose clocks are all slow (open).
 - [S1033](S1033-a-forgotten-reply-on-a-slow-disk.md): a forgotten reply hardly ages while every entry is late.
 - [P809](P809-long-calls-in-a-rollout.md): a rollout cut a long deferred call to 3 minutes.
 - [P813](P813-one-gateways-fast-clock-fails-calls.md): one gateway's fast clock failed calls that had a valid token.

@@ -295,11 +295,11 @@ func TestOneSlowGatewayOfTwoDoesNotHoldAGroupBackAfterAnOutage(t *testing.T) {
 
 // S1003.
 func TestSlowReplicasDoNotHoldAGroupBackAfterAnOutage(t *testing.T) {
-	expectOnTimeAfterAnHoursOutage(t, twoDays, func(s *simulation) []*simworld.Hardware { return clocksOf(s.groups[0].members[:2]...) })
+	expectOnTimeAfterAnHoursOutage(t, calm(1, 3), twoDays, func(s *simulation) []*simworld.Hardware { return clocksOf(s.groups[0].members[:2]...) })
 }
 
 func TestOneSlowReplicaAndOneSlowGatewayOfTwoDoNotHoldAGroupBack(t *testing.T) {
-	expectOnTimeAfterAnHoursOutage(t, twoDays, func(s *simulation) []*simworld.Hardware {
+	expectOnTimeAfterAnHoursOutage(t, calm(1, 3), twoDays, func(s *simulation) []*simworld.Hardware {
 		s.setClocks(-twoDays, &s.gateways[0].hardware)
 		s.pass(believed)
 		return clocksOf(s.groups[0].members[0])
@@ -308,11 +308,11 @@ func TestOneSlowReplicaAndOneSlowGatewayOfTwoDoNotHoldAGroupBack(t *testing.T) {
 
 // Only the gateways can tell this from an outage of half an hour, with the other clocks ahead.
 func TestReplicasThatAreBehindByLessThanTheOutageDoNotHoldAGroupBack(t *testing.T) {
-	expectOnTimeAfterAnHoursOutage(t, time.Hour/2, func(s *simulation) []*simworld.Hardware { return clocksOf(s.groups[0].members[:2]...) })
+	expectOnTimeAfterAnHoursOutage(t, calm(1, 3), time.Hour/2, func(s *simulation) []*simworld.Hardware { return clocksOf(s.groups[0].members[:2]...) })
 }
 
-func expectOnTimeAfterAnHoursOutage(t *testing.T, behind time.Duration, slow func(*simulation) []*simworld.Hardware) {
-	scenario(t, calm(1, 3), func(s *simulation) {
+func expectOnTimeAfterAnHoursOutage(t *testing.T, shape setup, behind time.Duration, slow func(*simulation) []*simworld.Hardware) {
+	scenario(t, shape, func(s *simulation) {
 		c, g := s.deployOn(0)[0], s.groups[0]
 		restart := s.cutPower(g.members)
 		s.setClocks(-behind, slow(s)...)

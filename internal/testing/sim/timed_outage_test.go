@@ -13,7 +13,7 @@ import (
 
 // S1003. The two gateways have timed the outage, so no replica has to agree.
 func TestAGroupFindsTheTimeAfterAnOutageThoughAllItsClocksAreBehind(t *testing.T) {
-	expectOnTimeAfterAnHoursOutage(t, time.Hour/2, func(s *simulation) []*simworld.Hardware { return clocksOf(s.groups[0].members...) })
+	expectOnTimeAfterAnHoursOutage(t, calm(1, 3), time.Hour/2, func(s *simulation) []*simworld.Hardware { return clocksOf(s.groups[0].members...) })
 }
 
 // The group sees the same after an outage of half an hour, if the other clocks are ahead.
@@ -21,12 +21,22 @@ func TestSlowReplicasDoNotHoldAGroupBackAfterAnOutageThatNoGatewayHasTimed(t *te
 	if knownbug.Open(t, "S1003", `1 calls have no outcome`) {
 		return
 	}
-	expectOnTimeAfterAnHoursOutage(t, time.Hour/2, func(s *simulation) []*simworld.Hardware {
+	expectOnTimeAfterAnHoursOutage(t, calm(1, 3), time.Hour/2, func(s *simulation) []*simworld.Hardware {
 		for _, g := range s.gateways {
 			s.restartGateway(g, false)
 		}
 		return clocksOf(s.groups[0].members[:2]...)
 	})
+}
+
+// The grid's only gateway has timed the outage, but there is no second witness.
+func TestSlowReplicasDoNotHoldAGroupBackAfterAnOutageThatOneGatewayHasTimed(t *testing.T) {
+	if knownbug.Open(t, "S1641", `1 calls have no outcome`) {
+		return
+	}
+	shape := calm(1, 3)
+	shape.gateways = 1
+	expectOnTimeAfterAnHoursOutage(t, shape, time.Hour/2, func(s *simulation) []*simworld.Hardware { return clocksOf(s.groups[0].members...) })
 }
 
 // One gateway is cut off while the group's time is put right. It comes back with the wrong time, on its clock and as the group's.
