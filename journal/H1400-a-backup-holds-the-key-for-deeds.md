@@ -18,7 +18,7 @@ Leaving the key out of the backup was not tried: a backup copies whole tables, a
 **What it costs.** Each cut sends each group up to 1.7 KB, and a deed that is shown grows by as much.
 A group that has missed more than 16 cuts' keys keeps a newly moved service's messages until it hears from the registry.
 
-**What is left.** A backup's files still hold the ended key. A group believes that until it hears of the next: at once, unless it is cut off from the registry.
+**What is left.** A backup's files still hold the ended key. A group believes that until it hears of the next: at once, unless it is cut off from the registry. `TestAGroupThatIsCutOffBelievesNoKeyFromABackup`, in `host`, is expected to fail.
 
 **The tests.** `TestWhatABackupCopiesOfTheRegistryHasNoKeyThatIsStillBelieved`, `TestARestoredRegistryTakesANewKeyForDeeds` and `TestAGroupLearnsTheRowsThatItMissedBeforeANewKey` in `registry`,
 `TestADeedIsBelievedUnlessTheGroupKnowsThatItsKeyHasEnded` in `host`, and `TestAGroupThatHasMissedTheRegistrysNewKeysBelievesATrueCall` in `sim`.

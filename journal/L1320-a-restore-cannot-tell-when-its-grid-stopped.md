@@ -11,9 +11,11 @@ With right clocks, `--no-wait` has the same effect if it is given too soon. To i
 
 **Why no wait can cure the rest.** Take a second run with right clocks, in which the old grid stopped earlier, and a client sends the same bytes as a fresh call. If the call has no era, the new grid sees the same backup, clocks and request in both runs. It must serve the fresh call, so it runs the lost one.
 
+A second reader found that this shows only that no bounded wait cures every skew. In the simulation a call with an era ran again too, once the service's era had caught up. To raise the eras at a restore has not been tried.
+
 **What was rejected.**
 
 - Refusing a backup from the future, or waiting for its time without a bound. The old grid's clocks may have been the wrong ones, and its only backup would then be of no use.
 - Asking the old grid. A backup has neither its addresses nor its keys, and silence doesn't say for how long it has been down.
 
-**The tests.** `TestARestoreWaitsForAsLongAsItsBackupsShowToBeNeeded` in `backup`. `TestALostCallExpiresThoughAllNewClocksAreSlow` in `sim` is expected to fail.
+**The tests.** `TestARestoreWaitsForAsLongAsItsBackupsShowToBeNeeded` in `backup`. `TestALostCallExpiresThoughAllNewClocksAreSlow` and `TestALostCallExpiresThoughNoWaitWasGivenTooSoon` in `sim` are expected to fail.

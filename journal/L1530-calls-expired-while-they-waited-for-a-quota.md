@@ -6,10 +6,10 @@
 
 **The cause.** A burst is let in before its cost is known, and a stamp's age is judged at the call's turn.
 
-**The fix.** While its tenant is over the quota, a client's call that is 4 minutes old is rejected. That costs almost nothing, so the calls behind it get their turns in time.
+**The fix.** While its tenant is over the quota, a client's call that is about to expire is rejected. That means within 3 s, and the time in which the quota pays for three of the longest handlers. That costs almost nothing, so the calls behind it get their turns in time.
 
 To judge a stamp as of its arrival would let a call run later than its client is promised. A mere refusal would not end the doubt of a client whose earlier attempts have timed out.
 
-**The cost.** A call that would have run in its fifth minute is rejected. One can still expire if its service gets no turn in that minute, as when a single handler takes a minute's quota.
+**The cost.** A call that would just have run in that time is rejected. One can still expire if its service gets no turn in it. The first form caused [L1653](L1653-an-outage-was-taken-for-a-wait-for-a-quota.md).
 
 **The test.** `TestNoCallExpiresWhileItWaitsForAQuotaOfCPU`, in `host`.

@@ -6,8 +6,8 @@
 
 **The cause.** Loads are averages over some seconds, so they didn't show the moves that had just ended.
 
-**The fix.** Within 5 s of a move, that plan measures all groups afresh, for one second. That is its cost.
+**The fix.** Within 5 s of a move, that plan measures its destination afresh, and takes the higher of the two figures. That costs one second.
 
-The autopilot doesn't wait. For such a destination it takes the higher of the average and its own last look.
+The autopilot doesn't wait. It uses its own last look.
 
 **The test.** `TestAnOperatorsDay/move`, in `admin`, checks only that the plan takes that second. `TestTheAutopilotAllowsForTheLatestMoves` has the autopilot's part.

@@ -4,6 +4,6 @@
 
 **The cause** was [P1506's fix](P1506-a-second-rebalance-overfilled.md). A fresh reading shares a group's load among the services that are listed, and only an operator sees all.
 
-**The fix.** Other callers get plans by the averages. They can order no move.
+**The fix.** A fresh reading now changes only a destination's total, and no service's load.
 
-**The test.** `TestOneWhoSeesOnlySomeServicesGetsNoFreshReadings`, in `admin`.
+**The test.** `TestTheAutopilotAllowsForTheLatestMoves`, in `admin`. It has no viewer.

@@ -419,6 +419,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P942](P942-one-fast-clock-was-counted-twice.md): one gateway's fast clock still failed a TypeScript client's calls that waited.
 - [P945](P945-one-fast-clock-failed-exports.md): one gateway's fast clock still failed every `export`.
 - [P1527](P1527-expired-tokens-count-after-an-outage.md): after an outage, expired tokens still count (open).
+- [L1653](L1653-an-outage-was-taken-for-a-wait-for-a-quota.md): an outage was taken for a wait for a quota.
 
 ### Accepted work was dropped when it failed or had no room
 
@@ -737,6 +738,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1423](S1423-connections-of-dead-grpc-clients.md): a dead machine's gRPC connections shut their token's new clients out.
 - [S1425](S1425-a-short-timeout-at-a-cut-off-gateway.md): with a short timeout, commands stayed with a gateway that was cut off.
 - [S1505](S1505-the-autopilot-repeated-a-failing-move.md): the autopilot ordered the same failing move again and again.
+- [S1636](S1636-staging-repeated-a-failing-copy.md): the autopilot staged the same failing copy again and again.
 
 ### Load was misjudged, or outran a machine
 
@@ -781,6 +783,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1631](P1631-a-viewers-plan-blamed-the-wrong-services.md): a viewer's plan blamed the wrong services.
 - [P1633](P1633-a-plan-missed-an-old-moves-arrival.md): a plan missed the arrival of a move that was ordered long before.
 - [P1634](P1634-a-distant-backup-asked-for-one-page.md): a distant backup asked for one page at a time.
+- [P1635](P1635-a-resting-group-was-taken-for-idle.md): just after a move, a resting group was taken for idle.
 
 ### Slips and omissions with no common cause
 

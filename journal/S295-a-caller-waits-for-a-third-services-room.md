@@ -17,3 +17,5 @@ A group that is down may be owed more deferred replies than any disk holds. So f
 **Attacked.** By reading, nothing of the withheld replies is left in the host. On real processes the outage that had filled a healthy group's disks left 1,158 of 1,280 MiB free, all 1,000 replies arrived whole, and a bystander's 16 writes all succeeded.
 
 **Found by** an independent tester, on real processes.
+
+A second reader found that argument sound only under today's limits on `Defer`. To reserve a reply's room when it is put off would end the wait, at up to 1 MB a ticket. That has not been tried.

@@ -24,7 +24,6 @@ const (
 	prepareEvery = 3 * time.Second
 	longestRetry = 2 * time.Second  // the pause doubles up to this while it can't relieve a group
 	unstageAfter = 10 * time.Minute // that a copy has been needless
-	avoidFor     = 10 * time.Minute // a group to which one of its moves has failed
 	// maxAutopilotMoves keeps one misjudged overload from spending the whole budget.
 	maxAutopilotMoves = 250
 )
@@ -147,6 +146,11 @@ func (a *autopilot) landscapeOf(ctx context.Context, groups []uint32, earlier ma
 	if err != nil {
 		return nil, err
 	}
+	latest, err := a.latestMoves(ctx)
+	if err != nil {
+		return nil, err
+	}
+	latest.correct(land.grid, a.lately)
 	for _, g := range land.grid {
 		for i := range g.Services {
 			_, resting := slices.BinarySearch(land.survey.Resting, land.ids[g.Services[i].Address])
@@ -164,32 +168,11 @@ func limitsOf(pilot *apiv1.Autopilot) balance.Limits {
 	}
 }
 
-// allowFor corrects a grid for the latest moves. A group's average has yet to show a service that has just arrived.
-// And a move that has failed may fail again.
-func (a *autopilot) allowFor(latest []*apiv1.Move, g balance.Grid, now time.Time) {
-	for _, m := range latest {
-		switch to := g.Find(m.Destination); {
-		case to == nil:
-		case m.Receipt != nil:
-			if to.Avoided = false; sinceLastStep(m, now) < averagesLag {
-				to.Busy = max(to.Busy, a.lately[to.ID])
-			}
-		case m.Phase == apiv1.Phase_PHASE_ABORTED && m.ByAutopilot && !m.Staged:
-			to.Avoided = sinceLastStep(m, now) < avoidFor
-		}
-	}
-}
-
 func (a *autopilot) relieve(ctx context.Context, overloaded []uint32, lastOrder uint64) error {
 	land, err := a.landscapeOf(ctx, overloaded, a.baselines)
 	if err != nil {
 		return err
 	}
-	latest, err := a.latestMoves(ctx)
-	if err != nil {
-		return err
-	}
-	a.allowFor(latest, land.grid, a.cfg.Router.Now())
 	plan := land.grid.Rebalance(limitsOf(land.survey.Autopilot))
 	if len(plan.Moves) == 0 {
 		return errors.New(strings.Join(plan.Notes, "; "))

@@ -52,17 +52,22 @@ func TestTheAutopilotAllowsForTheLatestMoves(t *testing.T) {
 		for i := range services {
 			g[0].Services = append(g[0].Services, balance.Service{Address: fmt.Sprint(i), Busy: 0.35})
 		}
-		(&autopilot{lately: map[uint32]float64{1: 0.6}}).allowFor(latest, g, now)
+		latestMoves{latest, now}.correct(g, map[uint32]float64{1: 0.6})
 		for _, m := range g.Rebalance(balance.Limits{Hot: balance.DefaultHot, Moves: 10}).Moves {
 			groups += fmt.Sprint(m.To)
 		}
 		return groups
 	}
 	const done, aborted = apiv1.Phase_PHASE_DONE, apiv1.Phase_PHASE_ABORTED
+	staged := ended(1, time.Minute, aborted)
+	staged.Staged = true
 	for _, c := range [][3]string{
 		{"no move", destinations(1), "1"},
 		{"a failure", destinations(1, ended(1, time.Minute, aborted)), "2"},
 		{"a failure, and too much for the other group", destinations(2, ended(1, time.Minute, aborted)), "21"},
+		{"a failed staging", destinations(1, staged), "2"}, // S1636
+		{"failures of both", destinations(1, ended(1, time.Minute, aborted), ended(2, time.Minute, aborted)), "1"},
+		{"an arrival at a group that then rests", destinations(1, ended(0, time.Second, done)), "1"}, // P1631, P1635
 		{"an old failure", destinations(1, ended(1, time.Hour, aborted)), "1"},
 		{"a failure and a success", destinations(1, ended(1, time.Minute, aborted), ended(1, time.Minute, done)), "1"},
 		{"an arrival just now", destinations(2, ended(1, time.Second, done)), "2"},

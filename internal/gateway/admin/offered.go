@@ -1,16 +1,11 @@
 package admin
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
-	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/router"
-	"meridian/internal/platform/process"
 	"meridian/internal/protocol/control"
-	"meridian/internal/statemachine/registry/request"
 )
 
 // Plans go by what the calls that are offered would cost. A group measures only the calls that it runs, and averages them over
@@ -30,54 +25,6 @@ func (s *Server) loadOfAll(ctx context.Context, group uint32, timeout time.Durat
 	load := s.load(ctx, group, &control.LoadQuestion{All: true}, timeout)
 	countHeld(load, s.backlogs(ctx), s.cfg.Router.Gateways())
 	return load
-}
-
-const (
-	averagesLag = 5 * time.Second // behind a move, by over 3% of its load
-	freshLook   = time.Second
-)
-
-// latestMoves returns those that were ordered last and those that have changed last, in the order of their changes. Some come twice.
-func (s *Server) latestMoves(ctx context.Context) ([]*apiv1.Move, error) {
-	const entries, most = 256, 1000
-	list := func(q *apiv1.ListMovesRequest) (*apiv1.ListMovesResponse, error) {
-		listed := new(apiv1.ListMovesResponse)
-		_, err := s.query(ctx, &request.Query{Kind: &request.Query_Moves{Moves: q}}, listed, queryTimeout)
-		return listed, err
-	}
-	ordered, err := list(new(apiv1.ListMovesRequest))
-	if err != nil {
-		return nil, err
-	}
-	changed, err := list(&apiv1.ListMovesRequest{ChangedSince: new(max(ordered.Sequence, entries) - entries), Limit: most})
-	moves := append(ordered.Moves, changed.Moves...)
-	slices.SortStableFunc(moves, func(a, b *apiv1.Move) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return moves, err
-}
-
-func sinceLastStep(m *apiv1.Move, now time.Time) time.Duration {
-	return now.Sub(m.Timeline[len(m.Timeline)-1].At.AsTime())
-}
-
-// readingsAfterMoves returns nil if the groups' averages are fit for a plan. Just after a move they aren't. It then reads
-// every group, and returns once those readings are old enough for since.
-func (s *Server) readingsAfterMoves(ctx context.Context) (map[uint32]*control.Load, error) {
-	if scopeOf(ctx) != nil { // since needs all services, and this caller can order no move
-		return nil, nil
-	}
-	latest, err := s.latestMoves(ctx)
-	if !slices.ContainsFunc(latest, func(m *apiv1.Move) bool {
-		return m.Receipt != nil && sinceLastStep(m, s.cfg.Router.Now()) < averagesLag
-	}) {
-		return nil, err
-	}
-	groups, _ := s.knownGroups(ctx)
-	readings := map[uint32]*control.Load{}
-	for i, load := range inParallel(groups, func(g *apiv1.Group) *control.Load { return s.loadOfAll(ctx, g.Group, 2*glanceTimeout) }) {
-		readings[groups[i].Group] = load
-	}
-	process.Sleep(ctx, freshLook)
-	return readings, nil
 }
 
 // countHeld takes each gateway to hold as many calls as this one. A group sees no more than 100 ms of a surge of clients' calls.

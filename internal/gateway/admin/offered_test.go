@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"meridian/internal/gateway/router"
-	"meridian/internal/identity/token"
 	"meridian/internal/protocol/control"
 )
 
@@ -40,12 +39,5 @@ func TestALoadCountsTheCallsThatGatewaysHold(t *testing.T) {
 	countHeld(now, []router.Backlog{{Service: 1, Held: 200}, {Service: 2, Held: 9000}}, 2)
 	if got := fmt.Sprintf("%.1f", since(earlier, now).Top[0].Busy); got != "1.5" {
 		t.Errorf("the load is %s, want 1.5", got)
-	}
-}
-
-// P1631. The server has no router, so it can't ask anybody.
-func TestOneWhoSeesOnlySomeServicesGetsNoFreshReadings(t *testing.T) {
-	if readings, err := new(Server).readingsAfterMoves(WithCaller(t.Context(), token.Claims{Role: token.View})); readings != nil || err != nil {
-		t.Error(readings, err)
 	}
 }

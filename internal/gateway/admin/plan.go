@@ -221,14 +221,16 @@ func (s *Server) planRebalance(ctx context.Context, goal *apiv1.PlanRequest_Reba
 	if !(limits.Hot > 0 && limits.Hot <= 1) || limits.Bytes < 0 {
 		return nil, invalid("hot is above 0 and at most 1, and no limit is negative")
 	}
-	earlier, err := s.readingsAfterMoves(ctx)
+	latest, err := s.latestMoves(ctx)
 	if err != nil {
 		return nil, err
 	}
-	land, err := s.landscapeSince(ctx, earlier, func(uint32) bool { return true })
+	fresh := s.freshLoads(ctx, latest)
+	land, err := s.landscape(ctx, func(uint32) bool { return true })
 	if err != nil {
 		return nil, err
 	}
+	latest.correct(land.grid, fresh)
 	plan := land.describe(land.grid.Rebalance(limits))
 	plan.KeepOthers = true // it has judged the place of every service
 	return plan, nil

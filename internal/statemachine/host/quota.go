@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/storage/store"
@@ -225,12 +226,12 @@ func (s *service) overCPU() bool {
 	return s.tenant.quota.paidAt.Sub(s.shard.env.Now) > s.shard.limits.CPUBurst.Get()
 }
 
-const reasonQuotaWait = "the call has waited for 4 minutes, and its tenant is over its quota of cpu"
+const reasonQuotaWait = "the call is about to expire, and its tenant is over its quota of cpu"
 
 // outwaitedQuota reports whether a client's call is to be rejected. The calls behind it would expire while it was paid for, and
 // their clients could not tell whether those had run.
 func (s *service) outwaitedQuota(stamp grid.Time) bool {
-	return s.shard.env.Wall().Sub(stamp) > grid.OutcomeTTL-time.Minute && s.overCPU()
+	return s.overCPU() && s.shard.env.Wall().Sub(stamp) > grid.OutcomeTTL-3*s.tenant.quota.told.Price(timeOf(sandbox.MaxFuel))-3*time.Second
 }
 
 // waitsForQuota reports whether the work that a tenant has had accepted, such as timers, is by itself more than its quota of CPU.

@@ -10,19 +10,21 @@ import (
 	"meridian/internal/statemachine/machine"
 )
 
-// L1530.
-func TestNoCallExpiresWhileItWaitsForAQuotaOfCPU(t *testing.T) {
+// burstOverQuota wants each call to be run, or rejected for its wait, and counts the latter.
+func burstOverQuota(t *testing.T, millicores int64, age time.Duration) int {
 	g := newBench(t)
 	const calls = 60
 	g.deployFor("acme", 10, calls)
-	g.setQuota(&control.Quota{Millicores: 2})
+	g.setQuota(&control.Quota{Millicores: millicores})
 	var burst []byte
 	for i := range uint64(calls) {
-		c := grid.ClientCall{To: 10 + grid.ServiceID(i), Epoch: 1, Caller: ann, Session: grid.SessionID{i}, Number: 1, FirstSent: g.now, Method: []byte("endless")}
+		c := grid.ClientCall{To: 10 + grid.ServiceID(i), Epoch: 1, Caller: ann, Session: grid.SessionID{i}, Number: 1, FirstSent: g.now.Add(-age), Method: []byte("endless")}
 		burst = wire.Bytes(burst, c.Append(nil))
 	}
 	g.apply(machine.Inputs{}.Calls(burst))
-	g.passSeconds(6 * time.Minute)
+	for end := g.now.Add(6 * time.Minute); len(g.answers) < calls && g.now < end; {
+		g.wait(20 * time.Millisecond)
+	}
 	ran, outwaited := 0, 0
 	for _, a := range g.answers {
 		if a.Status != grid.Rejected { // those that run use up their fuel
@@ -33,7 +35,22 @@ func TestNoCallExpiresWhileItWaitsForAQuotaOfCPU(t *testing.T) {
 			ran++
 		}
 	}
-	if ran+outwaited != calls || ran < 2 || outwaited == 0 {
+	if ran+outwaited != calls || ran < 2 {
 		t.Errorf("%d calls ran, and %d were rejected for their wait", ran, outwaited)
+	}
+	return outwaited
+}
+
+// L1530.
+func TestNoCallExpiresWhileItWaitsForAQuotaOfCPU(t *testing.T) {
+	if burstOverQuota(t, 2, 0) == 0 {
+		t.Error("the quota has paid for all calls")
+	}
+}
+
+// L1653.
+func TestOldCallsThatAQuotaSoonPaysForRun(t *testing.T) {
+	if outwaited := burstOverQuota(t, 50, 245*time.Second); outwaited > 0 {
+		t.Errorf("%d calls were rejected for their wait", outwaited)
 	}
 }

@@ -25,3 +25,12 @@ func TestALostCallExpiresThoughAllNewClocksAreSlow(t *testing.T) {
 	}
 	resendAfterRestore(t, lostJustBefore(time.Minute))
 }
+
+func TestALostCallExpiresThoughNoWaitWasGivenTooSoon(t *testing.T) {
+	if knownbug.Open(t, "L1320", `the resend was told (?i:repl)`) {
+		return
+	}
+	c := lostJustBefore(0)
+	c.restoredAfter = backup.RestoreWait(c.afterBackup, true)
+	resendAfterRestore(t, c)
+}
