@@ -44,6 +44,7 @@ type bench struct {
 	answers      []grid.Answer
 	sent         []grid.Message
 	toRegistry   []*control.Message
+	toGroups     []*control.Message
 }
 
 const a, b, far grid.ServiceID = 1, 2, 3
@@ -172,6 +173,8 @@ func (g *bench) apply(in machine.Inputs) {
 					g.sent = append(g.sent, *m)
 				} else if m, err := control.Decode(message); err == nil && u.Peer == grid.Registry {
 					g.toRegistry = append(g.toRegistry, m)
+				} else if err == nil {
+					g.toGroups = append(g.toGroups, m)
 				}
 			}
 		}

@@ -39,6 +39,9 @@ type unprovenMessage struct {
 type unproven struct {
 	messages []unprovenMessage // in order of arrival
 	claims   map[claim]int     // counts them
+
+	asked   map[claim]bool // those whose deeds were asked for in the entry askedIn. No later entry needs that, so it isn't saved
+	askedIn uint64
 }
 
 // Receive implements machine.Receiver.
@@ -56,13 +59,24 @@ func (h *Host) Receive(group grid.GroupID, message []byte) {
 	}
 }
 
+// askForDeeds asks once in each entry that brings a message of a claim, since the group may have got its deed after the last.
+func (h *Host) askForDeeds(c claim) {
+	u := &h.unproven
+	if u.askedIn != h.env.Index {
+		u.asked, u.askedIn = map[claim]bool{}, h.env.Index
+	}
+	if u.asked[c] {
+		return
+	}
+	u.asked[c] = true
+	for _, id := range [...]grid.ServiceID{c.from, c.to} {
+		h.env.Tell(c.group, &control.Message{Kind: &control.Message_ShowDeed{ShowDeed: uint32(id)}})
+	}
+}
+
 func (h *Host) awaitProof(c claim, message []byte) {
 	h.env.Note("message unproven")
-	if h.unproven.claims[c] == 0 {
-		for _, id := range [...]grid.ServiceID{c.from, c.to} {
-			h.env.Tell(c.group, &control.Message{Kind: &control.Message_ShowDeed{ShowDeed: uint32(id)}})
-		}
-	}
+	h.askForDeeds(c)
 	u := unprovenMessage{claim: c, since: h.env.Now, message: message}
 	if all := h.unproven.messages; len(all) > 0 {
 		u.number = all[len(all)-1].number + 1

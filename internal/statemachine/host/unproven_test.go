@@ -149,3 +149,25 @@ func TestADeedIsBelievedUnlessTheGroupKnowsThatItsKeyHasEnded(t *testing.T) {
 		}
 	}
 }
+
+// S1660. Group 2 is about to get far, and has no room for a large outcome that has come ahead of the commit. It says so in
+// far's name, before it has the deed. This group never hears from the registry.
+func TestASenderThatHadNoDeedYetIsAskedAgain(t *testing.T) {
+	withAndWithoutRestarts(t, func(t *testing.T, restarts bool) {
+		g := newWaryBench(t)
+		g.stream(2, (&grid.Message{Kind: grid.KindNoRoom, To: a, Epoch: 1, From: far}).Append(nil))
+		if g.toGroups = nil; restarts {
+			g.restart()
+		}
+		g.stream(2, call(a, 1, 0, "set"), call(a, 2, 1, "set"))
+		asked := 0
+		for _, m := range g.toGroups {
+			if m.GetShowDeed() == uint32(far) {
+				asked++
+				g.stream(2, deedOfFar(registrysKey, far, 2))
+			}
+		}
+		g.expect(g.ran, "[a:1 a:2]")
+		g.expect(asked, "1")
+	})
+}
