@@ -10,6 +10,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/moves"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
@@ -95,7 +96,10 @@ func (r *Registry) staysPut(s *record.Service) bool {
 
 func (r *Registry) autopilotMayOrder(now grid.Time) error {
 	underWay := func(m *record.Move) bool {
-		return m.View.Order == r.state.Autopilot.View.LastOrder && !m.View.Staged && !m.View.Paused
+		if m.View.Order != r.state.Autopilot.View.LastOrder || m.View.Staged || m.View.Paused {
+			return false
+		}
+		return moves.Undecided(m) || !r.moves.Stalled(m) // no timeout ends one that is committed
 	}
 	switch a := r.state.Autopilot; {
 	case !a.View.On:

@@ -177,16 +177,16 @@ func (c *Coordinator) Survey(s *request.Survey, list bool) {
 			pair = &request.StuckMoves{Source: v.Source, Destination: v.Destination}
 			stuck[[2]uint32{v.Source, v.Destination}], s.Stuck = pair, append(s.Stuck, pair)
 		}
-		if pair.Moves++; pair.Moves == 1 || !pair.Stalled && c.stalled(m) {
-			pair.Stalled = c.stalled(m)
+		if pair.Moves++; pair.Moves == 1 || !pair.Stalled && c.Stalled(m) {
+			pair.Stalled = c.Stalled(m)
 			pair.Example = fmt.Sprintf("move %d of %s is %s, and waits for %s", v.Id, v.Address, v.Phase.Word(), c.waitingFor(m))
 		}
 	}
 }
 
-// stalled reports whether a stuck move is a fault of the grid. One that is paused or held is not, and neither is one
+// Stalled reports whether a stuck move is a fault of the grid. One that is paused or held is not, and neither is one
 // whose module is still being compiled, which has a timeout of its own.
-func (c *Coordinator) stalled(m *record.Move) bool {
+func (c *Coordinator) Stalled(m *record.Move) bool {
 	waited, _ := c.waitLimit(m) // which leaves out the time for which it has queued
 	obstacle := c.obstacle(m)
 	return c.limits.StalledAfter.Reached(waited) && obstacle != pausedByOperator && obstacle != heldForRollout && obstacle != moduleNotCompiled
