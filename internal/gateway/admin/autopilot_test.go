@@ -12,6 +12,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/balance"
+	"meridian/internal/protocol/control"
 )
 
 // S1500.
@@ -74,6 +75,23 @@ func TestTheAutopilotAllowsForTheLatestMoves(t *testing.T) {
 	} {
 		if c[1] != c[2] {
 			t.Errorf("after %s, services go to the groups %s, want %s", c[0], c[1], c[2])
+		}
+	}
+}
+
+// S1662. A group would refuse these copies, and each try would cost its bytes.
+func TestNothingIsStagedThatLowDisksWouldRefuse(t *testing.T) {
+	for _, c := range []struct {
+		sourceMiB, destinationMiB int64
+		staged                    int
+	}{{9000, 9000, 2}, {9000, 900, 0}, {9000, 1140, 0}, {9000, 1200, 1}, {900, 9000, 0}} {
+		var g balance.Grid
+		for id, spare := range []int64{c.sourceMiB, c.destinationMiB} {
+			g = append(g, groupOf(&apiv1.Group{Group: uint32(id)}, &control.Load{SpareDiskBytes: new(spare << 20), UnstageableDiskBytes: 1 << 30}))
+		}
+		g[0].Busy, g[0].Services = 0.5, []balance.Service{{Address: "a", Busy: 0.1, Bytes: 100 << 20}, {Address: "b", Busy: 0.1, Bytes: 100 << 20}}
+		if p, _ := g.Prepare(balance.Limits{Hot: balance.DefaultHot, Moves: 9, Bytes: 1 << 30}, 1<<30); len(p.Moves) != c.staged {
+			t.Errorf("%+v: %d are staged", c, len(p.Moves))
 		}
 	}
 }

@@ -112,6 +112,7 @@ func groupOf(g *apiv1.Group, load *control.Load) balance.Group {
 	}
 	if load.SpareDiskBytes != nil {
 		group.Disk = balance.Space{Used: load.Bytes, Size: load.Bytes + max(load.GetSpareDiskBytes(), 1)}
+		group.Unstageable = load.UnstageableDiskBytes
 	}
 	return group
 }

@@ -60,6 +60,8 @@ type Group struct {
 	Hides    bool  // it has services of other tenants, which the asker may not see
 	Modules  Modules
 	Services []Service
+
+	Unstageable int64 // of the disk, what a group must have free to be either end of a staged move
 }
 
 // A Grid is the groups whose load is known. No function here changes one.

@@ -6389,24 +6389,25 @@ type Load struct {
 	OldCopies      uint32                 `protobuf:"varint,9,opt,name=old_copies,json=oldCopies,proto3" json:"old_copies,omitempty"` // not yet freed
 	Top            []*ServiceLoad         `protobuf:"bytes,10,rep,name=top,proto3" json:"top,omitempty"`                              // busiest first
 	// Counted since this replica started.
-	Calls            uint64            `protobuf:"varint,11,opt,name=calls,proto3" json:"calls,omitempty"`
-	Rejects          uint64            `protobuf:"varint,12,opt,name=rejects,proto3" json:"rejects,omitempty"`
-	Forwarded        uint64            `protobuf:"varint,13,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	Stuck            []string          `protobuf:"bytes,14,rep,name=stuck,proto3" json:"stuck,omitempty"`                                   // whatever else an operator should know, in words
-	Blocked          []*BlockedService `protobuf:"bytes,40,rep,name=blocked,proto3" json:"blocked,omitempty"`                               // the few that have been blocked longest, longest first
-	CalendarLead     *CalendarLead     `protobuf:"bytes,30,opt,name=calendar_lead,json=calendarLead,proto3" json:"calendar_lead,omitempty"` // unset if no service's calendar is ahead
-	WaitingMemory    *Pool             `protobuf:"bytes,70,opt,name=waiting_memory,json=waitingMemory,proto3" json:"waiting_memory,omitempty"`
-	RecordMemory     *Pool             `protobuf:"bytes,71,opt,name=record_memory,json=recordMemory,proto3" json:"record_memory,omitempty"`
-	UnansweredCalls  *Pool             `protobuf:"bytes,72,opt,name=unanswered_calls,json=unansweredCalls,proto3" json:"unanswered_calls,omitempty"`
-	LongestWaitNanos int64             `protobuf:"varint,73,opt,name=longest_wait_nanos,json=longestWaitNanos,proto3" json:"longest_wait_nanos,omitempty"` // that any of its services expects
-	Refused          []*Refused        `protobuf:"bytes,74,rep,name=refused,proto3" json:"refused,omitempty"`                                              // in the last second, most first
-	Refusals         uint64            `protobuf:"varint,75,opt,name=refusals,proto3" json:"refusals,omitempty"`                                           // since this replica started
-	LongWaits        []*LongWait       `protobuf:"bytes,76,rep,name=long_waits,json=longWaits,proto3" json:"long_waits,omitempty"`                         // that its services expect in their mailboxes
-	Modules          *ModuleLoad       `protobuf:"bytes,50,opt,name=modules,proto3" json:"modules,omitempty"`
-	SpareDiskBytes   *int64            `protobuf:"zigzag64,320,opt,name=spare_disk_bytes,json=spareDiskBytes,proto3,oneof" json:"spare_disk_bytes,omitempty"` // by which its services may grow, if the disks have been measured
-	Totals           *ApplyTotals      `protobuf:"bytes,321,opt,name=totals,proto3" json:"totals,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Calls                uint64            `protobuf:"varint,11,opt,name=calls,proto3" json:"calls,omitempty"`
+	Rejects              uint64            `protobuf:"varint,12,opt,name=rejects,proto3" json:"rejects,omitempty"`
+	Forwarded            uint64            `protobuf:"varint,13,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	Stuck                []string          `protobuf:"bytes,14,rep,name=stuck,proto3" json:"stuck,omitempty"`                                   // whatever else an operator should know, in words
+	Blocked              []*BlockedService `protobuf:"bytes,40,rep,name=blocked,proto3" json:"blocked,omitempty"`                               // the few that have been blocked longest, longest first
+	CalendarLead         *CalendarLead     `protobuf:"bytes,30,opt,name=calendar_lead,json=calendarLead,proto3" json:"calendar_lead,omitempty"` // unset if no service's calendar is ahead
+	WaitingMemory        *Pool             `protobuf:"bytes,70,opt,name=waiting_memory,json=waitingMemory,proto3" json:"waiting_memory,omitempty"`
+	RecordMemory         *Pool             `protobuf:"bytes,71,opt,name=record_memory,json=recordMemory,proto3" json:"record_memory,omitempty"`
+	UnansweredCalls      *Pool             `protobuf:"bytes,72,opt,name=unanswered_calls,json=unansweredCalls,proto3" json:"unanswered_calls,omitempty"`
+	LongestWaitNanos     int64             `protobuf:"varint,73,opt,name=longest_wait_nanos,json=longestWaitNanos,proto3" json:"longest_wait_nanos,omitempty"` // that any of its services expects
+	Refused              []*Refused        `protobuf:"bytes,74,rep,name=refused,proto3" json:"refused,omitempty"`                                              // in the last second, most first
+	Refusals             uint64            `protobuf:"varint,75,opt,name=refusals,proto3" json:"refusals,omitempty"`                                           // since this replica started
+	LongWaits            []*LongWait       `protobuf:"bytes,76,rep,name=long_waits,json=longWaits,proto3" json:"long_waits,omitempty"`                         // that its services expect in their mailboxes
+	Modules              *ModuleLoad       `protobuf:"bytes,50,opt,name=modules,proto3" json:"modules,omitempty"`
+	SpareDiskBytes       *int64            `protobuf:"zigzag64,320,opt,name=spare_disk_bytes,json=spareDiskBytes,proto3,oneof" json:"spare_disk_bytes,omitempty"` // by which its services may grow, if the disks have been measured
+	Totals               *ApplyTotals      `protobuf:"bytes,321,opt,name=totals,proto3" json:"totals,omitempty"`
+	UnstageableDiskBytes int64             `protobuf:"varint,1662,opt,name=unstageable_disk_bytes,json=unstageableDiskBytes,proto3" json:"unstageable_disk_bytes,omitempty"` // of spare_disk_bytes, what staged copies must leave. With less to spare, the group drops its staged moves
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -6619,6 +6620,13 @@ func (x *Load) GetTotals() *ApplyTotals {
 		return x.Totals
 	}
 	return nil
+}
+
+func (x *Load) GetUnstageableDiskBytes() int64 {
+	if x != nil {
+		return x.UnstageableDiskBytes
+	}
+	return 0
 }
 
 // ApplyTotals only rise, so two readings of one replica give its load over just the time between them.
@@ -7993,7 +8001,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12#\n" +
 	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\x12&\n" +
-	"\x0fonly_roll_calls\x18) \x01(\bR\ronlyRollCalls\"\xc3\b\n" +
+	"\x0fonly_roll_calls\x18) \x01(\bR\ronlyRollCalls\"\xfa\b\n" +
 	"\x04Load\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x14\n" +
@@ -8023,7 +8031,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"long_waits\x18L \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\x126\n" +
 	"\amodules\x182 \x01(\v2\x1c.meridian.control.ModuleLoadR\amodules\x12.\n" +
 	"\x10spare_disk_bytes\x18\xc0\x02 \x01(\x12H\x00R\x0espareDiskBytes\x88\x01\x01\x126\n" +
-	"\x06totals\x18\xc1\x02 \x01(\v2\x1d.meridian.control.ApplyTotalsR\x06totalsB\x13\n" +
+	"\x06totals\x18\xc1\x02 \x01(\v2\x1d.meridian.control.ApplyTotalsR\x06totals\x125\n" +
+	"\x16unstageable_disk_bytes\x18\xfe\f \x01(\x03R\x14unstageableDiskBytesB\x13\n" +
 	"\x11_spare_disk_bytes\"k\n" +
 	"\vApplyTotals\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12#\n" +

@@ -138,6 +138,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	}
 	if h.disk.reserve > 0 {
 		load.SpareDiskBytes = new(h.disk.usage().Spare(diskspace.Growth))
+		load.UnstageableDiskBytes = load.GetSpareDiskBytes() - h.disk.usage().Spare(diskspace.KeptLog)
 	}
 	var listed []*service
 	for s := range h.services {
