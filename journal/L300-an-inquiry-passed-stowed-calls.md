@@ -23,7 +23,7 @@ But since [L250](L250-calls-rejected-for-their-replies-room.md) an inquiry can w
 
 **The fix** ([`host/doubts.go`](../internal/statemachine/host/doubts.go)). A callee that misses a call holds the inquiry until the grid has been flushed twice, as callers already did for outcomes. If it moves meanwhile, it begins again. Copies of outcomes are still sent at once.
 
-**What it costs.** The reject of a call that is truly lost now waits while any other group, or the registry, is down. So do that caller's later calls to the same callee. That is why it was first left alone, but a wait is better than a wrong answer. A saved doubt may now hold an inquiry, and those of earlier releases load as before.
+**What it costs.** The reject of a call that is truly lost now waits while any other group, or the registry, is down. So do that caller's later calls to the same callee ([S1504](S1504-calls-behind-a-lost-one-wait-for-all-groups.md), which spares some). That is why it was first left alone, but a wait is better than a wrong answer. A saved doubt may now hold an inquiry, and those of earlier releases load as before.
 
 **The tests.** The model has the new rule, and fails without it. `TestACallThatAnInquiryHasPassedRuns` is in `host`, and `TestACallThatNoDeadGroupHasTouchedIsNotRejected` in `sim`. That one could never have passed, since its callee lacked the account. It now has it, and still fails without the fix.
 Six tests of `host` now play the flushes before they expect the same rejects. The check from outside no longer excuses a reject because one end was moving.

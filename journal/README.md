@@ -447,7 +447,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L822](L822-lost-calls-ran-after-their-caller-was-told.md): calls ran after their revived caller had been told `Lost`.
 - [L825](L825-a-revival-put-later-calls-in-doubt.md): a call that never ran was `Lost`, because its callee had once been revived.
 - [S141](S141-a-lost-services-late-call-waits-for-ever.md): a late call of a service that was lost with its group waited for ever.
-- [S1504](S1504-calls-behind-a-lost-one-wait-for-all-groups.md): calls behind a lost one wait for an unrelated group (open).
+- [S1504](S1504-calls-behind-a-lost-one-wait-for-all-groups.md): calls behind a lost one wait for an unrelated group (open in part).
+- [S1660](S1660-a-deed-was-asked-for-only-once.md): a group that had no deed yet was never asked again, so its calls waited for the registry.
 
 ### An identity didn't tell a resend from a new request
 
@@ -739,6 +740,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1425](S1425-a-short-timeout-at-a-cut-off-gateway.md): with a short timeout, commands stayed with a gateway that was cut off.
 - [S1505](S1505-the-autopilot-repeated-a-failing-move.md): the autopilot ordered the same failing move again and again.
 - [S1636](S1636-staging-repeated-a-failing-copy.md): the autopilot staged the same failing copy again and again.
+- [S1661](S1661-a-committed-move-stopped-the-autopilot.md): a move to a group that went down after the commit stopped the autopilot.
+- [S1662](S1662-the-autopilot-staged-on-low-disks.md): the autopilot spent its bytes on copies that low disks refused.
 
 ### Load was misjudged, or outran a machine
 

@@ -78,7 +78,36 @@ func (w *shard) doubtCalls(s *service, from grid.ServiceID) {
 func (w *shard) doubtInquiry(s *service, m *grid.Message) {
 	w.env.Note("missing call doubted")
 	inquiry := append(wire.Uint(nil, m.Number), m.Body...)
-	w.doubts = append(w.doubts, inDoubtCall{caller: s.id, callee: m.From, epoch: w.host.rows[s.id].Epoch, inquiry: string(inquiry)})
+	d := inDoubtCall{caller: s.id, callee: m.From, epoch: w.host.rows[s.id].Epoch, inquiry: string(inquiry)}
+	if w.host.passedNoCall(s.id, m) {
+		w.send(d.settlement()) // behind the calls that have reached this group meanwhile
+	} else {
+		w.doubts = append(w.doubts, d)
+	}
+}
+
+// passedNoCall reports whether an inquiry needs no flush. If all former groups of both ends are retired, the only stream that can
+// still bring a call is that between their present ones, and there the inquiry was behind it.
+// One that has followed its callee has no epoch, so the caller's row may be too old to tell.
+func (h *Host) passedNoCall(callee grid.ServiceID, inquiry *grid.Message) bool {
+	return inquiry.CallersEpoch != 0 && h.pastIsRetired(inquiry.From) && h.pastIsRetired(callee)
+}
+
+// pastIsRetired reports whether a retired group is known for each of a service's earlier epochs. That is never so for one that has
+// returned to a group: a call may still be on its way from its first stay.
+func (h *Host) pastIsRetired(id grid.ServiceID) bool {
+	var retired grid.Epoch
+	for _, group := range h.deeds.owners[id] {
+		if h.env.Streams.Closed(group) {
+			retired++
+		}
+	}
+	return retired+1 == h.rows[id].Epoch
+}
+
+// settlement tells the service that has doubted that nothing more is on its way.
+func (d inDoubtCall) settlement() *grid.Message {
+	return &grid.Message{Kind: grid.KindLost, To: d.caller, From: d.callee, Number: d.number, CallersEpoch: d.epoch, Body: []byte(d.inquiry)}
 }
 
 func (h *Host) onFlush(m *control.Flush) {
@@ -117,7 +146,7 @@ func (h *Host) advanceDoubts() (wake grid.Time) {
 	}
 	if d.second {
 		for _, settled := range d.all[:d.flushing] {
-			h.desk().send(&grid.Message{Kind: grid.KindLost, To: settled.caller, From: settled.callee, Number: settled.number, CallersEpoch: settled.epoch, Body: []byte(settled.inquiry)})
+			h.desk().send(settled.settlement())
 		}
 		h.merge(h.desk())
 		d.all, d.flushing, wake = slices.Clone(d.all[d.flushing:]), 0, h.env.Now

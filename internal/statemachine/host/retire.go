@@ -28,8 +28,8 @@ import (
 // The callee's record proves that a call has not run only if neither end has been revived since the call was made: a lost callee
 // may have run it, and a lost caller may have let the record be forgotten. Any other call is Lost instead, and dropped likewise.
 //
-// After a move of either end, an inquiry can pass the calls that it names. So a callee rejects one only once the grid has been
-// flushed (doubts.go), and a call that the dead group never touched is not rejected.
+// After a move of either end, an inquiry can pass the calls that it names. So a callee rejects one only once no live group can
+// hold it (doubts.go), and a call that the dead group never touched is not rejected.
 //
 // The dead group may come back, and acknowledge what a group sends it that has yet to hear of the retirement. So an inquiry
 // waits until the callee's group knows the caller's route. And when a group does hear, its services ask their callers to inquire
@@ -81,6 +81,12 @@ func (h *Host) onRetire(m *control.Retire) {
 		}
 		h.merge(s.shard)
 	}
+	for _, d := range h.doubts.all {
+		if d.inquiry != "" { // the next may need no flush, and the service may have no record of its caller
+			h.desk().send(&grid.Message{Kind: grid.KindInquireAgain, To: d.callee, From: d.caller})
+		}
+	}
+	h.merge(h.desk())
 }
 
 // inquire changes nothing in the service, which may be frozen. An inquiry that is not to settle the calls has no number, and only
@@ -118,7 +124,7 @@ func (h *Host) knowsInquirer(from grid.ServiceID, message []byte) bool {
 	return known
 }
 
-// onInquiry settles the calls that an inquiry names, and lets the caller's later calls run. If some are missing, it comes a second time, when the grid has been flushed.
+// onInquiry settles the calls that an inquiry names, and lets the caller's later calls run. If some are missing, it comes a second time, when none can be on its way.
 func (w *shard) onInquiry(s *service, m *grid.Message, flushed bool) {
 	deferred := calls.Numbers{}
 	for _, t := range s.tickets.All {
