@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the fix of [S1280](S1280-a-slow-follower-is-never-ready-amid-moves.md), and had written none of the code. It was never released.
 
-**How it showed.** On real processes, one follower of five received 12 Mbit/s. Services of 8 MB were moved to its group, 10 s apart. After the first, moves took seconds, though all replicas were ready when they began.
+**How it showed.** On real processes, one follower of five received 12 Mbit/s. Services of 8 MB were moved to its group, 10 s apart. The first two took about 1 s, and the rest 6 s, though all replicas were ready when they began.
 [The manual](../docs/pacing.md) says that a move doesn't wait for one replica of five.
 
 **The cause.** That fix had moves wait for a straggler until a minute after it had caught up. It also counted copied bytes as progress, so a single slow copy made a replica a straggler.
