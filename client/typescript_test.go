@@ -49,3 +49,10 @@ func TestATypeScriptCallOutlastsAnOutageOfOverFiveMinutes(t *testing.T) {
 	}
 	runModel(t, compileTypeScript(t), "longOutage", "node")
 }
+
+func TestATypeScriptCallStaysWithTheGatewayThatHoldsIt(t *testing.T) {
+	if knownbug.Open(t, "P1654", `got 1,two, want 1,one`) {
+		return
+	}
+	runModel(t, compileTypeScript(t), "heldPlace", "node")
+}

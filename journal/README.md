@@ -759,6 +759,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1650](S1650-replies-behind-an-ended-poll.md): replies behind a poll that had ended were never acknowledged.
 - [S1651](S1651-probes-cut-off-slow-transfers.md): with two gateways, no deploy ended over a slow tunnel.
 - [S1652](S1652-a-dead-gateway-hid-an-unready-one.md): behind proxies, a dead gateway kept changes from an unready one.
+- [P1654](P1654-typescript-calls-change-gateways-in-a-backlog.md): with two gateways, a fixed number of TypeScript calls is refused as an overload.
 - [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.
 - [P1584](P1584-dearer-calls-are-refused-late.md): if calls grow dearer, refusals begin only after 5 s.
 - [P1585](P1585-status-misses-a-wait-in-three-queues.md): `status` misses a wait that is spread over three queues.

@@ -212,6 +212,20 @@ await {
     want(await finish(connect().text("s", "m", "1")), "1");
   },
 
+  // P1654: the first gateway holds the call for 5 s, and then for ever. Only in the second case should the other get it.
+  async heldPlace() {
+    for (const [heldMs, wanted] of [[5000, "one"], [Infinity, "two"]]) {
+      const service = new Service(), turn = now + heldMs;
+      let last;
+      globalThis.fetch = async (url, request) => {
+        const timeout = +request.headers["Meridian-Timeout"], wait = (last = new URL(url).host) === "one" ? Math.max(0, turn - now) : 0;
+        await sleep(Math.min(timeout, wait));
+        return respond(wait <= timeout ? service.serve(request) : { ...expired, reason: "timeout", retryable: true });
+      };
+      want([await finish(connect().text("s", "m", "1")), last], `1,${wanted}`);
+    }
+  },
+
   // S1221: the call has run, and its answer is lost. From then on all new calls are refused.
   async doubtInAFlood() {
     const service = new Service();
