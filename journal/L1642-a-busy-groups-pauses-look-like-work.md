@@ -4,7 +4,7 @@
 
 **Found by** a model that tested [L18's last fix](L18-deferred-reply-runs-out-in-an-outage.md#pauses-of-other-groups), and had written none of the code.
 
-**How it showed.** On real processes, a callee's group was busy, and was stopped for 0.25 s in each 0.45 s. "No reply" came after 132 s, in which that group had been up for 59 s.
+**How it showed.** On real processes, a callee's group was busy, and was stopped for 0.25 s in each 0.45 s. "No reply" came after 132 s, in which that group had been up for 59 s. That was in two runs. A third, on shared cores, did not show it, so only the tests below tell the fix from the old code.
 
 **The cause.** That fix names no hitch if the log shows work for the time by which a pulse is late. But a leader times its work by the clock, so a pause within an entry is logged as work. Before, a callee named every late pulse.
 
