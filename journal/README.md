@@ -244,6 +244,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S211](S211-a-damaged-configuration-spreads.md): a damaged configuration, plan or token key was believed.
 - [S212](S212-damaged-lists-were-believed.md): damaged lists of revoked tokens and retired groups, and damaged audit notes, were believed.
 - [S970](S970-a-linked-program-was-not-flushed.md): a local grid's program could be empty after a power cut.
+- [L1700](L1700-a-late-mount-beside-an-old-disk.md): a late mount beside an old disk lost calls.
+- [L1701](L1701-a-mended-folder-stayed-unwritten.md): a node's mended folder stayed unwritten.
 
 ### Damage or a hung disk was missed, or cost more than it had to
 

@@ -8,7 +8,7 @@ Nothing was lost. It came with [L1461's fix](L1461-two-logs-with-one-number.md),
 
 **The fix** ([`trust.go`](../internal/replica/consensus/trust.go)). Such a log counts as restarted, as it did in release 25, and an operator can vouch for it. Its replica tells the others that it is old.
 The node's folder also records the [mounts and links](../internal/storage/disk/route.go) by which the latest log was reached. If they are the same, the old log was put in its place, and there is nothing to wait for.
-If they differ, the log is *astray*: the later one may come back. With all replicas present, a group serves if one log isn't known to be old or bad, and a majority are neither bad nor astray.
+If they differ, the log is *astray*: the later one may come back. With all replicas present, a group serves if one log isn't known to be old or bad, and a majority aren't bad. If one is astray, that majority [must not be old either](L1700-a-late-mount-beside-an-old-disk.md).
 
 | other options | why not |
 |---|---|

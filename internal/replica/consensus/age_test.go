@@ -16,7 +16,7 @@ func TestKnowingThatADiskIsOldStopsNoGroupThatIsSureToBeSafe(t *testing.T) {
 				for _, waited := range []bool{false, true} {
 					old, up := n[rewound]+n[astray], n[counted]+n[rebuilding]
 					promised := up > minority || waited && up+n[vouched] > minority ||
-						size == replicas && n[blank]+n[astray] <= minority && old+n[blank] < replicas ||
+						size == replicas && (old+n[blank] <= minority || n[astray] == 0 && n[blank] <= minority && old+n[blank] < replicas) ||
 						size < replicas && old <= oldDisks
 					got, without := knowing.enough(replicas, oldDisks, waited), blind.enough(replicas, oldDisks, waited)
 					if got != without && (got || promised) {
@@ -34,5 +34,16 @@ func TestKnowingThatADiskIsOldStopsNoGroupThatIsSureToBeSafe(t *testing.T) {
 			}
 		}
 		grow([classes]int{}, 0, 0, quorum{}, quorum{})
+	}
+}
+
+// L1700.
+func TestAGroupWaitsForALateMountBesideADiskThatIsKnownToBeOld(t *testing.T) {
+	var q quorum
+	for _, c := range []class{restarted, rewound, astray} {
+		q.add(standings[c])
+	}
+	if q.enough(3, 1, true) {
+		t.Error("it serves, though only the disk that isn't mounted may have the last calls")
 	}
 }

@@ -392,9 +392,9 @@ func (m *groupModel) restart(r *modelReplica, f fault) {
 func (r *modelReplica) bad() bool { return r.class > rebuilding && r.fault >= oldDisk }
 
 // tolerated is the table in docs/guarantees.md. At most a minority of the disks is bad, unless all the bad
-// ones were empty, damaged or astray. While no majority counts, at most oldDisks of them are old.
+// ones were empty or damaged, or one is astray and all know that they are bad. While no majority counts, at most oldDisks of them are old.
 func (m *groupModel) tolerated(w *groupState) bool {
-	var up, bad, old, elsewhere int
+	var up, bad, old, elsewhere, unknown int
 	for _, r := range w.replicas[:m.replicas] {
 		switch {
 		case r.class <= rebuilding:
@@ -406,9 +406,11 @@ func (m *groupModel) tolerated(w *groupState) bool {
 			}
 			if r.fault == astrayDisk {
 				elsewhere++
+			} else if r.fault == oldDisk {
+				unknown++
 			}
 		}
 	}
 	majority := grid.Majority(m.replicas)
-	return old == elsewhere || bad <= m.replicas-majority && (up >= majority || old <= m.oldDisks || m.allReturn)
+	return old == 0 || elsewhere > 0 && unknown == 0 || bad <= m.replicas-majority && (up >= majority || old <= m.oldDisks || m.allReturn)
 }

@@ -50,7 +50,7 @@ import (
 //
 // A replica may know that its whole log is old: see logAge. It counts like any that has restarted, except where that knowledge shows
 // that too many disks are bad, and that waiting may bring what they lack. So the second rule needs one log that isn't known to be old,
-// and a majority that isn't astray. The third needs its honest majority among those that aren't known to be old. The fourth takes any.
+// and a majority of those if any is astray. The third needs its honest majority among those that aren't known to be old. The fourth takes any.
 //
 // Messages may be delayed for any time, so an answer is weighed as of the moment when it was given:
 //
@@ -151,8 +151,12 @@ func (q *quorum) add(s lifeStatus) {
 
 func (q quorum) enough(replicas, oldDisks int, waited bool) bool {
 	majority, disks := grid.Majority(replicas), q.counted+q.restarted
+	witnesses := disks
+	if q.astray > 0 { // there is a later log to wait for, so no old one makes up the number
+		witnesses -= q.old
+	}
 	return q.counted >= majority ||
-		disks-q.astray >= majority && disks > q.old && disks+q.blank == replicas ||
+		witnesses >= majority && disks > q.old && disks+q.blank == replicas ||
 		waited && disks >= majority+oldDisks && disks-q.old >= majority && q.restarted+q.blank >= majority ||
 		waited && q.counted+q.vouched >= majority
 }

@@ -16,7 +16,8 @@ func (g *bench) hitchesNamed() (total time.Duration) {
 	g.stream(1, (&grid.Message{Kind: grid.KindAskAfter, Body: wire.Uint(nil, 1)}).Append(nil))
 	for _, m := range g.sent {
 		for r := wire.Read(m.Body); r.More(); {
-			total += time.Duration(r.Uint() - r.Uint())
+			began, ended := r.Uint(), r.Uint()
+			total += time.Duration(began - ended)
 		}
 	}
 	return total

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -24,8 +25,9 @@ type lineage struct {
 	route             uint64      // a hash of Options.Route, or 0
 	unrecorded        func(error) // see Options
 	retryAt, retryGap uint64      // in frames, while a renewal is owed
-	floor             uint64      // above the numbers of all earlier generations, whose home folders are gone
-	own, record       serial      // in the log's folder, and in the home folder
+	triedAt           time.Time
+	floor             uint64 // above the numbers of all earlier generations, whose home folders are gone
+	own, record       serial // in the log's folder, and in the home folder
 }
 
 // A serial is kept as the name of an empty file. A name needs no block, and no crash leaves half of it. No file means zeros.
@@ -106,7 +108,7 @@ func (l *Log) loadLineage(o Options) (err error) {
 // others first, so a crash may leave it as bad as it was, and none current.
 func (d *disk) renew(why renewal) error {
 	n := &d.lineage
-	if why == noRenewal && n.retryAt != 0 && d.flushed.Load() >= n.retryAt {
+	if why == noRenewal && n.retryAt != 0 && (d.flushed.Load() >= n.retryAt || time.Since(n.triedAt) >= maxRetryWait) {
 		why = renewWhole
 	}
 	if why == noRenewal || n.home == "" {
@@ -127,8 +129,8 @@ func (d *disk) renew(why renewal) error {
 	return nil
 }
 
-// maxRetryGap is the most frames between two tries to write the home folder. A try that fails can take as long as many flushes.
-const maxRetryGap = 1 << 14
+// A flush tries again to write the home folder after so many frames at most, or so long. A try that fails can take as long as many flushes.
+const maxRetryGap, maxRetryWait = 1 << 14, 5 * time.Second
 
 // record reports whether the home folder has taken a serial. If not, it plans the next try.
 func (d *disk) record(s serial) bool {
@@ -141,7 +143,7 @@ func (d *disk) record(s serial) bool {
 		n.unrecorded(err)
 	}
 	n.retryGap = min(2*n.retryGap+2, maxRetryGap)
-	n.retryAt = d.flushed.Load() + n.retryGap
+	n.retryAt, n.triedAt = d.flushed.Load()+n.retryGap, time.Now()
 	return false
 }
 

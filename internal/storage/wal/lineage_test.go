@@ -109,11 +109,16 @@ func TestASupersededLogCountsAgainOnlyByAnOperatorsWord(t *testing.T) {
 }
 
 func TestAPowerCutNeverLeavesTwoLogsThatCount(t *testing.T) {
+	cutPowerAtEachStep(t, func(l *Log) { l.SupersedeCopies() })
+	cutPowerAtEachStep(t, func(l *Log) { l.MarkDamaged(); l.Healed() })
+}
+
+func cutPowerAtEachStep(t *testing.T, catchUp func(*Log)) {
 	for steps := 0; ; steps++ {
 		mem := vfs.NewCrashableMem()
 		m := newMachine(t, mem)
 		must(t, m.catchUp("mount point"))
-		err := m.cutPower(mem, steps, func(l *Log) { l.SupersedeCopies() })
+		err := m.cutPower(mem, steps, catchUp)
 		if m.counts("disk") && m.counts("mount point") || err == nil && !m.counts("disk") {
 			t.Fatalf("after %d steps (%v) the disk counts: %v, and the mount point: %v", steps, err, m.counts("disk"), m.counts("mount point"))
 		}
