@@ -1,13 +1,31 @@
 # What the fixes of format 26 cost
 
-`throughput` at `--scale 0.6`, for 8 s, with seed 9101, on one otherwise idle machine of 32 cores.
-The builds a3ed2929 and e0c8711e ran alternately, three times each. Every run passed, and no call was rejected.
+The builds ran alternately, three times each, on one machine of 32 cores that ran nothing else. Every run passed its checks.
+Which fix costs what was not traced, and nothing was tuned.
 
-| | a3ed2929 | e0c8711e |
+| `throughput`, at `--scale 0.6` for 8 s, seed 9303 | a3ed2929 | b1d9672e |
 |---|---|---|
-| CPU a call, µs | 147.0, 146.0, 142.5 | 153.4, 152.4, 152.9 |
-| wait at p50, ms | 20.6, 20.0, 18.3 | 26.8, 30.7, 23.6 |
-| wait at p99, ms | 68.6, 44.5, 46.3 | 71.2, 58.6, 57.3 |
+| CPU a call, µs | 143.4, 140.8, 138.9 | 150.5, 149.6, 150.1 |
+| wait at p50, ms | 17.9, 18.3, 20.0 | 20.1, 24.3, 22.5 |
+| wait at p99, ms | 57.9, 39.2, 50.2 | 34.8, 49.9, 41.0 |
 
-By the medians, a call takes 5% more CPU, and waits a third longer. Which fix costs what was not traced, and nothing was tuned.
-`hot-group` and `storm` were not measured.
+By the medians, a call takes 7% more CPU, and waits a quarter longer. At e0c8711e, with seed 9101, that was 5% and a third.
+
+| `hot-group`, seed 9301 | a3ed2929 | 37e82d13 |
+|---|---|---|
+| CPU a call, µs | 747.4, 736.1, 719.4 | 752.0, 743.7, 742.1 |
+| until all moves are done, s | 1.9, 1.3, 1.2 | 1.3, 1.4, 1.2 |
+| until the group is cooled, s | 2, 1, 1 | 2, 2, 2 |
+| longest stall, ms | 483, 354, 353 | 381, 447, 411 |
+| calls rejected, of 1,480,000 | 65,936, 65,336, 58,960 | 67,784, 62,760, 65,688 |
+
+| `storm`, seed 9302 | a3ed2929 | b1d9672e |
+|---|---|---|
+| CPU a call, µs | 436.8\*, 455.7\*, 432.2 | 437.5\*, 492.7, 495.3 |
+| until all moves are done, s | 21.7\*, 15.6\*, 7.5 | 24.6\*, 9.9, 10.5 |
+| wait at p99, ms | 2,400\*, 1,100\*, 434 | 1,000\*, 582, 492 |
+| longest stall, s | 5.1\*, 2.5\*, 1.7 | 2.2\*, 1.9, 1.6 |
+| calls rejected, of 3,600,000 | 84,154\*, 0\*, 0 | 0\*, 0, 0 |
+
+\* The machine is virtual, and in these runs its processors waited for their host for 179 to 533 s in all. In the others that was under 5 s.
+By those others, a call takes 14% more CPU, and the moves a third longer. That rests on one run of a3ed2929.
