@@ -8,6 +8,6 @@
 
 **The fix.** Within 5 s of a move, that plan measures its destination afresh, and takes the higher of the two figures. That costs one second.
 
-The autopilot doesn't wait. It uses its own last look.
+The autopilot does the same. Its own last look was tried first, but with no cool-down that began before the arrival.
 
 **The test.** `TestAnOperatorsDay/move`, in `admin`, checks only that the plan takes that second. `TestTheAutopilotAllowsForTheLatestMoves` has the autopilot's part.

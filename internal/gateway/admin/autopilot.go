@@ -51,7 +51,6 @@ type autopilot struct {
 	last       map[uint32]*control.Load // of the last look
 	baselines  map[uint32]*control.Load // with all services, from when a group was first suspected
 	needless   map[uint64]time.Time     // since when, by staged move
-	lately     map[uint32]float64       // how busy each group was between the last two looks
 }
 
 // fly runs the autopilot until ctx ends.
@@ -59,7 +58,7 @@ func (s *Server) fly(ctx context.Context) {
 	ctx = WithCaller(ctx, token.Claims{Subject: "autopilot"})
 	for process.Sleep(ctx, lookWhileOff) {
 		a := &autopilot{
-			Server: s, began: time.Now(), preparedAt: time.Now(), lately: map[uint32]float64{},
+			Server: s, began: time.Now(), preparedAt: time.Now(),
 			watches: map[uint32]*balance.Watch{}, last: map[uint32]*control.Load{}, baselines: map[uint32]*control.Load{},
 		}
 		for a.step(ctx) && process.Sleep(ctx, lookEvery) {
@@ -120,7 +119,7 @@ func (a *autopilot) look(ctx context.Context, survey *request.Survey) (overloade
 		}
 		group, watch := groupOf(g, load), cmp.Or(a.watches[id], new(balance.Watch))
 		lately, _ := busySince(a.last[id], load)
-		a.watches[id], a.last[id], a.lately[id] = watch, load, lately
+		a.watches[id], a.last[id] = watch, load
 		reading := balance.Reading{Busy: load.Busy, Lately: lately, Waiting: load.Waiting, Refusing: len(refused[id]) > 0, Short: group.Short()}
 		switch {
 		case watch.Look(time.Since(a.began), reading, hot):
@@ -142,15 +141,10 @@ func (a *autopilot) look(ctx context.Context, survey *request.Survey) (overloade
 
 // landscapeOf returns a landscape in which only the services of some groups may move, unless they have to rest.
 func (a *autopilot) landscapeOf(ctx context.Context, groups []uint32, earlier map[uint32]*control.Load) (*landscape, error) {
-	land, err := a.landscapeSince(ctx, earlier, func(group uint32) bool { return slices.Contains(groups, group) })
+	land, err := a.landscapeAfterMoves(ctx, earlier, func(group uint32) bool { return slices.Contains(groups, group) })
 	if err != nil {
 		return nil, err
 	}
-	latest, err := a.latestMoves(ctx)
-	if err != nil {
-		return nil, err
-	}
-	latest.correct(land.grid, a.lately)
 	for _, g := range land.grid {
 		for i := range g.Services {
 			_, resting := slices.BinarySearch(land.survey.Resting, land.ids[g.Services[i].Address])

@@ -19,6 +19,20 @@ const (
 	avoidFor    = 10 * time.Minute // a group to which a move of the autopilot's has failed
 )
 
+// landscapeAfterMoves is landscapeSince, corrected for the latest moves. Just after one, that takes a second.
+func (s *Server) landscapeAfterMoves(ctx context.Context, earlier map[uint32]*control.Load, ofInterest func(group uint32) bool) (*landscape, error) {
+	latest, err := s.latestMoves(ctx)
+	if err != nil {
+		return nil, err
+	}
+	fresh := s.freshLoads(ctx, latest)
+	land, err := s.landscapeSince(ctx, earlier, ofInterest)
+	if err == nil {
+		latest.correct(land.grid, fresh)
+	}
+	return land, err
+}
+
 // latestMoves are what a rebalancing must allow for.
 type latestMoves struct {
 	moves []*apiv1.Move // in the order of their changes. Some come twice

@@ -222,16 +222,10 @@ func (s *Server) planRebalance(ctx context.Context, goal *apiv1.PlanRequest_Reba
 	if !(limits.Hot > 0 && limits.Hot <= 1) || limits.Bytes < 0 {
 		return nil, invalid("hot is above 0 and at most 1, and no limit is negative")
 	}
-	latest, err := s.latestMoves(ctx)
+	land, err := s.landscapeAfterMoves(ctx, nil, func(uint32) bool { return true })
 	if err != nil {
 		return nil, err
 	}
-	fresh := s.freshLoads(ctx, latest)
-	land, err := s.landscape(ctx, func(uint32) bool { return true })
-	if err != nil {
-		return nil, err
-	}
-	latest.correct(land.grid, fresh)
 	plan := land.describe(land.grid.Rebalance(limits))
 	plan.KeepOthers = true // it has judged the place of every service
 	return plan, nil
