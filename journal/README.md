@@ -393,7 +393,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 ### A timeout ran through a fault, or rested on a clock
 
 - [L18](L18-deferred-reply-runs-out-in-an-outage.md): the time for a deferred reply ran out through an outage.
-- [L1642](L1642-a-busy-groups-pauses-look-like-work.md): a busy group's pauses look like work, and use up a deferred reply (open in part).
+- [L1642](L1642-a-busy-groups-pauses-look-like-work.md): a busy group's pauses looked like work, and used up a deferred reply.
 - [L251](L251-a-call-back-through-an-outage.md): an outage ended a deferred reply that was to come by a call back.
 - [L284](L284-a-group-that-no-gateway-had-met.md): a group that no gateway had met kept forgotten replies from ending.
 - [L290](L290-a-commit-that-the-destination-had-not-heard.md): a deferred reply ran out while its worker's destination had not heard of the commit.

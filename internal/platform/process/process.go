@@ -55,6 +55,7 @@ type World struct {
 	spreads     chan *spread
 	parallelism int
 	crowd       crowd
+	idleMeter   idleMeter
 
 	spareSpreads chan *spread // see InSpareTime
 	sparing      bool

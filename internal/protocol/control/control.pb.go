@@ -3394,6 +3394,8 @@ type Observations struct {
 	WorkMicros uint32 `protobuf:"varint,8,opt,name=work_micros,json=workMicros,proto3" json:"work_micros,omitempty"`
 	// How long the entries since the last such figure would take to apply after a restart. It makes checkpoints due.
 	ReplayMicros uint32 `protobuf:"varint,20,opt,name=replay_micros,json=replayMicros,proto3" json:"replay_micros,omitempty"`
+	// The part of that which was no work for the leader: its pauses, its waits for the disk, and the reads that its cache spared it.
+	IdleMicros uint32 `protobuf:"varint,21,opt,name=idle_micros,json=idleMicros,proto3" json:"idle_micros,omitempty"`
 	// The wall time at this entry, if it has not kept pace with the entries' stamps, which are steady time.
 	Wall *int64 `protobuf:"varint,30,opt,name=wall,proto3,oneof" json:"wall,omitempty"`
 	// A replica needs a whole state. Each follower pins a checkpoint of exactly this entry, so that any of them can serve it.
@@ -3571,6 +3573,13 @@ func (x *Observations) GetWorkMicros() uint32 {
 func (x *Observations) GetReplayMicros() uint32 {
 	if x != nil {
 		return x.ReplayMicros
+	}
+	return 0
+}
+
+func (x *Observations) GetIdleMicros() uint32 {
+	if x != nil {
+		return x.IdleMicros
 	}
 	return 0
 }
@@ -7684,7 +7693,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\xfe\a\n" +
+	"\x06STAGED\x10\xac\x02\"\x9f\b\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -7707,7 +7716,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x1f\n" +
 	"\vwork_micros\x18\b \x01(\rR\n" +
 	"workMicros\x12#\n" +
-	"\rreplay_micros\x18\x14 \x01(\rR\freplayMicros\x12\x17\n" +
+	"\rreplay_micros\x18\x14 \x01(\rR\freplayMicros\x12\x1f\n" +
+	"\vidle_micros\x18\x15 \x01(\rR\n" +
+	"idleMicros\x12\x17\n" +
 	"\x04wall\x18\x1e \x01(\x03H\x00R\x04wall\x88\x01\x01\x12\x1b\n" +
 	"\tpin_image\x18< \x01(\bR\bpinImage\x126\n" +
 	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertime\x12!\n" +

@@ -23,7 +23,7 @@ const (
 	KindLost              // the caller's group to the caller: the outcome of call Number is nowhere on its way
 	KindNoRoom            // caller to the callee's group: I have no room for large replies
 	KindAskAfter          // caller to the callee's group: I have put off a reply, so tell me if the callee can't run my calls up to Number; Body is my group. With no To it asks after the whole group
-	KindStandsStill       // the answer: it can't, or waits for one that can't, for Number nanoseconds more; a Body is the group's latest hitches, and to a roll call it says only that
+	KindStandsStill       // the answer: it can't, or waits for one that can't, for Number nanoseconds more; to a roll call, a Body is only the group's latest hitches
 	KindGiven             // callee to caller: I have sent the outcomes of your calls up to Number, but for those whose numbers are in Body
 	KindWhichLack         // callee to caller: I have many copies of outcomes for you, up to the place Number
 	KindLacks             // the answer, with that Number: Body is the number of my latest call to anyone, and those whose outcomes you still owe me. After is how far its receiver has come with it

@@ -15,9 +15,6 @@ import (
 // The group that has called the roll hears of a hitch when the time has already counted. So it owes that time to its tickets, and
 // refunds it at the next pulses. Time in which several groups had a hitch is owed once. Nobody passes on another's hitches, so no circle
 // keeps them up. And a little of each pulse's time is never refunded, so a forgotten reply ends however many groups have hitches.
-//
-// Work is timed by the clock, so a pause within an entry looks like work. A pulse that work has made late is therefore named too, but
-// only to those who wait for a call to the group. Else one tenant's long handlers would hold up every forgotten reply in the grid.
 type hitch struct{ from, to grid.Time }
 
 // hitches are in steady time and in order, and don't overlap.
@@ -53,7 +50,6 @@ type watch struct {
 	lookedAt   grid.Time     // the last entry
 	wallOffset time.Duration // from steady time, in that entry
 	own        hitches
-	atWork     hitches       // those that may have been only work
 	settled    hitches       // the time that is not to be owed again: any group's hitches, and standstills
 	owed       time.Duration // to all tickets
 	refund     time.Duration // what they get back at the latest pulse
@@ -94,7 +90,6 @@ func (h *Host) lookForHitch() {
 		}
 	}
 	w.own.age(down, now.Add(-h.hitchMemory()))
-	w.atWork.age(down, now.Add(-h.hitchMemory()))
 	w.settled.age(down, now.Add(-h.hitchMemory()))
 	if down > 0 {
 		w.own.add(now.Add(-down), now)
@@ -104,10 +99,8 @@ func (h *Host) lookForHitch() {
 	case now < p.next:
 	case now.Sub(p.next) > moment: // the services excuse that themselves
 		w.refund = 0
-		if w.settled.add(p.last.Add(-down), now); now.Sub(h.env.RanUntil) > moment {
+		if w.settled.add(p.last.Add(-down), now); now.Sub(h.env.RanUntil) > moment { // work is no hitch
 			w.own.add(p.last.Add(-down), now)
-		} else {
-			w.atWork.add(p.last.Add(-down), now)
 		}
 	default:
 		passed := p.next.Sub(p.last)
@@ -119,15 +112,15 @@ func (h *Host) lookForHitch() {
 	}
 }
 
-// ages returns how long ago the hitches began and ended, or nil.
-func (hs hitches) ages(now grid.Time) (ages []byte) {
-	for _, one := range hs {
-		ages = wire.Uint(wire.Uint(ages, now.Sub(one.from)), now.Sub(one.to))
+// ownHitches returns how long ago the group's latest hitches began and ended, or nil.
+func (h *Host) ownHitches() (ages []byte) {
+	for _, one := range h.watch.own {
+		ages = wire.Uint(wire.Uint(ages, h.env.Now.Sub(one.from)), h.env.Now.Sub(one.to))
 	}
 	return ages
 }
 
-// takeHitches takes the ages of another group's hitches.
+// takeHitches takes another group's ownHitches.
 func (h *Host) takeHitches(ages []byte) {
 	h.lookForHitch()
 	ago := func(age uint64) grid.Time { return h.env.Now.Add(-time.Duration(min(age, uint64(h.hitchMemory())))) }
@@ -146,7 +139,7 @@ var watchKey = []byte("watch")
 func (h *Host) saveWatch() {
 	if w := &h.watch; w.until != 0 {
 		b := wire.Int(wire.Uint(wire.Uint(nil, w.until), w.lookedAt), int64(w.wallOffset))
-		h.env.Store.Set(watchSpace, watchKey, w.atWork.append(wire.Uint(wire.Uint(w.settled.append(w.own.append(b)), w.owed), w.refund)))
+		h.env.Store.Set(watchSpace, watchKey, wire.Uint(wire.Uint(w.settled.append(w.own.append(b)), w.owed), w.refund))
 	} else if h.savedWatch {
 		h.env.Store.Unset(watchSpace, watchKey)
 	}
@@ -160,7 +153,6 @@ func (h *Host) loadWatch() {
 		h.watch = watch{
 			until: grid.Time(r.Uint()), lookedAt: grid.Time(r.Uint()), wallOffset: time.Duration(r.Int()),
 			own: readHitches(&r), settled: readHitches(&r), owed: time.Duration(r.Uint()), refund: time.Duration(r.Uint()),
-			atWork: readHitches(&r),
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (h *Host) onRollCall(m *grid.Message) {
 	}
 	if h.keepWatch(); h.holdsUp() {
 		h.sendToGroup(grid.GroupID(group), &grid.Message{Kind: grid.KindStandsStill})
-	} else if ages := h.watch.own.ages(h.env.Now); ages != nil {
+	} else if ages := h.ownHitches(); ages != nil {
 		h.sendToGroup(grid.GroupID(group), &grid.Message{Kind: grid.KindStandsStill, Body: ages})
 	}
 }

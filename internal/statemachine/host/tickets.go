@@ -178,7 +178,7 @@ func (h *Host) onAskAfter(message []byte) {
 		h.onRollCall(&m)
 		return
 	}
-	left, ages := h.standstill(), []byte(nil)
+	left := h.standstill()
 	if !h.knows(m.From) || m.CallersEpoch > h.rows[m.From].Epoch { // this group has yet to hear where outcomes should go
 		r := wire.Read(m.Body)
 		if group := r.Uint(); group < grid.MaxGroups && h.env.Streams.HasTaken(grid.GroupID(group)) && h.flows(m.To, grid.GroupID(group)) {
@@ -198,12 +198,10 @@ func (h *Host) onAskAfter(message []byte) {
 			return
 		case r.service != nil && !r.service.frozen() && !r.service.misses(m.From, m.Number):
 			left = r.service.countedTo.Sub(h.env.Now.Add(r.service.shift)) - h.limits.ReplyGap.Get()/hopsPerGap
-			h.lookForHitch()
-			ages = h.watch.atWork.ages(h.env.Now)
 		}
 	}
-	if (left > 0 || ages != nil) && h.flows(m.To, h.rows[m.From].Owner) {
-		h.desk().send(&grid.Message{Kind: grid.KindStandsStill, To: m.From, From: m.To, Number: uint64(max(left, 0)), Body: ages})
+	if left > 0 && h.flows(m.To, h.rows[m.From].Owner) {
+		h.desk().send(&grid.Message{Kind: grid.KindStandsStill, To: m.From, From: m.To, Number: uint64(left)})
 	}
 }
 
@@ -219,11 +217,9 @@ func (h *Host) onStandsStill(message []byte) {
 		return
 	} else if m.To == 0 {
 		h.onRollAnswer(&m)
-	} else if h.knows(m.To) && h.rows[m.To].service != nil {
-		if h.takeHitches(m.Body); m.Number > 0 {
-			h.env.Note("callee stands still")
-			h.rows[m.To].service.standStill(time.Duration(min(m.Number, uint64(h.standstill()))))
-		}
+	} else if h.knows(m.To) && h.rows[m.To].service != nil && m.Number > 0 {
+		h.env.Note("callee stands still")
+		h.rows[m.To].service.standStill(time.Duration(min(m.Number, uint64(h.standstill()))))
 	}
 }
 

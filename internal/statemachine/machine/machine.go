@@ -329,7 +329,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 		return m.halt(entry.Halt)
 	}
 	e.Before, e.Now, e.Blank = e.Now, max(e.Now, entry.Stamp), entry.Stamp == 0
-	e.RanUntil = e.Before.Add(time.Duration(entry.Observations.GetReplayMicros()) * time.Microsecond)
+	e.RanUntil = e.Before.Add(max(time.Duration(entry.Observations.GetReplayMicros())-time.Duration(entry.Observations.GetIdleMicros()), 0) * time.Microsecond)
 	e.wall.advance(e.Now, entry.Observations, &e.Limits.Machine.SettlingTime)
 	e.passCut(entry.Observations.GetCut())
 	e.Streams.Begin(e.Now)

@@ -1,0 +1,56 @@
+//go:build slow
+
+package e2e
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"meridian/internal/node/localgrid"
+	"meridian/internal/protocol/grid"
+)
+
+// L1642. The reply could come by a call back from the busy group, which is up for under half of the time.
+func TestShortPausesOfABusyGroupDoNotUseUpTheTimeForAReply(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.must(os.CopyFS(filepath.Join(u.home, "toiler"), os.DirFS("testdata/toiler")))
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("deploy toiler --address waiting --group 0")
+	u.run("deploy toiler --address busy --group 1")
+	u.run("call busy toil")
+
+	ctx, cancel := context.WithCancel(u.Context())
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer cancel()
+	c := u.dialGrid()
+	for range 4 {
+		callers.Go(func() {
+			for ctx.Err() == nil {
+				c.Call(ctx, "busy", "toil", nil)
+			}
+		})
+	}
+	told := make(chan string, 1)
+	go func() {
+		stdout, stderr, _ := u.try(nil, "--timeout 175s call waiting forget")
+		told <- cmp.Or(stdout, stderr)
+	}()
+	busy := u.openGrid().Group(1)
+	for began := time.Now(); time.Since(began) < grid.MaxReplyWait*4/3; {
+		u.toEach(busy, (*localgrid.Node).Pause)
+		time.Sleep(250 * time.Millisecond)
+		u.toEach(busy, (*localgrid.Node).Resume)
+		select {
+		case outcome := <-told:
+			t.Fatalf("after %v: %s", time.Since(began), outcome)
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+}
