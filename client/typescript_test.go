@@ -43,11 +43,11 @@ func runModel(t *testing.T, dir, scenario, host string) {
 	}
 }
 
+// P1526.
 func TestATypeScriptCallOutlastsAnOutageOfOverFiveMinutes(t *testing.T) {
-	if knownbug.Open(t, "P1526", `got outcome_unknown expired`) {
-		return
-	}
-	runModel(t, compileTypeScript(t), "longOutage", "node")
+	dir := compileTypeScript(t)
+	runModel(t, dir, "longOutage", "node")
+	runModel(t, dir, "manyOutages", "node")
 }
 
 func TestATypeScriptCallStaysWithTheGatewayThatHoldsIt(t *testing.T) {

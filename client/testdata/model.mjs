@@ -37,6 +37,7 @@ const expired = { kind: "outcome_unknown", code: "outcome_unknown", reason: "exp
 // A Service follows the host's Judge. A call's reply is its body, with spaces after it.
 class Service {
   sessions = new Map();
+  watermarks = new Map();
   ran = [];
   padding = "";
 
@@ -45,7 +46,12 @@ class Service {
     const s = this.sessions.get(name) ?? { outcomes: [], dropped: 0 };
     if (stamp === 0) s.dropped = Math.max(s.dropped, Math.min(received, s.outcomes.length));
     if (stamp === 0 || number <= s.dropped) return expired;
-    if (number > s.outcomes.length && stamp < trueTime() - 300_000) return expired;
+    const watermark = this.watermarks.get(name) ?? 0, stuck = number > s.outcomes.length + 1 && received === number - 1;
+    if (number > s.outcomes.length && stamp <= watermark) return expired;
+    if (number > s.outcomes.length && stamp < trueTime() - 300_000) {
+      this.watermarks.set(name, stamp);
+      if (!stuck) return expired;
+    }
     if (number > s.outcomes.length && stamp > trueTime() + 60_000) return { ...refusal("bad_stamp"), retryable: false };
     if (number > s.outcomes.length + 1) return refusal(s.outcomes.length ? "gap" : "unknown_session");
     if (number > s.outcomes.length) {
@@ -53,9 +59,15 @@ class Service {
       if (!withdrawn) this.ran.push(+body);
       s.outcomes.push(withdrawn ? { kind: "reject", code: "rejected", detail: "the call's deadline had passed when its turn came" } : { reply: body + this.padding });
       s.dropped = Math.max(s.dropped, received);
-      this.sessions.set(name, s);
+      this.sessions.set(name, Object.assign(s, { latest: now, newest: Math.max(s.newest ?? 0, stamp) }));
     }
     return s.outcomes[number - 1];
+  }
+
+  forgetIdleSessions() {
+    for (const [name, s] of this.sessions) {
+      if (now - s.latest >= 600_000 && this.sessions.delete(name)) this.watermarks.set(name, Math.max(this.watermarks.get(name) ?? 0, s.newest));
+    }
   }
 
   kept = () => [...this.sessions.values()].flatMap((s) => s.outcomes.slice(s.dropped)).filter((o) => "reply" in o).length;
@@ -242,6 +254,36 @@ await {
     const service = new Service();
     globalThis.fetch = async (_, request) => respond(now < 320_000 ? refusal("unavailable") : service.serve(request));
     want(await finish(connect(600_000).text("s", "m", "1")), "1");
+  },
+
+  // P1526: outages of up to an hour begin at any request. In every other run, a request that is refused has an unseen twin, which comes at any time.
+  async manyOutages() {
+    for (let run = 1; run <= 300; run++) {
+      seed = run;
+      const service = new Service(), client = connect(Infinity), told = [], twins = run % 2 === 0;
+      const outage = () => now + pick([100, 200, 290, 320, 700, 3600]) * 1000;
+      let strays = [], backAt = 0;
+      globalThis.fetch = async (_, request) => {
+        service.forgetIdleSessions();
+        strays = strays.filter((stray) => random() < 0.95 || !service.serve(stray));
+        if (twins && now >= backAt && random() < 0.3) backAt = outage();
+        if (now >= backAt) return respond(service.serve(request));
+        if (twins && random() < 0.1) random() < 0.3 ? service.serve(request) : strays.push(request);
+        await sleep(+request.headers["Meridian-Timeout"]);
+        return respond(refusal("unavailable"));
+      };
+      for (let call = 0; call < 6; call++, now++) { // a round trip takes time, so each call has a stamp of its own
+        if (random() < 0.6) backAt = outage();
+        told.push(await finish(client.text("s", "m", `${call}`)));
+      }
+      strays.forEach((stray) => service.serve(stray));
+      const wrong = (what) => fail(`with the seed ${run}, ${what}: ${service.ran} ran, and the callers were told ${told}`);
+      if (service.ran.some((call, i) => i > 0 && call <= service.ran[i - 1])) wrong("a call ran twice or out of order");
+      told.forEach((text, call) => {
+        if (text === `${call}` ? !service.ran.includes(call) : !text.startsWith("outcome_unknown") && service.ran.includes(call)) wrong(`call ${call} was told something false`);
+        if (!twins && text !== `${call}`) wrong(`call ${call} did not outlast its outage`);
+      });
+    }
   },
 
   // The token's rate is 1, and one call is lost. A call whose timeout is too short to end that doubt leaves less for the next.

@@ -70,6 +70,8 @@ class Flow {
 
 const idleMs = 4 * 60_000; // a service remembers a session for 10 minutes
 const doubtMs = 60 * 60_000; // by then a stray attempt is far too old to run
+const oldStampMs = 150_000; // a stamp lasts for twice this
+const neverReached = 2 ** 52; // by a session's numbers
 const firstAttemptMs = 2000; // each further attempt gets twice as long,
 const longestAttemptMs = 64_000; // up to this
 const longestPatienceMs = 180_000; // a gateway allows for no more
@@ -142,6 +144,7 @@ export class Client {
     let identity = "", inDoubt = false, unseen = false;
     let waited = false; // for its service, so an overload that has begun since doesn't end it
     let refusal: Problem | undefined; // that is reported if a withdrawal shows it to be true
+    let mayRetract = true;
     for (let attempt = 0; ; attempt++) {
       if (!inDoubt && !unseen) identity = this.identify(flow, flow.used + 1);
       const answer = await this.post(flow, { path, identity, received: flow.used, body, inDoubt, withdrawn: !!refusal }, attempt, wait);
@@ -163,6 +166,9 @@ export class Client {
         // A new stamp keeps its number, so that only one of the two can run.
         if (sessionLost.includes(problem.code)) this.restart(flow);
         again = true;
+      } else if (again && !inDoubt && !refusal && mayRetract && this.gridTime() - stampOf(identity) > oldStampMs) {
+        mayRetract = await this.retract(flow, identity, wait);
+        if (mayRetract) [unseen, attempt] = [false, 0];
       }
       if (again && (await pause(attempt, wait))) continue;
       if (problem.reason === "expired") {
@@ -173,6 +179,36 @@ export class Client {
         this.restart(flow); // so that no later call can be given the outcome of an unseen request that comes late
       }
       throw failure({ ...problem, kind: inDoubt || unseen ? "outcome_unknown" : problem.kind });
+    }
+  }
+
+  /**
+   * Tries to show that a call has not run and never will, so that it can be made anew before its stamp ends it. If that fails, it must keep its identity.
+   *
+   * Any request with its own number might by now be told `expired`, which settles nothing. So this asks with the call's stamp and era, and a number
+   * that can't run. A service says that lower numbers are missing only if it has forgotten no call with that stamp. Its record of the session is then
+   * the whole truth, and stays so for longer than idleMs.
+   */
+  private async retract(flow: Flow, identity: string, wait: Wait): Promise<boolean> {
+    const question = identity.replace(/\/\d+/, `/${neverReached}`), isFirst = flow.used === 0;
+    const { answer: record, age } = await this.withdraw(flow, question, neverReached - 1, wait);
+    const code = "problem" in record && record.problem.code;
+    if (code === (isFirst ? "unknown_session" : "gap")) {
+      const { answer } = await this.withdraw(flow, this.identify(flow, flow.used + 1), flow.used, wait);
+      if ("reply" in answer || answer.problem.detail !== deadlinePassed || age() > idleMs) return false;
+      flow.owed = false;
+    } else if (code !== "unknown_session") {
+      return false;
+    }
+    this.restart(flow); // its number is used up, or those before it are forgotten
+    return true;
+  }
+
+  /** Sends a withdrawal until its service answers, or the time is up. With the answer comes the age of the request that got it. */
+  private async withdraw(flow: Flow, identity: string, received: number, wait: Wait): Promise<{ answer: Answer; age: () => number }> {
+    for (let attempt = 0; ; attempt++) {
+      const age = stopwatch(), answer = await this.post(flow, { path: flow.path, identity, received, inDoubt: true, withdrawn: true }, attempt, wait);
+      if ("reply" in answer || !answer.problem.retryable || answer.problem.code === "gap" || !(await pause(attempt, wait))) return { answer, age };
     }
   }
 
@@ -212,7 +248,7 @@ export class Client {
    */
   private mendClock(identity: string, answer: Answer): boolean {
     if (!("problem" in answer) || !answer.gatewayTime || (answer.problem.code !== "bad_stamp" && answer.problem.reason !== "expired")) return false;
-    const stamp = +identity.split("/")[2], mayBeAhead = answer.problem.code === "bad_stamp";
+    const stamp = stampOf(identity), mayBeAhead = answer.problem.code === "bad_stamp";
     const isBetter = (time: number) => time - stamp > clockSlackMs || (mayBeAhead && stamp - time > clockSlackMs);
     if (isBetter(answer.gatewayTime)) {
       this.gridTimeAtZero = answer.gatewayTime - performance.now();
@@ -333,8 +369,15 @@ class Watch {
 }
 
 const waitOf = (ms: number): Wait => ({ end: performance.now() + ms, answered: new Set(), unwilling: new Set() });
+const stampOf = (identity: string) => +identity.split("/")[2];
 const hadTurn = (answer: Answer) => "reply" in answer || answer.problem.kind === "reject" || answer.problem.reason === "no_reply";
 const isLarge = (answer: Answer) => ("reply" in answer ? answer.reply.length : answer.problem.detail?.length ?? 0) >= owedBytes;
+
+/** Measures time by both clocks, since one may be set back and the other may stand still while the machine sleeps. */
+function stopwatch(): () => number {
+  const wall = Date.now(), steady = performance.now();
+  return () => Math.max(Date.now() - wall, performance.now() - steady);
+}
 
 /** Waits before another attempt, if there is time for one. */
 async function pause(attempt: number, { end }: Wait): Promise<boolean> {
