@@ -114,7 +114,7 @@ func (l *link) settleAck(a *ack, code outcome.Code) {
 
 func (l *link) resendAcks() {
 	for tag, a := range l.acks {
-		if l.now-a.sentAt < 2*ackEvery {
+		if l.now-a.sentAt < 2*ackEvery || l.pacer.mayHold(a.sentAt) {
 			continue
 		}
 		if delete(l.acks, tag); l.now-a.began < grid.OutcomeTTL {

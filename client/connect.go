@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,7 @@ type connection struct {
 	in                     *bufio.Reader
 	takesEras, takesDoubts bool // an older gateway does not
 	unready                bool // it failed /readyz as the connection was made
+	rate                   int  // the token's, if it has one and the gateway says so
 	*watch
 }
 
@@ -90,6 +92,9 @@ func (c *Client) upgrade(conn *connection, gateway *url.URL) error {
 	if response.StatusCode == http.StatusSwitchingProtocols && response.Header.Get("Upgrade") == pipeline.Protocol {
 		conn.takesEras = response.Header.Get(pipeline.ErasHeader) != ""
 		conn.takesDoubts = response.Header.Get(pipeline.DoubtsHeader) != ""
+		if rate, err := strconv.ParseUint(response.Header.Get(pipeline.RateHeader), 10, 24); err == nil { // a higher one holds no call for long
+			conn.rate = int(rate)
+		}
 		conn.unready = response.Header.Get(apiv1.UnreadyHeader) != ""
 		return nil
 	}

@@ -48,6 +48,7 @@ type flow struct {
 	timely      *call // the first that is not overdue
 	overdue     int   // calls that have outlasted the timeout
 	listed      bool  // in link.busy
+	paced       bool  // in pacer.waiting
 	idleSince   time.Duration
 	ranAt       time.Duration // when the last call that has run was stamped
 
@@ -210,7 +211,7 @@ func (l *link) advance(f *flow) {
 		f.begin(f.generation + 1)
 	}
 	stamp := time.Now().UnixMilli()
-	for ; f.held != nil; f.held = f.held.next {
+	for ; f.held != nil && l.pacer.admits(f); f.held = f.held.next {
 		f.number++
 		f.held.number, f.held.firstSent, f.held.stampedAt, f.held.era = f.number, stamp, l.now, *f.era
 		l.send(f.held)
@@ -390,6 +391,8 @@ func (l *link) abandon(c *call, cause error) {
 	code := c.refusal
 	if c.number == 0 && l.conn != nil && l.heldBack(c.flow) {
 		code = outcome.Busy
+	} else if c.number == 0 && c.flow.paced {
+		code = outcome.RateLimited
 	} else if code == 0 || !code.Retryable() {
 		code = outcome.Unavailable
 	}
@@ -425,7 +428,7 @@ func (l *link) sweep(f *flow) {
 			f.overdue++
 		}
 	}
-	if l.now-f.idleSince >= ackEvery {
+	if l.now-f.idleSince >= ackEvery && !f.paced { // else its next call will do, and an ack would take that one's part of the rate
 		l.acknowledge(f, ackIdleBytes)
 	} else {
 		l.acknowledge(f, ackSoonBytes)

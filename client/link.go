@@ -58,6 +58,7 @@ type link struct {
 	left      map[string]int   // by address: what idle flows have lately left unacknowledged
 	tag       uint64
 	batch     pipeline.Batch
+	pacer     pacer
 	retrying  []*flow
 	endings   []ending // for callers, who are told once the lock is released
 }
@@ -158,6 +159,11 @@ func (l *link) cancel(c *call, cause error) {
 }
 
 func (l *link) write(c *pipeline.Call) {
+	l.enqueue(c)
+	l.countUnread(1)
+}
+
+func (l *link) enqueue(c *pipeline.Call) {
 	if l.batch.Len() == 0 {
 		select {
 		case l.wake <- struct{}{}:
@@ -318,9 +324,24 @@ func (l *link) disconnected(err error) {
 		c.tag, c.doubted = 0, true
 	}
 	clear(l.attempts)
+	l.pacer.reset()
 	if refusal, ok := errors.AsType[*Error](err); ok && !refusal.Retryable {
 		l.failAll(refusal)
 	}
+}
+
+// connected needs the lock.
+func (l *link) connected(conn *connection) {
+	if l.conn, l.fruitful = conn, l.now; l.now-l.heardAt >= flowTTL {
+		l.backAt = l.now
+	}
+	if l.pacer = (pacer{rate: conn.rate, window: conn.rate, readAt: l.now}); l.lastError == errBarren {
+		l.pacer.window *= barrenHeadStart
+	}
+	for _, f := range l.busy {
+		l.resend(f)
+	}
+	l.pacer.window = conn.rate
 }
 
 // serve uses a connection until it fails.
@@ -336,12 +357,7 @@ func (l *link) serve(conn *connection) error {
 		l.unlock()
 		return errClosed
 	}
-	if l.conn, l.fruitful = conn, l.now; l.now-l.heardAt >= flowTTL {
-		l.backAt = l.now
-	}
-	for _, f := range l.busy {
-		l.resend(f)
-	}
+	l.connected(conn)
 	l.unlock()
 	writer.Go(func() { l.writeBatches(conn, stop) })
 	for {
@@ -383,6 +399,10 @@ func (l *link) takeFrame(frame []byte) error {
 	for r := wire.Read(frame); r.More(); {
 		if o.Read(&r); r.Err() != nil {
 			return r.Err()
+		}
+		if o.Tag == l.pacer.ping && o.Tag != 0 {
+			l.settlePing()
+			continue
 		}
 		if a := l.acks[o.Tag]; a != nil {
 			l.settleAck(a, o.Code)

@@ -62,7 +62,10 @@ func (m *model) collect() {
 		frame, _ := pipeline.ReadFrame(&sent)
 		for r := wire.Read(frame); r.More(); {
 			var a modelAttempt
-			a.Read(&r)
+			if a.Read(&r); a.IsPing() {
+				m.answers = append(m.answers, pipeline.Outcome{Tag: a.Tag})
+				continue
+			}
 			if name := string(a.Session); a.IsAck() {
 				m.acked[name] = max(m.acked[name], a.Number)
 			} else if a.Number <= m.acked[name] { // a router would take the two for one
@@ -158,7 +161,9 @@ func (m *model) handle(calm bool) {
 func (m *model) answer(calm bool) {
 	if o, ok := pick(m, &m.answers, calm); ok {
 		m.locked(func() {
-			if a := m.link.acks[o.Tag]; a != nil {
+			if o.Tag == m.link.pacer.ping {
+				m.link.settlePing()
+			} else if a := m.link.acks[o.Tag]; a != nil {
 				m.link.settleAck(a, o.Code)
 			} else if c := m.link.attempts[o.Tag]; c != nil {
 				m.link.settle(c, &o)
@@ -189,7 +194,7 @@ func (m *model) reconnect() {
 	}
 	m.answers = nil
 	m.locked(func() {
-		m.link.conn = m.conn
+		m.link.conn, m.link.pacer = m.conn, pacer{rate: m.conn.rate, window: m.conn.rate}
 		for _, f := range m.link.busy {
 			m.link.resend(f)
 		}
@@ -217,11 +222,12 @@ func (m *model) settle() {
 }
 
 func TestNoCallRunsTwiceOutOfOrderOrAfterItsRefusal(t *testing.T) {
-	t.Run("with right clocks", func(t *testing.T) { searchModel(t, false) })
-	t.Run("after clocks were ahead", func(t *testing.T) { searchModel(t, true) })
+	t.Run("with right clocks", func(t *testing.T) { searchModel(t, false, 0) })
+	t.Run("after clocks were ahead", func(t *testing.T) { searchModel(t, true, 0) })
+	t.Run("at a token's rate", func(t *testing.T) { searchModel(t, false, 3) })
 }
 
-func searchModel(t *testing.T, wasAhead bool) {
+func searchModel(t *testing.T, wasAhead bool, tokensRate int) {
 	for seed := range uint64(5000) {
 		c, err := New(Config{Gateways: []string{"http://localhost:1"}, Connections: 1, Timeout: 20 * time.Second})
 		if err != nil {
@@ -230,10 +236,11 @@ func searchModel(t *testing.T, wasAhead bool) {
 		socket, far := net.Pipe()
 		far.Close()
 		m := &model{
-			T: t, Rand: rand.New(rand.NewPCG(seed, 0)), link: c.links[0], conn: &connection{Conn: socket, socket: socket, takesEras: true}, wasAhead: wasAhead,
+			T: t, Rand: rand.New(rand.NewPCG(seed, 0)), link: c.links[0], conn: &connection{Conn: socket, socket: socket, takesEras: true, rate: tokensRate}, wasAhead: wasAhead,
 			sessions: map[string]*modelSession{}, stamps: map[string]int{}, acked: map[string]uint64{}, told: map[int]error{},
 		}
 		m.link.started, m.link.conn = true, m.conn // the test plays the link's goroutines
+		m.link.pacer = pacer{rate: tokensRate, window: tokensRate}
 		m.steps = 20 + m.IntN(200)
 		calls, rate, faults := 0, 5+m.IntN(20), m.IntN(4) // one kind of fault is left out, or it would hide others
 		for m.step = 1; m.step < m.steps; m.step++ {

@@ -437,7 +437,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P11](P11-where-the-documents-promised-less.md): where the documents promised less than the design asked.
 - [P932](P932-a-move-after-close-refuses-accepted-calls.md): after `close`, a move refused the calls that the service had accepted.
 - [L1530](L1530-calls-expired-while-they-waited-for-a-quota.md): calls expired while they waited for a quota of CPU.
-- [P1529](P1529-calls-expire-while-held-for-a-rate.md): calls expire while they are held for their token's rate (open).
+- [P1529](P1529-calls-expire-while-held-for-a-rate.md): calls expired while they were held for their token's rate.
 
 ### The calls in a dead group were guessed at
 
@@ -756,7 +756,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1522](S1522-commands-used-only-the-last-gateway.md): while no gateway was ready, commands used only the last.
 - [S1523](S1523-a-short-cut-broke-waiting-calls.md): a cut of 18 s broke the connections of waiting calls.
 - [S1525](S1525-a-long-poll-turns-its-service-busy.md): a long poll in a Go session turns its service `busy`.
-- [P1526](P1526-a-typescript-call-does-not-outlast-a-long-outage.md): a TypeScript call doesn't outlast an outage of over 5 minutes.
+- [P1526](P1526-a-typescript-call-does-not-outlast-a-long-outage.md): a TypeScript call didn't outlast an outage of over 5 minutes.
 - [S1528](S1528-commands-stayed-with-a-paused-gateway-behind-a-proxy.md): behind a proxy, commands never left a paused gateway.
 - [S1650](S1650-replies-behind-an-ended-poll.md): replies behind a poll that had ended were never acknowledged.
 - [S1651](S1651-probes-cut-off-slow-transfers.md): with two gateways, no deploy ended over a slow tunnel.

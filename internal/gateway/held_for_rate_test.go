@@ -1,42 +1,41 @@
 package gateway
 
 import (
-	"bufio"
+	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"meridian/client"
 	"meridian/internal/identity/token"
-	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/pipeline"
-	"meridian/internal/testing/knownbug"
 )
 
-// The limiter stands for the calls that are ahead of this one.
-func TestACallIsNotHeldForItsTokensRateUntilItHasExpired(t *testing.T) {
+// P1529. The limiter lets ten calls pass, and then stands for other pipelines that have all of the rate.
+func TestCallsBeyondTheirTokensRateWaitInTheGoClient(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "P1529", `is still held`) {
-		return
-	}
 	g := newTestGrid(t)
 	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call, Rate: 1})
 	b, _ := gateway.bearers.check("Bearer "+secret, time.Now())
-	b.rate = rate.NewLimiter(rate.Every(time.Hour), 1)
-	b.rate.Allow()
-	conn := gateway.upgrade(secret)
-	defer conn.Close()
-	var batch pipeline.Batch
-	expires := time.Now().Add(2 * time.Second)
-	stamp := uint64(expires.Add(-grid.OutcomeTTL).UnixMilli())
-	batch.AddCall(&pipeline.Call{Tag: 1, Address: []byte("s"), Method: []byte("add"), Session: []byte("x"), Number: 1, FirstSent: stamp, Timeout: 5000})
-	batch.Flush(conn)
-	defer time.AfterFunc(time.Until(expires), func() { conn.Close() }).Stop()
-	for in := bufio.NewReader(conn); ; {
-		if frame, err := pipeline.ReadFrame(in); err != nil {
-			t.Fatalf("the call is still held, and has expired: %v", err)
-		} else if len(frame) > 0 { // the others are heartbeats
-			return
+	b.rate = rate.NewLimiter(rate.Inf, 1)
+	c, err := client.New(client.Config{Gateways: []string{gateway.url}, Token: secret, Timeout: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for range 10 { // each needs the answer to a ping
+		if _, err := c.Call(t.Context(), "s", "add", nil); err != nil {
+			t.Fatal(err)
 		}
+	}
+	b.rate.SetLimit(rate.Every(time.Hour))
+	for range 10 {
+		c.NewSession().Go("s", "add", nil, func(client.Reply, error) {})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if _, err := c.Call(ctx, "s", "add", nil); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("the call was stamped and sent, to grow old at the gateway: %v", err)
 	}
 }

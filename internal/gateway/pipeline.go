@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -138,6 +139,9 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 		for r := wire.Read(frame); r.More() && err == nil; {
 			if c.Read(&r); r.Err() != nil {
 				err = r.Err()
+			} else if c.IsPing() {
+				p.answer(&pipeline.Outcome{Tag: c.Tag, Code: outcome.Malformed})
+				continue
 			} else if p.mustWait(&c) {
 				p.dispatch(&scratch, done)
 				err = p.bearer.rate.Wait(p.ctx)
@@ -269,6 +273,9 @@ func (p *pipe) discard() {
 func (p *pipe) writeOutcomes(conn net.Conn) error {
 	conn.SetWriteDeadline(time.Now().Add(bodyTimeout))
 	headers := pipeline.ErasHeader + ": 1\r\n" + pipeline.DoubtsHeader + ": 1\r\n"
+	if p.bearer.rate != nil {
+		headers += pipeline.RateHeader + ": " + strconv.Itoa(p.bearer.Rate) + "\r\n"
+	}
 	if p.gateway.unready() != "" {
 		headers += apiv1.UnreadyHeader + ": 1\r\n"
 	}

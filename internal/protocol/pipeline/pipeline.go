@@ -31,6 +31,8 @@ const (
 	ErasHeader = "Meridian-Eras"
 	// DoubtsHeader is there if it takes calls that are marked as in doubt.
 	DoubtsHeader = "Meridian-Doubts"
+	// RateHeader is there if the token has a rate, and gives it. Pings don't count toward that rate.
+	RateHeader = "Meridian-Rate"
 	// Heartbeat is the longest that a gateway stays silent.
 	Heartbeat = 200 * time.Millisecond
 
@@ -82,6 +84,9 @@ type Call struct {
 func (c *Call) IsAck() bool {
 	return c.Received == c.Number && len(c.Method)+len(c.Body) == 0 && c.FirstSent == 0
 }
+
+// IsPing reports whether c is no call, but only asks for an answer, which shows that the gateway has read all before it.
+func (c *Call) IsPing() bool { return len(c.Address)+len(c.Method)+len(c.Session)+len(c.Body) == 0 }
 
 func appendTag(b []byte, tag uint64, withEra bool, era grid.Era) []byte {
 	if !withEra {

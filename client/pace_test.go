@@ -1,0 +1,153 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/protocol/wire"
+)
+
+// A slowReader plays a gateway to a token with a rate of 10, and also the link's goroutines and its clock.
+type slowReader struct {
+	*testing.T
+	link   *link
+	unread []writtenRecord
+	reply  []byte
+	acks   int
+}
+
+type writtenRecord struct {
+	pipeline.Call
+	at time.Duration
+}
+
+func newSlowReader(t *testing.T) *slowReader {
+	g := &slowReader{T: t, link: clientOf(t, "http://localhost:1").links[0]}
+	g.link.started = true
+	g.reconnect(nil)
+	return g
+}
+
+func (g *slowReader) reconnect(why error) {
+	socket, far := net.Pipe()
+	far.Close()
+	g.link.disconnected(why)
+	g.unread = nil
+	g.link.connected(&connection{Conn: socket, socket: socket, rate: 10})
+}
+
+// second reads and answers so many records, and lets a second pass.
+func (g *slowReader) second(records int) {
+	l := g.link
+	for {
+		var sent bytes.Buffer
+		for l.batch.Flush(&sent); sent.Len() > 0; {
+			frame, _ := pipeline.ReadFrame(&sent)
+			for r := wire.Read(frame); r.More(); {
+				c := writtenRecord{at: l.now}
+				c.Read(&r)
+				g.unread = append(g.unread, c)
+			}
+		}
+		if len(g.unread) == 0 || records == 0 && !g.unread[0].IsPing() {
+			break
+		}
+		c := g.unread[0]
+		o := pipeline.Outcome{Tag: c.Tag, Code: outcome.Malformed}
+		switch g.unread = g.unread[1:]; {
+		case c.IsPing():
+			records++
+		case c.IsAck():
+			o.Code = outcome.Expired
+			g.acks++
+		case l.now-c.at > grid.OutcomeTTL:
+			o.Code = outcome.Expired
+		default:
+			o.Code, o.Body = outcome.Replied, g.reply
+		}
+		records--
+		if err := l.takeFrame(o.Append(nil)); err != nil {
+			g.Fatal(err)
+		}
+	}
+	l.client.epoch = l.client.epoch.Add(-time.Second)
+	l.lock()
+	defer l.unlock()
+	l.sweepAll()
+}
+
+// start makes calls in a new session, and returns the count of their replies.
+func (g *slowReader) start(calls int) *int {
+	s, replies := g.link.client.NewSession(), new(int)
+	for range calls {
+		s.Go("a", "m", nil, func(_ Reply, err error) {
+			if err == nil {
+				*replies++
+			}
+		})
+	}
+	return replies
+}
+
+// P1529.
+func TestACallIsNotHeldForItsTokensRateUntilItHasExpired(t *testing.T) {
+	for _, share := range []int{10, 1} { // other pipelines may have most of the rate
+		g := newSlowReader(t)
+		replies := g.start(3300)
+		for range 3300 / share {
+			g.second(share)
+		}
+		if *replies != 3300 {
+			t.Errorf("at %d a second, %d of 3300 calls have had their replies", share, *replies)
+		}
+	}
+}
+
+func TestSessionsTakeTurnsAtTheirTokensRate(t *testing.T) {
+	g := newSlowReader(t)
+	g.start(1000)
+	replies := g.start(1)
+	g.second(10)
+	if g.second(10); *replies != 1 {
+		t.Error("a call waits for another session's backlog")
+	}
+}
+
+func TestACallThatIsHeldForTheRateUntilItsTimeoutIsRefused(t *testing.T) {
+	g := newSlowReader(t)
+	g.link.client.cfg.Timeout = time.Second
+	g.start(100)
+	var told error
+	g.link.client.session.Go("a", "m", nil, func(_ Reply, err error) { told = err })
+	if g.second(0); !errors.Is(told, ErrRefused) || !hasCode(told, outcome.RateLimited) {
+		t.Error(told)
+	}
+}
+
+func TestAnAcknowledgementThatWaitsForTheRateIsNotSentAgain(t *testing.T) {
+	g := newSlowReader(t)
+	g.reply = make([]byte, ackIdleBytes)
+	for range 100 {
+		g.start(1)
+	}
+	for range 250 {
+		g.second(1)
+	}
+	if g.acks > 120 || len(g.link.acks) > 0 {
+		t.Errorf("100 sessions have sent %d acknowledgements, and have %d left", g.acks, len(g.link.acks))
+	}
+}
+
+func TestHeldCallsGetAHeadStartOnLeavingABarrenGateway(t *testing.T) {
+	g := newSlowReader(t)
+	g.start(1000)
+	if g.reconnect(errBarren); len(g.link.attempts) != 10*barrenHeadStart {
+		t.Errorf("%d calls were sent", len(g.link.attempts))
+	}
+}
