@@ -402,13 +402,24 @@ func TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply(t *testing.T) {
 	}
 }
 
-// The callee has had no step for half an hour when it is first asked after.
+// For the second ticket, the callee's group is asked when it has had no entry for half an hour. The caller has been calling the roll
+// for some time by then: it would be owed nothing from before that.
 func TestALongLinkIsNoHitch(t *testing.T) {
 	l := newLine(t, 2, false, 600*time.Millisecond)
-	l.groups[1].host.rows[a].service.clock -= grid.Time(time.Hour / 2)
+	caller, both := l.groups[0], l.groups
 	l.pass(grid.MaxReplyWait * 13 / 12)
-	l.groups[0].expect(l.groups[0].told(), "2 no reply")
-	l.groups[0].expect(l.groups[0].host.rows[a].service.stoodStill, "0s")
+	caller.expect(caller.told(), "2 no reply")
+	caller.expect(caller.host.rows[a].service.stoodStill, "0s")
+
+	l.pass(time.Minute)
+	l.groups = both[:1]
+	l.pass(time.Hour / 2)
+	caller.client(1, caller.now, "defer") // in a new session
+	l.pass(grid.MaxReplyWait / 4)
+	l.groups = both
+	l.pass(grid.MaxReplyWait * 10 / 12)
+	caller.expect(caller.told(), "1 no reply")
+	caller.expect(caller.host.rows[a].service.stoodStill, "0s")
 }
 
 // Several callees may between them always be in a hitch.

@@ -71,22 +71,38 @@ func TestACallThatALiveFormerGroupHoldsIsNotRejected(t *testing.T) {
 	}
 }
 
-// Call 1 was lost with group 2. The caller has been on group 1 before. Group 3 has never had either end, and is down.
-func TestCallsBehindALostOneDoNotWaitForAnUnrelatedGroup(t *testing.T) {
-	if knownbug.Open(t, "S1504", `got \[\], want \[a:2\]`) {
-		return
-	}
-	g := newBench(t)
-	inquiry := g.farHasBeenOn(1, 2, 1)
-	g.retireDead(2)
+// flushBesideGroup3 brings an inquiry and call 2, and returns what has run after two flushes. Group 3 has never had either end.
+func (g *bench) flushBesideGroup3(inquiry []byte, up ...grid.GroupID) []string {
 	g.stream(1, inquiry, call(a, 2, 1, "set"))
 	for range 2 {
 		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Flush{Flush: &control.Flush{Groups: []uint32{0, 1, 3}}}}).Encode())
-		g.stream(1, (&control.Message{Kind: &control.Message_Flushed{Flushed: true}}).Encode())
-		g.acknowledgeAll(1)
+		for _, group := range up {
+			g.stream(group, (&control.Message{Kind: &control.Message_Flushed{Flushed: true}}).Encode())
+			g.acknowledgeAll(group)
+		}
 		g.acknowledgeAll(grid.Registry)
 		g.drain(nil)
 	}
 	g.wait(time.Hour)
-	g.expect(g.ran, "[a:2]")
+	return g.ran
+}
+
+// Call 1 was lost with group 2. The caller has been on group 1 before.
+func expectTheCallBehindALostOne(t *testing.T, up ...grid.GroupID) {
+	g := newBench(t)
+	inquiry := g.farHasBeenOn(1, 2, 1)
+	g.retireDead(2)
+	g.expect(g.flushBesideGroup3(inquiry, up...), "[a:2]")
+}
+
+// This shows that the next test fails only for want of group 3.
+func TestCallsBehindALostOneRunOnceAllGroupsAreFlushed(t *testing.T) {
+	expectTheCallBehindALostOne(t, 1, 3)
+}
+
+func TestCallsBehindALostOneDoNotWaitForAnUnrelatedGroup(t *testing.T) {
+	if knownbug.Open(t, "S1504", `got \[\], want \[a:2\]`) {
+		return
+	}
+	expectTheCallBehindALostOne(t, 1)
 }

@@ -1,0 +1,143 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/gateway/router"
+	"meridian/internal/identity/token"
+	"meridian/internal/platform/process"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// A gridAfterAMove answers for the registry and three groups. Group 1 has always just taken a service.
+type gridAfterAMove struct {
+	fullRegistry
+	services []steadyService
+	orders   chan *request.Order
+}
+
+type steadyService struct {
+	address string
+	group   grid.GroupID
+	busy    float64
+	isNew   bool // so averages don't show it
+}
+
+func serverAfterAMove(t *testing.T, services ...steadyService) (*Server, <-chan *request.Order) {
+	g := gridAfterAMove{fullRegistry{make(chan *router.Router, 1)}, services, make(chan *request.Order, 1)}
+	w := process.New(g, new(process.Clock))
+	t.Cleanup(w.Stop)
+	r := router.New(router.Config{Replicas: 1}, w)
+	g.asker <- r
+	s := New(Config{Router: r, Replicas: 1, Groups: []grid.GroupID{0, 1, 2}})
+	s.founded.Store(true)
+	for _, group := range append(s.cfg.Groups, grid.Registry) {
+		g.Send(grid.NodeID{Group: group}, 0, []byte{byte(grid.FrameProbe)})
+	}
+	return s, g.orders
+}
+
+func (g gridAfterAMove) Send(to grid.NodeID, _ grid.Channel, frame []byte) {
+	r := <-g.asker
+	g.asker <- r
+	id, body, _ := grid.DecodeExchange(frame[1:])
+	answer := func(m proto.Message) {
+		r.Receive(to, grid.AppendExchange(nil, grid.FrameResponse, id, control.Append(nil, m)))
+	}
+	q, c := new(control.Question), new(request.Command)
+	switch kind := grid.FrameKind(frame[0]); {
+	case kind == grid.FrameProbe:
+		r.Receive(to, grid.Leadership{Term: 1, Known: true}.Frame())
+	case kind == grid.FrameSubmit && proto.Unmarshal(body, c) == nil:
+		if len(g.orders) == 0 {
+			g.orders <- c.GetOrder()
+		}
+		answer(request.NewResponse(nil, nil))
+	case kind != grid.FrameAsk || proto.Unmarshal(body, q) != nil:
+	case to.Group == grid.Registry:
+		answer(&control.Report{Registry: control.Append(nil, g.query(q.GetRegistry()))})
+	default:
+		answer(&control.Report{Load: g.load(to.Group, q.GetLoad())})
+	}
+}
+
+func (gridAfterAMove) query(encoded []byte) *request.Response {
+	q := new(request.Query)
+	err := proto.Unmarshal(encoded, q)
+	if q.GetMoves() == nil {
+		pilot := &apiv1.Autopilot{On: true, Hot: 0.7, MovesPerHour: 10, BytesPerHour: 1 << 30}
+		return request.NewResponse(&request.Survey{Groups: []*apiv1.Group{{Group: 0}, {Group: 1}, {Group: 2}}, Autopilot: pilot}, err)
+	}
+	move := &apiv1.Move{Destination: 1, Phase: apiv1.Phase_PHASE_DONE, Receipt: new(apiv1.Receipt), Timeline: []*apiv1.Step{{At: timestamppb.Now()}}}
+	return request.NewResponse(&apiv1.ListMovesResponse{Moves: []*apiv1.Move{move}}, err)
+}
+
+func (g gridAfterAMove) load(group grid.GroupID, q *control.LoadQuestion) *control.Load {
+	load := &control.Load{Totals: &control.ApplyTotals{ElapsedNanos: time.Now().UnixNano()}}
+	for id, s := range g.services {
+		if s.group != group {
+			continue
+		}
+		listed := &control.ServiceLoad{Service: uint32(id), Address: s.address, Fuel: int64(s.busy * float64(load.Totals.ElapsedNanos))}
+		if !s.isNew {
+			listed.Busy = s.busy
+		}
+		load.Services++
+		load.Busy += listed.Busy
+		load.Totals.BusyNanos += listed.Fuel
+		if q.All && (q.Tenant == nil || *q.Tenant == grid.Prefix(s.address)) {
+			load.Top = append(load.Top, listed)
+		}
+	}
+	return load
+}
+
+// Group 0 is hot. By the averages group 1 is idle, but only group 2 has room.
+var filledJustNow = []steadyService{{"a", 0, 0.3, false}, {"b", 0, 0.5, false}, {"arrived", 1, 0.6, true}, {"c", 2, 0.1, false}}
+
+func expectOneMoveToGroup2(t *testing.T, moves []*apiv1.Placement) {
+	if t.Helper(); len(moves) != 1 || moves[0].Group != 2 {
+		t.Errorf("the moves are %v, want one to group 2", moves)
+	}
+}
+
+func rebalanceAs(t *testing.T, s *Server, role token.Role) *apiv1.PlanResponse {
+	plan, err := s.Plan(WithCaller(t.Context(), token.Claims{Role: role}), connect.NewRequest(&apiv1.PlanRequest{Goal: &apiv1.PlanRequest_Rebalance_{}}))
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+	return plan.Msg
+}
+
+// P1506.
+func TestARebalancingDoesNotOverfillAGroupThatHasJustTakenAService(t *testing.T) {
+	s, _ := serverAfterAMove(t, filledJustNow...)
+	expectOneMoveToGroup2(t, rebalanceAs(t, s, token.Operate).Moves)
+}
+
+// P1633. It has had no look since the arrival.
+func TestTheAutopilotDoesNotOverfillAGroupThatHasJustTakenAService(t *testing.T) {
+	s, orders := serverAfterAMove(t, filledJustNow...)
+	if err := (&autopilot{Server: s}).relieve(WithCaller(t.Context(), token.Claims{Subject: "autopilot"}), []uint32{0}, 0); err != nil {
+		t.Fatal(err)
+	}
+	expectOneMoveToGroup2(t, (<-orders).Request.Moves)
+}
+
+// P1631.
+func TestAViewersPlanDoesNotBlameItsServicesForATenantsLoad(t *testing.T) {
+	s, _ := serverAfterAMove(t, []steadyService{{"acme:busy", 1, 0.8, false}, {"a", 1, 1e-6, false}, {"b", 1, 1e-6, false}, {"arrived", 1, 1e-6, true}}...)
+	if plan := rebalanceAs(t, s, token.View); len(plan.Moves) > 0 || !strings.Contains(fmt.Sprint(plan.Notes), "group 1 stays at 80%: it has other tenants' services") {
+		t.Errorf("it plans %v, and says %q", plan.Moves, plan.Notes)
+	}
+}
