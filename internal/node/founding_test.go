@@ -15,6 +15,24 @@ import (
 	"meridian/internal/storage/wal"
 )
 
+// restoredFolder returns that of a replica which is yet to be founded, at an index, and the path of its restored state.
+func restoredFolder(t *testing.T, index uint64) (_ topology.Folder, _ *topology.Config, restored string) {
+	plan, err := provision.Create(t.TempDir(), provision.Spec{
+		Groups: 1, Replicas: 1, Hosts: []string{"127.0.0.1"}, Gateways: []string{"127.0.0.1"}, Settings: provision.Settings{Port: 1},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	folder := plan.Folder(grid.NodeID{})
+	config, err := folder.Config()
+	restored = filepath.Join(folder.Path(topology.RestoredFolder), replica.StateFolder)
+	err = errors.Join(err, os.MkdirAll(restored, 0o700), os.WriteFile(filepath.Join(restored, "7.sst"), []byte("pairs"), 0o600))
+	if err = errors.Join(err, topology.WriteSealed(folder.Path(topology.FounderFile), index)); err != nil {
+		t.Fatal(err)
+	}
+	return folder, config, restored
+}
+
 // S821: a restored replica's founding ends after its state has been made, and before its log.
 func TestAFoundingThatWasInterruptedIsFinished(t *testing.T) {
 	const index = 77
@@ -33,17 +51,8 @@ func TestAFoundingThatWasInterruptedIsFinished(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			plan, err := provision.Create(t.TempDir(), provision.Spec{
-				Groups: 1, Replicas: 1, Hosts: []string{"127.0.0.1"}, Gateways: []string{"127.0.0.1"}, Settings: provision.Settings{Port: 1},
-			})
-			must(err)
-			folder := plan.Folder(grid.NodeID{})
-			config, err := folder.Config()
-			must(err)
+			folder, config, restored := restoredFolder(t, index)
 			data, permit := folder.Path(config.Data), folder.Path(topology.FounderFile)
-			restored := filepath.Join(folder.Path(topology.RestoredFolder), replica.StateFolder)
-			must(errors.Join(os.MkdirAll(restored, 0o700), os.WriteFile(filepath.Join(restored, "7.sst"), []byte("pairs"), 0o600)))
-			must(topology.WriteSealed(permit, index))
 
 			config.Data = data // so that the state is copied
 			obstacle := filepath.Join(restored, "8.sst")
@@ -74,16 +83,9 @@ func TestAReplicaIsFoundedOnEmptyMounts(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	plan, err := provision.Create(t.TempDir(), provision.Spec{
-		Groups: 1, Replicas: 1, Hosts: []string{"127.0.0.1"}, Gateways: []string{"127.0.0.1"}, Settings: provision.Settings{Port: 1},
-	})
-	must(err)
-	folder := plan.Folder(grid.NodeID{})
-	config, err := folder.Config()
-	must(err)
-	data, restored := folder.Path(config.Data), filepath.Join(folder.Path(topology.RestoredFolder), replica.StateFolder)
-	must(errors.Join(os.MkdirAll(data, 0o700), os.MkdirAll(restored, 0o700), os.WriteFile(filepath.Join(restored, "7.sst"), []byte("pairs"), 0o600)))
-	must(topology.WriteSealed(folder.Path(topology.FounderFile), 77))
+	folder, config, _ := restoredFolder(t, 77)
+	data := folder.Path(config.Data)
+	must(os.MkdirAll(data, 0o700))
 	log, state := t.TempDir(), t.TempDir()
 	for name, disk := range map[string]string{replica.LogFolder: log, replica.StateFolder: state} {
 		must(errors.Join(os.Mkdir(filepath.Join(disk, "lost+found"), 0o700), os.Symlink(disk, filepath.Join(data, name))))

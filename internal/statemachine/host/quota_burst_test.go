@@ -40,8 +40,8 @@ func TestABurstInOneGroupFillsAQuotaOfBytesAndDoesNotPassIt(t *testing.T) {
 	}
 }
 
-func TestATenantNearItsQuotaOfBytesKeepsItsShareOfTime(t *testing.T) {
-	g := newBench(t)
+// fuelOfTwoTenants floods acme, which is near its quota of bytes, and zeta. It returns what each has had when so many calls are left.
+func (g *bench) fuelOfTwoTenants(left int64) map[string]int64 {
 	g.deployFor("acme", 10, 20)
 	g.deployFor("zeta", 30, 20)
 	g.setQuota(&control.Quota{Bytes: 1 << 20})
@@ -49,13 +49,18 @@ func TestATenantNearItsQuotaOfBytesKeepsItsShareOfTime(t *testing.T) {
 	for n := range uint64(4000) {
 		calls = append(calls, call(10+grid.ServiceID(n%40), n+1, 0, "slow"))
 	}
-	for g.stream(1, calls...); g.custody() > 3000; {
+	for g.stream(1, calls...); g.custody() > left; {
 		g.wait(time.Millisecond)
 	}
 	had := map[string]int64{}
 	for s := range g.host.services {
 		had[s.tenant.name] += s.meter.fuel
 	}
+	return had
+}
+
+func TestATenantNearItsQuotaOfBytesKeepsItsShareOfTime(t *testing.T) {
+	had := newBench(t).fuelOfTwoTenants(3000)
 	if 10*had["acme"] < 9*had["zeta"] || 10*had["zeta"] < 9*had["acme"] {
 		t.Errorf("the tenants have had %v", had)
 	}
@@ -65,21 +70,8 @@ func TestATenantNearItsQuotaOfBytesKeepsItsShareOfTime(t *testing.T) {
 func TestATenantNearItsQuotaOfBytesTakesNoneOfItsNeighboursTime(t *testing.T) {
 	for _, cores := range []int64{2, 4} {
 		g := newBench(t)
-		g.deployFor("acme", 10, 20)
-		g.deployFor("zeta", 30, 20)
-		g.setQuota(&control.Quota{Bytes: 1 << 20})
 		g.observations = &control.Observations{Cores: uint32(cores)}
-		var calls [][]byte
-		for n := range uint64(4000) {
-			calls = append(calls, call(10+grid.ServiceID(n%40), n+1, 0, "slow"))
-		}
-		for g.stream(1, calls...); g.custody() > 2500; {
-			g.wait(time.Millisecond)
-		}
-		had := map[string]int64{}
-		for s := range g.host.services {
-			had[s.tenant.name] += s.meter.fuel
-		}
+		had := g.fuelOfTwoTenants(2500)
 		if tight, other := had["acme"], had["zeta"]/cores; 10*tight < 9*other || 10*other < 9*tight {
 			t.Errorf("on %d cores the tight tenant has had the time of %d fuel, and the other of %d", cores, tight, other)
 		}

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
@@ -17,13 +16,7 @@ func TestRecordsFromBeforeAccountsAreKeptAndThenForgottenFirst(t *testing.T) {
 	lower(t, &defaults.Registry.MaxMemos, 10)
 	lower(t, &defaults.Registry.MaxAuditRecords, 10)
 	h := tenancy{newHarness(t, false), t}
-	var r *Registry
-	h.leader.Machine = must(machine.Open(grid.Registry, h.leader.store, &defaults.Shared, func(env *machine.Env, saved []byte) (machine.Logic, error) {
-		logic, err := Load(env, saved)
-		r = logic.(*Registry)
-		return logic, err
-	}))(t)
-	h.leader.Lead(true)
+	r := h.exposeLeader()
 	memo := &record.Memo{Response: request.NewResponse(nil, conflict("as before"))}
 	for n := uint64(1006); n <= 1015; n++ {
 		r.records.Put(record.Key(record.AuditKeys, n), &apiv1.AuditRecord{Number: n, Action: "old"})

@@ -88,6 +88,17 @@ func newHarness(t fataler, withTwin bool) *harness {
 	return h
 }
 
+// exposeLeader opens a new harness's leader again, and returns its registry.
+func (h *harness) exposeLeader() (r *Registry) {
+	h.leader.Machine = must(machine.Open(grid.Registry, h.leader.store, &defaults.Shared, func(env *machine.Env, saved []byte) (machine.Logic, error) {
+		logic, err := Load(env, saved)
+		r = logic.(*Registry)
+		return logic, err
+	}))(h.t)
+	h.leader.Lead(true)
+	return r
+}
+
 // apply applies one entry.
 func (h *harness) apply(inputs machine.Inputs) {
 	entry := machine.Entry(h.now, h.observations, inputs)

@@ -8,7 +8,6 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/testing/knownbug"
 )
@@ -19,17 +18,12 @@ func TestASignatureThatWasRefusedCannotBeUsedAYearLater(t *testing.T) {
 		return
 	}
 	h := newHarness(t, false)
-	h.leader.Machine = must(machine.Open(grid.Registry, h.leader.store, &defaults.Shared, func(env *machine.Env, saved []byte) (machine.Logic, error) {
-		r, err := Load(env, saved)
-		r.(*Registry).RequireSignatures(func(statement, signature []byte) error {
-			if !slices.Equal(statement, signature) {
-				return errors.New("not signed")
-			}
-			return nil
-		})
-		return r, err
-	}))(t)
-	h.leader.Lead(true)
+	h.exposeLeader().RequireSignatures(func(statement, signature []byte) error {
+		if !slices.Equal(statement, signature) {
+			return errors.New("not signed")
+		}
+		return nil
+	})
 	h.found(2, 1)
 	retire := func() error {
 		return h.do(&request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: 1, Signature: grid.RetirementStatement(1)}}}, nil)

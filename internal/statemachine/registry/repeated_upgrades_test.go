@@ -8,20 +8,13 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry/request"
 )
 
 // L1142.
 func TestAMigrationThatAnEarlierReleaseMayHaveRunNeedsALabel(t *testing.T) {
 	h := newHarness(t, false)
-	var r *Registry
-	h.leader.Machine = must(machine.Open(grid.Registry, h.leader.store, &defaults.Shared, func(env *machine.Env, saved []byte) (machine.Logic, error) {
-		logic, err := Load(env, saved)
-		r = logic.(*Registry)
-		return logic, err
-	}))(t)
-	h.leader.Lead(true)
+	r := h.exposeLeader()
 	h.found(1, 1)
 	r.services[0].Upgraded = r.state.Version // all that such a release has left of an upgrade
 	for i, step := range []struct{ code, migration, again, want string }{

@@ -48,12 +48,18 @@ func TestTheLongestKeysAreBackedUpAndListed(t *testing.T) {
 	r.mentions("inspect urls --prefix "+key(keys-1), fmt.Sprint(keys, " keys in all"), key(keys-1))
 }
 
-func TestARevivalThatWasCutShortKeepsItsBackupFromPrunes(t *testing.T) {
-	t.Parallel()
-	u := newUser(t)
+// upWithFiveVisits starts two groups. Group 1 has the service visits, which has counted to 5.
+func (u user) upWithFiveVisits() {
+	u.Helper()
 	u.run("up --detach --groups 2 --replicas 1 --port 0")
 	u.run("deploy hoard --address visits --group 1")
 	u.run("call visits add 5")
+}
+
+func TestARevivalThatWasCutShortKeepsItsBackupFromPrunes(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.upWithFiveVisits()
 	u.run("backup backups")
 	u.run("call visits add 1")
 	u.run("backup backups --full")
@@ -68,9 +74,7 @@ func TestARevivalThatWasCutShortKeepsItsBackupFromPrunes(t *testing.T) {
 func TestARevivalTakesNoBackupThatARestoreHasLeftBehind(t *testing.T) {
 	t.Parallel()
 	u, r, place := newUser(t), newUser(t), filepath.Join(t.TempDir(), "backups")
-	u.run("up --detach --groups 2 --replicas 1 --port 0")
-	u.run("deploy hoard --address visits --group 1")
-	u.run("call visits add 5")
+	u.upWithFiveVisits()
 	first := decoded[backupSummary](u, "backup %s", place)
 	u.run("call visits add 1000")
 	u.run("backup %s", place)
@@ -149,9 +153,7 @@ func TestAnUpgradeDoesNotStopARevival(t *testing.T) {
 	t.Parallel()
 	u, folder := newUser(t), filepath.Join(t.TempDir(), "backups")
 	u.must(os.CopyFS(filepath.Join(u.home, "notebook"), os.DirFS("testdata/notebook")))
-	u.run("up --detach --groups 2 --replicas 1 --port 0")
-	u.run("deploy hoard --address visits --group 1")
-	u.run("call visits add 5")
+	u.upWithFiveVisits()
 	u.run("backup %s", folder)
 	from, err := places.Open(folder)
 	u.must(err)

@@ -38,9 +38,7 @@ func TestARevivalNamesAnUpgradeThatHasKeptTheModule(t *testing.T) {
 func TestAPausedRevivalDoesNotUndoALaterUpgrade(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
-	u.run("up --detach --groups 2 --replicas 1 --port 0")
-	u.run("deploy hoard --address visits --group 1")
-	u.run("call visits add 5")
+	u.upWithFiveVisits()
 	u.run("backup backups")
 	u.run("upgrade examples/bank --address visits")
 	module := func() string { return decoded[struct{ Module string }](u, "inspect visits").Module }

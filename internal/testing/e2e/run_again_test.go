@@ -23,14 +23,21 @@ func (u user) generationIn(path string) uint32 {
 	return m.Generation
 }
 
+// failsWithoutTheRegistry runs commands while the registry is paused.
+func (u user) failsWithoutTheRegistry(lines ...string) {
+	u.Helper()
+	u.onEachReplica(grid.Registry, (*localgrid.Node).Pause)
+	for _, line := range lines {
+		u.fails(line)
+	}
+	u.onEachReplica(grid.Registry, (*localgrid.Node).Resume)
+}
+
 func TestReplaceAndAddGroupThatHaveTimedOutDoNothingTwice(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.run("up --detach --groups 1 --replicas 3 --port 0")
-	u.onEachReplica(grid.Registry, (*localgrid.Node).Pause)
-	u.fails("replace 0/1 --timeout 10s")
-	u.fails("add-group --timeout 3s")
-	u.onEachReplica(grid.Registry, (*localgrid.Node).Resume)
+	u.failsWithoutTheRegistry("replace 0/1 --timeout 10s", "add-group --timeout 3s")
 	u.run("replace 0/1")
 	if generation := u.generationIn(localgrid.DefaultDir + "/nodes/0-1"); generation != 2 {
 		t.Errorf("the replacement has generation %d", generation)
@@ -93,9 +100,7 @@ func TestALocalGatewayKeepsItsPortWhenItsReplacementIsRunAgain(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.run("up --detach --groups 1 --replicas 1 --port 0")
-	u.onEachReplica(grid.Registry, (*localgrid.Node).Pause)
-	u.fails("replace gateway/0 --timeout 8s")
-	u.onEachReplica(grid.Registry, (*localgrid.Node).Resume)
+	u.failsWithoutTheRegistry("replace gateway/0 --timeout 8s")
 	before := u.manifest().Gateways[0]
 	if u.run("replace gateway/0"); u.manifest().Gateways[0] != before {
 		t.Errorf("the gateway has moved from %s to %s", before, u.manifest().Gateways[0])
@@ -107,9 +112,7 @@ func TestAddGroupDoesNotGoOnWithAGroupThatHasBeenRetiredSince(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.run("up --detach --groups 1 --replicas 1 --port 0")
-	u.onEachReplica(grid.Registry, (*localgrid.Node).Pause)
-	u.fails("add-group --timeout 8s")
-	u.onEachReplica(grid.Registry, (*localgrid.Node).Resume)
+	u.failsWithoutTheRegistry("add-group --timeout 8s")
 	u.run("up --detach --port 0")
 	u.run("drain 1")
 	u.run("retire 1")

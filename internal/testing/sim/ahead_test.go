@@ -2,14 +2,12 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/limits"
 	"meridian/internal/testing/sim/simdisk"
-	"meridian/internal/testing/sim/testservice"
 )
 
 const attackSeeds = 4
@@ -70,20 +68,7 @@ func TestLeadersThatShedCallsMayFail(t *testing.T) {
 	for seed := range uint64(attackSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			scenarioWithSeed(t, 7100000+seed, cramped(2, 3), func(s *simulation) {
-				services, padding := s.deployOn(0, 1), strings.Repeat("x", 10<<10)
-				mends := []func(){s.cutLinks(0, 1), s.cutLinks(1, 0)}
-				for i, caller := range services {
-					s.outcomeOf(s.ask(caller, testservice.Task{Path: []string{services[1-i].address, padding}, Fan: 200}))
-				}
-				for _, g := range s.groups {
-					for _, m := range g.members {
-						m.fill(0, 32)
-					}
-				}
-				s.pass(10 * time.Second)
-				for _, mend := range mends {
-					mend()
-				}
+				s.queueBetween(200)
 				for range 4 {
 					s.pass(s.Between(time.Millisecond, 500*time.Millisecond))
 					g := pick(s.Rand, s.groups...)

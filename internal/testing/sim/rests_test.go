@@ -23,6 +23,17 @@ func (p dawdler) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, err
 	return p.Program.Run(h, m, fuel)
 }
 
+// deployAndDawdle deploys services, and has one handler of the first take so long.
+func (s *simulation) deployAndDawdle(took time.Duration, groups ...grid.GroupID) []*service {
+	each := time.Duration(0)
+	s.wrap = func(p sandbox.Program) sandbox.Program { return dawdler{p, s, &each} }
+	services := s.deployOn(groups...)
+	each = took
+	s.outcomeOf(s.ask(services[0], testservice.Task{}))
+	each = 0
+	return services
+}
+
 // expectFewEntries lets time pass in which a group has nothing to do.
 func (s *simulation) expectFewEntries(g *group, d time.Duration) {
 	before := g.committed.index()
@@ -34,12 +45,7 @@ func (s *simulation) expectFewEntries(g *group, d time.Duration) {
 func TestAGroupDoesNotKeepLoggingWhileAServiceRests(t *testing.T) {
 	scenario(t, calm(1, 3), func(s *simulation) {
 		const took, rest = 1050 * time.Millisecond, 10500 * time.Millisecond
-		each := time.Duration(0)
-		s.wrap = func(p sandbox.Program) sandbox.Program { return dawdler{p, s, &each} }
-		c := s.deployOn(0)[0]
-		each = took
-		s.outcomeOf(s.ask(c, testservice.Task{}))
-		each = 0
+		c := s.deployAndDawdle(took, 0)[0]
 		next := s.ask(c, testservice.Task{})
 		s.expectEvent("overtime")
 		s.expectFewEntries(s.groups[0], rest-time.Second)
@@ -55,13 +61,8 @@ func TestALongRestHoldsUpOnlyItsService(t *testing.T) {
 	shape.limits = func(l *limits.Set) { l.Host.HoldUp.Set(20 * time.Millisecond) }
 	scenario(t, shape, func(s *simulation) {
 		const took, rest = 900 * time.Millisecond, 40500 * time.Millisecond
-		each := time.Duration(0)
-		s.wrap = func(p sandbox.Program) sandbox.Program { return dawdler{p, s, &each} }
-		services := s.deployOn(0, 0)
+		services := s.deployAndDawdle(took, 0, 0)
 		resting, neighbour := services[0], services[1]
-		each = took
-		s.outcomeOf(s.ask(resting, testservice.Task{}))
-		each = 0
 		next, calls := s.ask(resting, testservice.Task{}), len(s.clients.outcomes)
 		stop := s.keepCalling(neighbour, 500*time.Millisecond, testservice.Task{})
 		s.pass(rest / 2)
@@ -88,12 +89,7 @@ func TestACallToARestingServiceEndsWhateverHappensMeanwhile(t *testing.T) {
 			shape.limits = func(l *limits.Set) { l.Host.HoldUp.Set(20 * time.Millisecond) }
 			scenario(t, shape, func(s *simulation) {
 				const took, rest = 900 * time.Millisecond, 40500 * time.Millisecond
-				each := time.Duration(0)
-				s.wrap = func(p sandbox.Program) sandbox.Program { return dawdler{p, s, &each} }
-				c := s.deployOn(0)[0]
-				each = took
-				s.outcomeOf(s.ask(c, testservice.Task{}))
-				each = 0
+				c := s.deployAndDawdle(took, 0)[0]
 				next := s.ask(c, testservice.Task{Writes: 1})
 				s.pass(rest / 2)
 				s.expect(next.outcome == nil, "the service has not rested")

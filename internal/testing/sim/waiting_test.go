@@ -54,8 +54,8 @@ func TestCallsThatWaitedBeforeTheDisksFilledDoNotStopTheirGroupForGood(t *testin
 	})
 }
 
-// fillBetween has so many calls of 10 KiB wait in each of two groups for the other, fills the disks of both, and mends the link.
-func (s *simulation) fillBetween(calls int) {
+// queueBetween has so many calls of 10 KiB wait in each of two groups for the other, fills the disks of both, and mends the link.
+func (s *simulation) queueBetween(calls int) {
 	services, padding := s.deployOn(0, 1), strings.Repeat("x", 10<<10)
 	mends := []func(){s.cutLinks(0, 1), s.cutLinks(1, 0)}
 	for i, caller := range services {
@@ -70,6 +70,11 @@ func (s *simulation) fillBetween(calls int) {
 	for _, mend := range mends {
 		mend()
 	}
+}
+
+// fillBetween is queueBetween, after which both streams must drain.
+func (s *simulation) fillBetween(calls int) {
+	s.queueBetween(calls)
 	s.pass(waitLimit)
 	s.expect(s.undrainedStreams() == "", "the two groups wait for each other: %s", s.undrainedStreams())
 	for _, g := range s.groups {
