@@ -25,4 +25,4 @@ replace `TestWithoutTheRegistryEveryGroupConfirmsAnUnknownAddress`, which asked 
 **Attacked.** It held on real processes, also with 500 calls a second to a mistyped address while the registry was down, which cost a healthy service no call. The test that was replaced had also shown that all
 groups are asked when the registry is silent, and the new ones didn't. `TestWithoutTheRegistryEveryGroupIsAskedForAnAddress` now does.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -17,4 +17,4 @@ pushed clients' keys out. Those are now kept with the requests.
 
 **Attacked again.** Both scripts pass: a key outlasted 102,000 ended moves, and 100,100 refused imports. The changed `TestOldMovesAreForgottenWithTheirOrders` was read and is as strict: it still demands that the order and its name are gone, and now also that it doesn't run again. By reading, the command took the repeat of such an order for a success, though its moves may have been aborted. It now fails (`TestARepeatOfAnOrderWhoseMovesAreForgottenIsNoSuccess`).
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

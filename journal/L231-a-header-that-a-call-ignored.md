@@ -12,4 +12,4 @@
 
 **Attacked.** It held for six headers on both forms of a call, and for empty identities. Go's client also resends on `X-Idempotency-Key`, which is now refused likewise.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

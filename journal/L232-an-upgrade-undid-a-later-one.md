@@ -16,4 +16,4 @@ Other commands whose outcome is unknown, such as `pin`, could still take effect 
 
 **Attacked again.** The script passes, and so did 20 rounds in which a gateway was cut off or paused at a random moment of a run of upgrades.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -13,4 +13,4 @@ address never got an outcome, nor did its later ones, and `status` said healthy.
 
 **Attacked.** The first case held on real processes. By reading, `drain` may say that a group is safe to retire when the registry would then refuse that. That is [P150](P150-safe-to-retire-and-refused.md).
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

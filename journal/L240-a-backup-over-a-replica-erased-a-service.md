@@ -41,4 +41,4 @@ Nothing.
 
 **Attacked.** The script that first showed it now passes, with a wipe and with an outage. Under a checked load with moves, backups were unpacked over replicas 80 times, whole or in part and also taken from running ones, and nothing was lost. A replica from whose store a whole service had been cut was rebuilt, and copies that were damaged on all replicas while they arrived cost only themselves.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -30,4 +30,4 @@ About 30 bytes for each service in each checkpoint, and one hash of each pair in
 
 **Attacked.** One pair was cut out of the stores of a minority, in groups of three and five: the replica that caught up refused them, and took a sound state. No sound state was refused in about 200 catch-ups under load, with senders and receivers killed, full disks, moves and deletes, nor with imported, half-imported or deleted services, or stand-ins. Stripped services were only read. Reading found [L282](L282-a-sound-peer-was-blamed.md).
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -30,4 +30,4 @@ Otherwise it held on real processes: 39 rounds of numbered calls for replies of 
 
 **Attacked again.** With 400 such calls made at once, other clients were answered as fast as before. 24 calls, half of them in sessions, were told `busy` 368 times through a kill of the leader and a move, and then each ran once.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -23,6 +23,6 @@ A group with tickets sends each other group a small message every second or two,
 
 The time also runs while a client that is to bring the reply is itself down, or can't reach any of the gateways that are up. No fix is possible: the grid sees exactly what it sees of a client that will never call, and then the reply must end.
 
-**Attacked.** Broken once, which is L290. Otherwise a call back survived outages of 135 s of the worker's group and of the registry, on real processes, and forgotten replies still ended after 120 s: after retirements, on an added group, and with minorities down. The roll call had also [hidden failures from older tests](checking-changed-tests.md#tests-that-changed-with-the-testers-finds).
+**Attacked.** Broken once, which is L290. Otherwise a call back survived outages of 135 s of the worker's group and of the registry, on real processes, and forgotten replies still ended after 120 s: after retirements, on an added group, and with minorities down. The roll call had also [hidden failures from older tests](checking-changed-tests.md#tests-that-changed-with-the-finds-from-outside).
 
-**Found by** two independent testers, on real processes.
+**Found by** two models that had written none of the code, on real processes.

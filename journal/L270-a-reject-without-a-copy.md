@@ -12,4 +12,4 @@
 
 **Attacked.** Twice, 307 calls waited in a group that died and was retired; callee and caller were then restarted and moved, and a second dead group was retired. Each call had one outcome, and none was `Lost`. The fix's own case, a reject destroyed with the second group, was only read and run as its unit test. `TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed` is as strict as before: one exact count went from 1 to 2, for the new copy, and every check that all are freed is unchanged.
 
-**Found by** an independent tester, by reading.
+**Found by** a model that had written none of the code, by reading.

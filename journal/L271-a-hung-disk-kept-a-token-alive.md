@@ -15,4 +15,4 @@ and took a revoked token's calls until its lease ended. A gateway now waits a se
 
 **Attacked again.** With a gateway's syncs hanging, a replica of the registry or of a group was replaced, and the registry then restarted node by node. All 8 revoked tokens were refused within 1.3 s, and still were after the disk was mended and the gateway restarted without the registry.
 
-**Found by** an independent tester, by reading.
+**Found by** a model that had written none of the code, by reading.

@@ -12,4 +12,4 @@
 
 **Attacked.** Deploys and upgrades with new, used and repeated keys, with good, bad, mismatched and missing code, through two gateways and after a delete, all got true answers. A registry with no room for the module was only read.
 
-**Found by** an independent tester, by reading.
+**Found by** a model that had written none of the code, by reading.

@@ -25,4 +25,4 @@ A restart loses most of its spares, up to 32 as a rule. They are made again in t
 
 **Attacked.** The scripts that first showed it now pass, with one replica and with two. Under a checked load, a replica had backups of several branches unpacked over it, or was rolled back or wiped, 92 times, with 46 plain restarts between, and no answer was wrong and no restart found damage.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -25,4 +25,4 @@ the newest has, or that replaces its base. No frame that leads to the newest doe
 
 **Attacked.** In about 300 starts under a checked load, after kills, power cuts, partitions, dying and full disks and 16 catch-ups, no sound log was taken for damaged, and nothing was lost. That a log of one branch never meets the chain's new conditions was also checked by reading. The joining of two branches itself was not aimed at on real processes.
 
-**Found by** an independent tester, by reading.
+**Found by** a model that had written none of the code, by reading.

@@ -23,4 +23,4 @@ A wrong peer may go unnamed. It is still outvoted and rebuilt when it uses what 
 
 **Attacked.** One pair was cut out of the stores of a minority, in groups of three and five, and another replica caught up 16 times, mostly while it or the wrong peers were killed or paused. Only wrong peers were named, and it ended with a sound state. No run reached the error that names nobody, so that was only read.
 
-**Found by** an independent tester, by reading.
+**Found by** a model that had written none of the code, by reading.

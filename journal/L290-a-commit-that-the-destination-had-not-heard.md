@@ -15,4 +15,4 @@ an empty message about once a second. What an entry does changes, within the `en
 
 **Attacked.** The script that first showed it now passes, also with a destination that has never had a service and a source that restarts meanwhile. A forgotten reply still ended after 120 s among 203 moves.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -15,7 +15,7 @@ But since [L250](L250-calls-rejected-for-their-replies-room.md) an inquiry can w
 
 **Attacked.** On real processes (groups of one replica), 18 callers had 258 calls of 900 KB waiting in lines, some on the disk, when another group was retired as dead; then the callee moved. Without the fix some were rejected as lost, in 2 runs of 2. With it every call ran once, in order, and got its reply, in 4 runs: a plain move, one with the source killed at the commit, one with the destination killed then, and a move there and back.
 
-**Found by** an independent tester, by reading.
+**Found by** a model that had written none of the code, by reading.
 
 ## An inquiry that passes calls in another group
 

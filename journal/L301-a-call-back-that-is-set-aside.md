@@ -19,4 +19,4 @@ A group with a line looks at all its services for each roll call. `savedFormat` 
 
 **Attacked.** The lines were only read, and no fault was found in them. On real processes, a timer that said it lacked room stopped the time of another group's ticket through a move and restarts, and the time ran again once its service was deleted.
 
-**Found by** an independent tester, by reading.
+**Found by** a model that had written none of the code, by reading.

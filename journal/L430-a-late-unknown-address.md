@@ -13,4 +13,4 @@ which no gateway had said of it. It had not run, and nothing was lost.
 
 **Attacked.** On real processes the first case passes 5 times of 5; of 8,505 calls streamed across 30 deployments none made after one was refused, and counts and order were right; and 50,000 calls to an unknown address were all refused in 0.4 s. The changed test is as strict as the old: it demands the same endings, and fails if only the first call is refused.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -12,4 +12,4 @@
 
 **Attacked.** On real processes the first case gives zeros. In 1,000 calls that mixed puts, gets, scans and buffers of up to 70 KB, no buffer was dirty and no value was overwritten, against 894 dirty with the old SDK.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

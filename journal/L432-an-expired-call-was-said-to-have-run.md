@@ -12,4 +12,4 @@
 
 **Attacked.** Over HTTP on real processes, an expired call has no group or epoch, whether it was too old or had been acknowledged. Replies and rejects keep theirs, and a resend after a move still names the group where the call ran.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

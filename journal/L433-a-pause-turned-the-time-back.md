@@ -7,7 +7,7 @@
 **The fix** ([`replica/wall.go`](../internal/replica/wall.go)). A reading bounds the follower's clock from below. The same report has that follower's steady time, which lags the leader's, so the difference of the two bounds it from above, however long the report took.
 The reading counts as the time between those bounds that is nearest to the log's. So the time goes back only as far as clocks show that it is ahead.
 
-**The test.** `TestAPauseOfTheLeaderDoesNotTurnTheTimeBack`, in `internal/testing/sim`. In the tester's case, none of 4,912 calls ran.
+**The test.** `TestAPauseOfTheLeaderDoesNotTurnTheTimeBack`, in `internal/testing/sim`. In the finder's case, none of 4,912 calls ran.
 
 **What it costs.** A time that is ahead by less than the followers' least delay in applying an entry is not corrected. No format changes.
 
@@ -17,4 +17,4 @@ The reading counts as the time between those bounds that is nearest to the log's
 
 **Attacked again.** With the mend, on real processes, no late call ran under pauses, elections and restarts, and clocks that were wrong by 5 s and by an hour were followed and corrected.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

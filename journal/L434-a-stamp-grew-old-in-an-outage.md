@@ -17,4 +17,4 @@
 
 **Attacked again.** On real processes the case with two gateways and an outage of over 5 minutes got its replies, 3 of 3. Among 679,000 calls through three gateways under kills and cuts, in which 2,454 attempts were taken back, none ran twice, out of order or after a refusal. Nor did any of 601,000 from a client that was patched to leave gateways far sooner, with 20,194 taken back.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -17,4 +17,4 @@ At the restart no copy explained the mark that this had left, so it was put down
 
 **Attacked again.** On real processes, 21 replicas were killed as soon as the mark appeared, and each mark named its table and no state was set aside. With a damaged table of the state beside such a mark the replica was still rebuilt, 3 times of 3, and every read-back matched.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -14,4 +14,4 @@
 
 **Attacked.** It held with the group paused, and with the registry paused too. The records of refused imports pushed keys out, which is mended under [L230](L230-a-key-is-forgotten-early.md).
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

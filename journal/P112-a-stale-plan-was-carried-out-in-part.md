@@ -17,4 +17,4 @@ A plan that names a group which doesn't exist has that move refused and the othe
 
 **Attacked again.** The script passes: the second run fails, and the service stays.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

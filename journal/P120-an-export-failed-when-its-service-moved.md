@@ -13,4 +13,4 @@ And the command gave every `unavailable` the words of a request that has been se
 
 **Attacked.** Slow exports of 13 MiB ran under writes, 1,058 moves, deletes, and 22 kills and pauses. All 56 that ended were whole, of one moment, and had every call confirmed before they began; 52 had outlasted a move, 43 two or more, and 25 a delete. Six failed with a plain error, all in the run with faults.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

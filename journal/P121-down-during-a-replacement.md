@@ -12,4 +12,4 @@
 
 **Attacked.** `down` was refused in 10 of 10 replacements, each of which finished, and a later `down` stopped all nodes. Six times, `down` and at once `up --detach` beside an `up` in the foreground left the new grid running. Ctrl-C during a replacement was only read.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -12,4 +12,4 @@
 
 **Attacked.** A call to a service that was deleted with its dead group got the new words, and later that the service has been deleted.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

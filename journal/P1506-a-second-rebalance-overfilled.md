@@ -10,4 +10,4 @@
 
 The autopilot does the same. Its own last look was tried first, but with no cool-down that began before the arrival.
 
-**The test.** `TestAnOperatorsDay/move`, in `admin`, checks only that the plan takes that second. `TestTheAutopilotAllowsForTheLatestMoves` has the autopilot's part.
+**The tests,** in `admin`. `TestARebalancingDoesNotOverfillAGroupThatHasJustTakenAService` has scripted loads, and fails if the fresh figure is not used. `TestAnOperatorsDay/move` checks on real processes that the plan takes that second.

@@ -12,4 +12,4 @@
 
 **Attacked.** On a local grid, `replace` of a retired group's replica was refused with the right words, 2 times of 2, and `down` then worked.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

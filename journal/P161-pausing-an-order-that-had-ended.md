@@ -12,4 +12,4 @@
 
 **Attacked.** On real processes, `pause`, `resume` and `cancel` of an order that had ended exited with 1. Steering a running move still worked, also when its answer was lost once.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

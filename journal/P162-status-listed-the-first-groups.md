@@ -12,4 +12,4 @@
 
 **Attacked.** The case that showed it was run again on real processes, and is mended. A gateway that was down during the retirement, and starts while the registry is down, still lists the retired group as `down` until the registry is back.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -12,4 +12,4 @@
 
 **Attacked.** With the registry paused, `status` called the moves and the autopilot unknown, and its JSON had `registry_silent`, 2 times of 2. The gauges were only read, and the console was not tried.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -6,4 +6,4 @@
 
 **The fix.** A fresh reading now changes only a destination's total, and no service's load.
 
-**The test.** `TestTheAutopilotAllowsForTheLatestMoves`, in `admin`. It has no viewer.
+**The test.** `TestAViewersPlanDoesNotBlameItsServicesForATenantsLoad`, in `admin`. With the old reading its plan moves two idle services.

@@ -7,4 +7,4 @@
 **The fix.** It also looks at up to 1,000 that have changed in the registry's last 256 entries. That costs one more question.
 A second's reading is rough. Where 8 services fitted, four runs moved 7, 8, 9 and, on a shared core, 10.
 
-**The test.** `TestAPlanWaitsForTheLoadOfAMoveThatWasStagedLongAgo`, in `admin`.
+**The test.** `TestAPlanWaitsForTheLoadOfAMoveThatWasStagedLongAgo`, in `admin`. `TestTheAutopilotDoesNotOverfillAGroupThatHasJustTakenAService` fails with an autopilot that goes by its own last look.

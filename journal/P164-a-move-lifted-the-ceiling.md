@@ -12,4 +12,4 @@
 
 **Attacked.** On real processes, a flood with a move about every 5.5 s, and another with one every 2 s, kept level backlogs of 54,000 and 57,000 calls. None of their 1.2 million calls timed out.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -12,4 +12,4 @@ have no chance. A first window for every service would have cost each burst to a
 
 **The tests** are `TestTheFirstMomentsOfAGreatFloodAreRefusedToo`, in `internal/gateway/router`, whose scripted group now turns calls back too, and `TestTheClientsCallsThatWouldWaitVeryLongAreTurnedBack`, in the host.
 
-**Found by** an independent tester, in the check of the promises.
+**Found by** a model that had written none of the code, in the check of the promises.

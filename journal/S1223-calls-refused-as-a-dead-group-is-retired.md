@@ -1,6 +1,6 @@
 # S1223: calls to healthy services were refused just after a dead group was retired
 
-**Found by** a tester of [S261](S261-stranded-calls-after-a-move.md), on real processes, where it lasted 40 ms.
+**Found by** a model that tested the fix of [S261](S261-stranded-calls-after-a-move.md), on real processes, where it lasted 40 ms.
 
 **How it showed.** A service has its whole share of calls waiting for a dead group. When that is retired, its calls to healthy services get `ErrNoRoom`. On a simulated network with delays of 100 ms, that lasted 3 to 4 s.
 

@@ -17,4 +17,4 @@ build doesn't start on this one's. No release shares this build's formats. A gen
 
 **Attacked.** It held on real processes: in 7 rounds of damage with the registry down, the replaced node was always kept out.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

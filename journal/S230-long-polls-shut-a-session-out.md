@@ -13,4 +13,4 @@ One of them might have been the call to bring those replies.
 
 **Attacked.** 200 long polls did not shut a session out, on real processes. A client that is half full was not tried there.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

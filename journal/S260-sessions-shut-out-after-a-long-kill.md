@@ -23,7 +23,7 @@ the first, so the session stayed 5 minutes behind until the last of them had exp
 The mark is left all the same, and later attempts are told `expired`.
 
 **The tests.** `client`: `TestACallInDoubtIsWithdrawnWhenItIsOldByTheSteadyClock`, `TestOnlyTheFirstCallIsWithdrawn`. `host`: `TestAfterAJumpOnlyAWithdrawnCallExpires`, `TestAnOldCallBehindOneThatHasExpiredIsToldOfTheGapOnce`. `sim`: `TestAWithdrawnCallExpiresAtOnceAfterALongOutage`. Each fails without its part of the fix.
-On the tester's script all 20 sessions were served after 10 s, which are S17's two gaps. Four sessions that made from 1 to 50 calls a second were served within 1 s of a restart, and within 11 s of the end of a pause.
+On the finder's script all 20 sessions were served after 10 s, which are S17's two gaps. Four sessions that made from 1 to 50 calls a second were served within 1 s of a restart, and within 11 s of the end of a pause.
 Without the rule for busy sessions, two of those had not been 90 s after the pause.
 
 **What it costs.** It changes what an entry does (`entryFormat`), and no encoding. A call that is 5 minutes old and whose caller has gone may now be rejected, where a group with a slow clock would have run it.
@@ -31,4 +31,4 @@ Other clients have to [withdraw their calls](../docs/http.md#identities) themsel
 
 **Attacked.** It held on real processes: 11 outages of 295 to 660 s (kills, pauses and dropped replies, with paused or restarted gateways, broken connections and moves) under 45 Go sessions each. In ledgers of 671,000 calls none ran twice, out of order or after a refusal, and every session was served again. 2,286 HTTP sessions whose stamps turned 5 minutes old while attempts raced, some withdrawn, ran nothing after `expired` or behind the gap that follows it.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

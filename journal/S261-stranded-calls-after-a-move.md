@@ -6,7 +6,7 @@
 The same happened with no move, if the callee's group had taken the calls before it went down. And an arrival had no stranded calls until the next count, up to a second later.
 
 **The fix** (`host/memory.go`). Each count sends an empty message to every group that owes outcomes, if the stream to it is empty. So a group that is down has stalled by the next count.
-Until then, an arrival's calls to other groups are presumed to be stranded. On the tester's script no call is refused, after any of five moves.
+Until then, an arrival's calls to other groups are presumed to be stranded. On the finder's script no call is refused, after any of five moves.
 
 **The tests.** `sim`: `TestAServiceWithCallsToADownGroupCallsOthersAfterAMove`, which fails without either half. `host`: `TestCallsThatAGroupTookBeforeItWentDownAreStranded`.
 
@@ -17,4 +17,4 @@ For a second after a move, or while such arrivals follow each other within a sec
 
 **Attacked.** It held on real processes: the first script had no call refused after five moves. Two services that kept calling a down group were moved 18 times while replicas restarted; no call to a healthy service was refused, their stranded calls stopped growing, and all were answered in the end. Just after the dead group is retired, an idle service has its calls to healthy ones refused for about 40 ms, with or without a move. That was [S1223](S1223-calls-refused-as-a-dead-group-is-retired.md).
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

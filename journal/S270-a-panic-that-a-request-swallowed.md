@@ -18,4 +18,4 @@ That points to a signal from outside to the paused processes of a shared machine
 
 **Attacked.** Only read, and its test was run: no input is known that makes a lane panic. No node ended by itself in the runs with kills and pauses.
 
-**Found by** a developer, by reading, after an independent tester's lead.
+**Found by** a model that worked on the code, by reading, after another's lead.

@@ -12,4 +12,4 @@
 
 **Attacked.** A heavy writer moved while its destination was paused for 1.3 s at a time: both moves that met a stall ended, and no call took over 1.3 s. With a faster writer and the destination paused 70 to 90% of the time, two moves slowed their service and were still aborted at the documented 512 MiB. All 12,189 calls ran once.
 
-**Found by** an independent tester, as a lead, and a developer who followed it.
+**Found by** a model that had written none of the code, as a lead, and a developer who followed it.

@@ -9,7 +9,7 @@ There it counted as not yet asked about, so on full disks the next outcome asked
 **The fix.** A copy that is needed stays where it is ([`host/calls/retained.go`](../internal/statemachine/host/calls/retained.go)). One that isn't goes from the front or the back, or the last copy takes its place. So an answer writes at most one copy for each that it drops.
 On full disks no copy of over 8 KiB is moved into a smaller one's place: that one waits for a later answer. Only counting the moved copies as asked was not built, since every tenth call would still have rewritten them all.
 
-**The test.** `TestSmallCallsOnFullDisksDoNotRewriteTheCopiesThatTheirCallerLacks`, in `internal/statemachine/host`, counts the bytes that are written, and then asks for each copy. Under the tester's calls the state no longer grows, the reserve stays whole, and reads are answered.
+**The test.** `TestSmallCallsOnFullDisksDoNotRewriteTheCopiesThatTheirCallerLacks`, in `internal/statemachine/host`, counts the bytes that are written, and then asks for each copy. Under the finder's calls the state no longer grows, the reserve stays whole, and reads are answered.
 
 **What it costs.** Each answer still reads the copies that are needed. An answer that takes several steps now says how far it has come, in one more field. That changes the protocol, `entryFormat` and `savedFormat`, which had all been raised since the last release.
 
@@ -17,4 +17,4 @@ On full disks no copy of over 8 KiB is moved into a smaller one's place: that on
 On real processes two stripped callees, with 26 MiB of the reserve left, took a burst of calls and then 20 s of small ones. The state didn't grow, reads were answered, and all 40 outcomes that had been held up arrived in the end.
 In 150 seeds of a build that asked more often and looked at one copy a step, only one half-done answer was seen to cross a move or a burial, so that case rests mostly on reading: a copy is dropped for its number, never for its place.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

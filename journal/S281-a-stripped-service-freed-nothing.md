@@ -9,7 +9,7 @@ A compaction would have freed them, but had no space. The tests counted keys and
 
 **The fix.** An intake ends its table when 1 MiB of keys with the same first byte have followed others, and again where those keys end ([`store/ranges.go`](../internal/storage/store/ranges.go)). So only about 1 MiB at each end of a service's data shares a table with anything else.
 
-**The test.** `TestTheBytesOfADroppedRangeAreFreedAfterAMoveOrARestore`, in `internal/storage/store`, measures the files. In the tester's case the delete now frees 46 to 49 MiB, and the reserve is whole again.
+**The test.** `TestTheBytesOfADroppedRangeAreFreedAfterAMoveOrARestore`, in `internal/storage/store`, measures the files. In the finder's case the delete now frees 46 to 49 MiB, and the reserve is whole again.
 
 **What it costs.** Up to two more tables for each such stretch of keys. No format changes.
 
@@ -33,4 +33,4 @@ On real processes, deleting two services of 40 MiB on full disks, with 27 MiB of
 
 **Attacked again.** On real processes, 7 GB were written in place to large services under 51 moves, 14 deletes and 52 kills, each in the middle of writing several tables, some of a whole group or with a wiped disk. All 173 read-backs of every key of a service matched. In three runs on full disks, deleting two such services while their caller's group was paused freed 78 to 108 MiB a replica, and the other services were whole after restarts.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

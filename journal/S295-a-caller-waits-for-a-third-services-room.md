@@ -5,7 +5,7 @@ None of its next 120 calls to the same callee ran in 68 s. All ran afterwards, i
 
 **The cause** is [L250's fix](L250-calls-rejected-for-their-replies-room.md): that call is set aside, and its caller's later ones must stay behind it. Before, its handler was told `ErrNoRoom`, and the call was rejected or the reply lost. That was worse, so the fix stays.
 
-**Open: the attempt failed.** The reply was made to wait on the disk with its ticket, up to 128 MiB for each service, while the call went on. That passed this test, and was undone after a tester had run it on real processes:
+**Open: the attempt failed.** The reply was made to wait on the disk with its ticket, up to 128 MiB for each service, while the call went on. That passed this test, and was undone after another model had run it on real processes:
 with ten such callees, one group's outage filled a healthy group's disks. Then a bystander's writes were rejected, and up to 84 of 1,000 calls, whose replies ended as "no reply". That is worse than a wait. A bound for the whole group would only put the wait off,
 and would still add to what a group that is down costs the others' disks. The reply has to be somewhere, or its call must wait.
 
@@ -16,6 +16,6 @@ A group that is down may be owed more deferred replies than any disk holds. So f
 
 **Attacked.** By reading, nothing of the withheld replies is left in the host. On real processes the outage that had filled a healthy group's disks left 1,158 of 1,280 MiB free, all 1,000 replies arrived whole, and a bystander's 16 writes all succeeded.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.
 
 A second reader found that argument sound only under today's limits on `Defer`. To reserve a reply's room when it is put off would end the wait, at up to 1 MB a ticket. That has not been tried.

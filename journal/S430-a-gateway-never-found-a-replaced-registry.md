@@ -12,4 +12,4 @@
 
 **Attacked.** The case that showed it was run again on real processes, and the gateway served calls and requests alone. It also found a first group whose machines had all been replaced while it was down.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

@@ -12,4 +12,4 @@
 
 **Attacked.** With the first gateway paused, `export` and `replace` succeeded 6 times of 6 on real processes, and `export` did without TLS too. `add-group` was not run so.
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

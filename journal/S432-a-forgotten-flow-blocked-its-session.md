@@ -15,4 +15,4 @@ That attempt timed out, so the call was in doubt, and blocked its session until 
 
 **Attacked again.** On real processes the wait for a very old call began again whenever the client left a gateway, which with two gateways and no outcomes is every 10 s. Behind a reply that had been put off for over 5 minutes, the call that would bring it took 0.1 to 13 s, against at most 10 ms with one gateway or without the wait. No answer was wrong. It now waits only after 150 s without a gateway (`TestAChangeOfGatewayHoldsNoCallBack`).
 
-**Found by** an independent tester, on real processes.
+**Found by** a model that had written none of the code, on real processes.

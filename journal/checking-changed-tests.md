@@ -335,7 +335,7 @@ A delete on full disks no longer leaves a callee without copies ([P11](P11-where
 | `TestServicesThatAreDeletedTogetherDoNotCountOnTheSameSpace` and `TestReplicasAgreeWhenAMoveStripsADeletedService` want a stripped service with its copies | Yes. The demands on the disks and on the replicas are the same. |
 | `TestStoreMatchesModel` drops ranges too | Stricter. Its check of the disk also used to miss the spaces outside the first part. |
 
-## Tests that changed with the testers' finds
+## Tests that changed with the finds from outside
 
 Each was read by somebody who had not written it, and some were run against planted bugs.
 
