@@ -47,7 +47,7 @@ func (h *Host) postMigrations() grid.Time {
 	wake := grid.Never
 	h.migrations = slices.DeleteFunc(h.migrations, func(m waitingMigration) bool {
 		s := m.service
-		if s.clientsTaken < m.after && s.mail.Clients.Len() > 0 && s.leaving == nil {
+		if s.clientsTaken < m.after && s.mail.Clients.Len() > 0 && (s.leaving == nil || s.leaving.state.IsStaged()) {
 			return false
 		}
 		h.post(s, m.message)

@@ -22,8 +22,19 @@ func TestOnlyTheRegistryOrdersAMigration(t *testing.T) {
 
 // P811.
 func TestAMigrationWaitsForTheClientsCallsBeforeItAndNoLonger(t *testing.T) {
+	expectMigrationBehindClients(t, newBench(t))
+}
+
+// P1800.
+func TestAMigrationWaitsForTheClientsCallsThoughItsServiceHasAStagedCopy(t *testing.T) {
+	g := newBench(t)
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: uint32(a), Destination: 1, Staged: true}}}).Encode())
+	expectMigrationBehindClients(t, g)
+}
+
+func expectMigrationBehindClients(t *testing.T, g *bench) {
 	const before = 300
-	g, hash := newBench(t), sha256.Sum256([]byte("code"))
+	hash := sha256.Sum256([]byte("code"))
 	number := uint64(0)
 	next := func(_ uint64, c *grid.ClientCall) {
 		number++
