@@ -182,3 +182,32 @@ func TestAReplicaAsksItsPeersAgainBeforeItGivesUpItsState(t *testing.T) {
 		lacking.hardware.Hung = nil
 	})
 }
+
+// S1920. The source and three peers stay silent, and each is asked in its turn.
+func TestAGroupServesSoonOnceItsLoneHolderIsBackAfterALongTime(t *testing.T) {
+	t.Parallel()
+	for away := time.Minute; away < 90*time.Second; away += 10 * time.Second {
+		t.Run(away.String(), func(t *testing.T) {
+			scenario(t, calm(2, 7), func(s *simulation) {
+				services, g := s.deployOn(0, 1), s.groups[1]
+				holder := g.leader()
+				followers := except(g.members, holder)
+				s.fill(services[0], 100<<10)
+				s.sever(func(from, to grid.NodeID) bool { return among(followers[:3], from) && to.Group == 0 })
+				s.watch.promptly = phasePrepared
+				s.when(phasePrepared, func(*sighting) {
+					for _, m := range followers[3:] {
+						s.cutOff(m)
+					}
+				})
+				s.give(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(services[0], g.id)}})
+				s.awaitEvents("waited for a copy", 3)
+				back := s.cutOff(holder)
+				s.pass(away)
+				call := s.ask(services[1], testservice.Task{})
+				back()
+				s.await(15*time.Second, func() string { return unless(call.outcome != nil, "the call has no outcome") })
+			})
+		})
+	}
+}
