@@ -48,7 +48,7 @@ type autopilot struct {
 	failedAt   time.Time // to relieve a group
 	retryAfter time.Duration
 	watches    map[uint32]*balance.Watch
-	last       map[uint32]*control.Load // of the last look
+	seen       looks
 	baselines  map[uint32]*control.Load // with all services, from when a group was first suspected
 	needless   map[uint64]time.Time     // since when, by staged move
 }
@@ -59,7 +59,7 @@ func (s *Server) fly(ctx context.Context) {
 	for process.Sleep(ctx, lookWhileOff) {
 		a := &autopilot{
 			Server: s, began: time.Now(), preparedAt: time.Now(),
-			watches: map[uint32]*balance.Watch{}, last: map[uint32]*control.Load{}, baselines: map[uint32]*control.Load{},
+			watches: map[uint32]*balance.Watch{}, seen: looks{}, baselines: map[uint32]*control.Load{},
 		}
 		for a.step(ctx) && process.Sleep(ctx, lookEvery) {
 		}
@@ -118,8 +118,9 @@ func (a *autopilot) look(ctx context.Context, survey *request.Survey) (overloade
 			continue
 		}
 		group, watch := groupOf(g, load), cmp.Or(a.watches[id], new(balance.Watch))
-		lately, _ := busySince(a.last[id], load)
-		a.watches[id], a.last[id] = watch, load
+		lately, _ := busySince(a.seen.last(id), load)
+		a.watches[id] = watch
+		a.seen.add(id, load)
 		reading := balance.Reading{Busy: load.Busy, Lately: lately, Waiting: load.Waiting, Refusing: len(refused[id]) > 0, Short: group.Short()}
 		switch {
 		case watch.Look(time.Since(a.began), reading, hot):
@@ -141,7 +142,7 @@ func (a *autopilot) look(ctx context.Context, survey *request.Survey) (overloade
 
 // landscapeOf returns a landscape in which only the services of some groups may move, unless they have to rest.
 func (a *autopilot) landscapeOf(ctx context.Context, groups []uint32, earlier map[uint32]*control.Load) (*landscape, error) {
-	land, err := a.landscapeAfterMoves(ctx, earlier, func(group uint32) bool { return slices.Contains(groups, group) })
+	land, err := a.landscapeAfterMoves(ctx, a.seen, earlier, func(group uint32) bool { return slices.Contains(groups, group) })
 	if err != nil {
 		return nil, err
 	}

@@ -16,16 +16,17 @@ import (
 const (
 	averagesLag = 5 * time.Second // behind a move, by over 3% of its load
 	freshLook   = time.Second
+	noLoad      = 0.03             // of a group's time
 	avoidFor    = 10 * time.Minute // a group to which a move of the autopilot's has failed
 )
 
-// landscapeAfterMoves is landscapeSince, corrected for the latest moves. Just after one, that takes a second.
-func (s *Server) landscapeAfterMoves(ctx context.Context, earlier map[uint32]*control.Load, ofInterest func(group uint32) bool) (*landscape, error) {
+// landscapeAfterMoves is landscapeSince, corrected for the latest moves. Just after one, that takes up to a second.
+func (s *Server) landscapeAfterMoves(ctx context.Context, seen looks, earlier map[uint32]*control.Load, ofInterest func(group uint32) bool) (*landscape, error) {
 	latest, err := s.latestMoves(ctx)
 	if err != nil {
 		return nil, err
 	}
-	fresh := s.freshLoads(ctx, latest)
+	fresh := s.freshLoads(ctx, latest, seen)
 	land, err := s.landscapeSince(ctx, earlier, ofInterest)
 	if err == nil {
 		latest.correct(land.grid, fresh)
@@ -61,15 +62,21 @@ func (l latestMoves) age(m *apiv1.Move) time.Duration {
 	return l.at.Sub(m.Timeline[len(m.Timeline)-1].At.AsTime())
 }
 
-// justArrived reports whether a group's average has yet to show a service that it has taken.
-func (l latestMoves) justArrived(group uint32) bool {
-	return slices.ContainsFunc(l.moves, func(m *apiv1.Move) bool { return m.Destination == group && m.Receipt != nil && l.age(m) < averagesLag })
+// sinceArrival returns how long ago a group last took a service, and whether its average has yet to show that.
+func (l latestMoves) sinceArrival(group uint32) (age time.Duration, lags bool) {
+	age = averagesLag
+	for _, m := range l.moves {
+		if m.Destination == group && m.Receipt != nil {
+			age = min(age, l.age(m))
+		}
+	}
+	return age, age < averagesLag
 }
 
 // correct gives such a group its fresh load, if that is higher. And it has plans avoid a destination that may fail again.
 func (l latestMoves) correct(g balance.Grid, fresh map[uint32]float64) {
 	for i := range g {
-		if l.justArrived(g[i].ID) {
+		if _, lags := l.sinceArrival(g[i].ID); lags {
 			g[i].Busy = max(g[i].Busy, fresh[g[i].ID])
 		}
 	}
@@ -85,18 +92,62 @@ func (l latestMoves) correct(g balance.Grid, fresh map[uint32]float64) {
 }
 
 // freshLoads measures the groups that have just taken a service.
-func (s *Server) freshLoads(ctx context.Context, latest latestMoves) map[uint32]float64 {
+func (s *Server) freshLoads(ctx context.Context, latest latestMoves, seen looks) map[uint32]float64 {
 	groups, _ := s.knownGroups(ctx)
 	fresh := map[uint32]float64{}
 	for i, busy := range inParallel(groups, func(g *apiv1.Group) (busy float64) {
-		if latest.justArrived(g.Group) {
-			earlier := s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout)
-			process.Sleep(ctx, freshLook)
-			busy, _ = busySince(earlier, s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout))
+		if age, lags := latest.sinceArrival(g.Group); lags {
+			busy = s.busyAfter(ctx, g.Group, time.Now().Add(-age), seen[g.Group])
 		}
 		return busy
 	}) {
 		fresh[groups[i].Group] = busy
 	}
 	return fresh
+}
+
+// A look is a reading of a group's load.
+type look struct {
+	at   time.Time
+	load *control.Load
+}
+
+// looks are the autopilot's of the last second, by group and in order.
+type looks map[uint32][]look
+
+func (ls looks) add(group uint32, load *control.Load) {
+	kept := append(ls[group], look{time.Now(), load})
+	for len(kept) > 2 && time.Since(kept[1].at) >= freshLook {
+		kept = kept[1:]
+	}
+	ls[group] = kept
+}
+
+func (ls looks) last(group uint32) *control.Load {
+	if kept := ls[group]; len(kept) > 0 {
+		return kept[len(kept)-1].load
+	}
+	return nil
+}
+
+// busyAfter measures a group over a second that begins after an arrival. An overload waits for the autopilot, so that counts
+// the time for which it has watched already, and waits for no more if the arrival has brought no load.
+func (s *Server) busyAfter(ctx context.Context, group uint32, arrival time.Time, seen []look) float64 {
+	read := func() *control.Load { return s.load(ctx, group, new(control.LoadQuestion), glanceTimeout) }
+	var first look
+	if i := slices.IndexFunc(seen, func(l look) bool { return l.at.After(arrival) }); i >= 0 {
+		first = seen[i]
+	} else {
+		first = look{time.Now(), read()}
+	}
+	if len(seen) > 0 {
+		process.Sleep(ctx, lookEvery-time.Since(first.at))
+		now := read()
+		if busy, ok := busySince(first.load, now); ok && busy <= now.Busy+noLoad {
+			return busy
+		}
+	}
+	process.Sleep(ctx, freshLook-time.Since(first.at))
+	busy, _ := busySince(first.load, read())
+	return busy
 }

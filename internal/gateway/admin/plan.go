@@ -222,7 +222,7 @@ func (s *Server) planRebalance(ctx context.Context, goal *apiv1.PlanRequest_Reba
 	if !(limits.Hot > 0 && limits.Hot <= 1) || limits.Bytes < 0 {
 		return nil, invalid("hot is above 0 and at most 1, and no limit is negative")
 	}
-	land, err := s.landscapeAfterMoves(ctx, nil, func(uint32) bool { return true })
+	land, err := s.landscapeAfterMoves(ctx, nil, nil, func(uint32) bool { return true })
 	if err != nil {
 		return nil, err
 	}
