@@ -15,8 +15,9 @@ func TestKnowingThatADiskIsOldStopsNoGroupThatIsSureToBeSafe(t *testing.T) {
 			for oldDisks := range minority + 1 {
 				for _, waited := range []bool{false, true} {
 					old, up := n[rewound]+n[astray], n[counted]+n[rebuilding]
+					empty, elsewhere := n[blank]+n[blankAstray], n[astray]+n[blankAstray]
 					promised := up > minority || waited && up+n[vouched] > minority ||
-						size == replicas && (old+n[blank] <= minority || n[astray] == 0 && n[blank] <= minority && old+n[blank] < replicas) ||
+						size == replicas && (old+empty <= minority || elsewhere == 0 && empty <= minority && old+empty < replicas) ||
 						size < replicas && old <= oldDisks
 					got, without := knowing.enough(replicas, oldDisks, waited), blind.enough(replicas, oldDisks, waited)
 					if got != without && (got || promised) {
@@ -37,13 +38,15 @@ func TestKnowingThatADiskIsOldStopsNoGroupThatIsSureToBeSafe(t *testing.T) {
 	}
 }
 
-// L1700.
+// L1700 and L1860.
 func TestAGroupWaitsForALateMountBesideADiskThatIsKnownToBeOld(t *testing.T) {
-	var q quorum
-	for _, c := range []class{restarted, rewound, astray} {
-		q.add(standings[c])
-	}
-	if q.enough(3, 1, true) {
-		t.Error("it serves, though only the disk that isn't mounted may have the last calls")
+	for _, late := range []class{astray, blankAstray} {
+		var q quorum
+		for _, c := range []class{restarted, rewound, late} {
+			q.add(standings[c])
+		}
+		if q.enough(3, 1, true) {
+			t.Errorf("it serves with a log that is %s, though only the disk that isn't mounted may have the last calls", classNames[late])
+		}
 	}
 }

@@ -131,6 +131,15 @@ var missingClauses = []mutant{
 	{"all are enough with one current disk, though the rest are astray", of(3, budget{campaigns: 1, badDisks: 2}).knowingAges(), func(r *rules) {
 		r.add = func(q quorum, s lifeStatus) quorum { q.add(s); q.astray = 0; return q }
 	}},
+	{"an empty mount point is like any empty disk", of(3, budget{campaigns: 1, badDisks: 2}).knowingAges(), func(r *rules) {
+		r.add = func(q quorum, s lifeStatus) quorum {
+			if s.blank {
+				s.age = ageUnknown
+			}
+			q.add(s)
+			return q
+		}
+	}},
 	{"a power cut allows for any number of disks that are known to be old", of(5, budget{campaigns: 1, badDisks: 2, powerCuts: 1}).knowingAges(), func(r *rules) {
 		r.add = func(q quorum, s lifeStatus) quorum { q.add(s); q.old = 0; return q }
 	}},

@@ -57,22 +57,24 @@ const (
 	blank
 	rewound
 	astray
+	blankAstray
 	classes
 )
 
-var classNames = [classes]string{"counted", "rebuilding", "restarted", "vouched for", "blank", "rewound", "astray"}
+var classNames = [classes]string{"counted", "rebuilding", "restarted", "vouched for", "blank", "rewound", "astray", "blank and astray"}
 
 // The model has no use for the names of lives, except to tell the real rules whether two are the same.
 const presentLife, otherLife = 1, 2
 
 var standings = [classes]lifeStatus{
-	counted:    {life: presentLife, steady: true},
-	rebuilding: {life: presentLife, recovering: true, steady: true},
-	restarted:  {life: presentLife, recovering: true},
-	vouched:    {life: presentLife, recovering: true, vouched: true},
-	blank:      {life: presentLife, recovering: true, blank: true},
-	rewound:    {life: presentLife, recovering: true, age: ageRewound},
-	astray:     {life: presentLife, recovering: true, age: ageAstray},
+	counted:     {life: presentLife, steady: true},
+	rebuilding:  {life: presentLife, recovering: true, steady: true},
+	restarted:   {life: presentLife, recovering: true},
+	vouched:     {life: presentLife, recovering: true, vouched: true},
+	blank:       {life: presentLife, recovering: true, blank: true},
+	rewound:     {life: presentLife, recovering: true, age: ageRewound},
+	astray:      {life: presentLife, recovering: true, age: ageAstray},
+	blankAstray: {life: presentLife, recovering: true, blank: true, age: ageAstray},
 }
 
 // A fault is how a life began.
@@ -85,8 +87,9 @@ const (
 	currentDisk
 	oldDisk
 	emptyDisk
-	rewoundDisk // an old disk that is known to be
-	astrayDisk  // the same, and the later one is elsewhere
+	rewoundDisk     // an old disk that is known to be
+	astrayDisk      // the same, and the later one is elsewhere
+	emptyMountPoint // an empty disk, and the later one is elsewhere
 )
 
 type groupState struct {
@@ -243,6 +246,7 @@ func (s step) String() string {
 			lostState: "loses its state", reopened: "is opened again", currentDisk: "restarts",
 			oldDisk: "restarts with an old disk", emptyDisk: "restarts with an empty or damaged disk",
 			rewoundDisk: "restarts with a disk that it knows to be old", astrayDisk: "restarts without its mount",
+			emptyMountPoint: "restarts on an empty mount point",
 		}[s.fault]
 	case switches:
 		text = "every replica starts the next build"

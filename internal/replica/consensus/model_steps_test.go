@@ -309,7 +309,7 @@ func (t *turn) vouch() {
 // to the base and forgets its vote: by taking old appends it can reach any log and term that it ever had.
 func (t *turn) fail() {
 	left, class := t.from.left, t.from.replicas[t.index].class
-	for _, f := range [...]fault{lostState, reopened, currentDisk, oldDisk, emptyDisk, rewoundDisk, astrayDisk} {
+	for _, f := range [...]fault{lostState, reopened, currentDisk, oldDisk, emptyDisk, rewoundDisk, astrayDisk, emptyMountPoint} {
 		var spent *uint8
 		switch {
 		case f == lostState && left.rebuilds > 0 && class == counted:
@@ -381,6 +381,8 @@ func (m *groupModel) restart(r *modelReplica, f fault) {
 		r.class, r.runs = rewound, 0
 	case f == astrayDisk:
 		r.class, r.runs = astray, 0
+	case f == emptyMountPoint:
+		r.class, r.runs = blankAstray, 0
 	case r.class == vouched && m.rules.vouchesForLaterLives:
 		r.runs = 0
 	default:
@@ -401,10 +403,10 @@ func (m *groupModel) tolerated(w *groupState) bool {
 			up++
 		case r.bad():
 			bad++
-			if r.fault != emptyDisk {
+			if r.fault != emptyDisk && r.fault != emptyMountPoint {
 				old++
 			}
-			if r.fault == astrayDisk {
+			if r.fault == astrayDisk || r.fault == emptyMountPoint {
 				elsewhere++
 			} else if r.fault == oldDisk {
 				unknown++

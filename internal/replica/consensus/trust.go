@@ -50,7 +50,7 @@ import (
 //
 // A replica may know that its whole log is old: see logAge. It counts like any that has restarted, except where that knowledge shows
 // that too many disks are bad, and that waiting may bring what they lack. So the second rule needs one log that isn't known to be old,
-// and a majority of those if any is astray. The third needs its honest majority among those that aren't known to be old. The fourth takes any.
+// and a majority of those if any is astray, even a blank one. The third needs its honest majority among those that aren't known to be old. The fourth takes any.
 //
 // Messages may be delayed for any time, so an answer is weighed as of the moment when it was given:
 //
@@ -126,10 +126,13 @@ type quorum struct {
 	counted, restarted, blank int
 	vouched                   int // of the restarted
 	old                       int // of the restarted: known to be, and not vouched for
-	astray                    int // of the old
+	astray                    int // of the old and the blank: a mount point may be empty
 }
 
 func (q *quorum) add(s lifeStatus) {
+	if s.age == ageAstray && !s.counts() && !s.vouched {
+		q.astray++
+	}
 	switch {
 	case s.counts():
 		q.counted++
@@ -138,10 +141,7 @@ func (q *quorum) add(s lifeStatus) {
 	case s.vouched:
 		q.restarted++
 		q.vouched++
-	case s.age == ageAstray:
-		q.astray++
-		fallthrough
-	case s.age == ageRewound:
+	case s.age != ageUnknown:
 		q.old++
 		fallthrough
 	default:
