@@ -18,11 +18,14 @@ import (
 // If a data folder is emptied under a busy replica, a file that it is just making stays, with no mark beside it. A node must not
 // take any unknown folder with such files, so it notes in its own folder which one it last claimed.
 
-// claimedPrefix and the data folder's device and inode are the name of that note.
+// claimedPrefix and the data folder's lastingID are the name of that note. If it has none, its device and inode stand in.
 const claimedPrefix = "claimed-data-"
 
 // claimNote returns the note's name for the folder that is now at the data's path, or nothing.
 func (m marks) claimNote() string {
+	if id := lastingID(m.data); id != "" {
+		return claimedPrefix + id
+	}
 	var stat syscall.Stat_t
 	if syscall.Stat(m.data, &stat) != nil {
 		return ""

@@ -64,3 +64,13 @@ func (d *Disk) Freeze() (end func()) {
 	d.must(d.control(freeze, 0))
 	return func() { _ = d.control(thaw, 0) } // which fails if it is not frozen
 }
+
+// Renumber gives the disk another device number, as a boot may. No file may be open, and XFS needs the option nouuid.
+func (d *Disk) Renumber() {
+	old, err := os.Open(d.Dir) // keeps the old number taken
+	d.must(err)
+	defer old.Close()
+	d.must(unix.Syncfs(int(old.Fd())))
+	d.Freeze()() // leaves it nothing to write while it is copied
+	d.CutPower()
+}

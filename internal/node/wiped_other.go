@@ -1,0 +1,5 @@
+//go:build !linux
+
+package node
+
+func lastingID(string) string { return "" }
