@@ -20,7 +20,7 @@ func TestKnowingThatADiskIsOldStopsNoGroupThatIsSureToBeSafe(t *testing.T) {
 						size == replicas && (old+empty <= minority || elsewhere == 0 && empty <= minority && old+empty < replicas) ||
 						size < replicas && old <= oldDisks
 					got, without := knowing.enough(replicas, oldDisks, waited), blind.enough(replicas, oldDisks, waited)
-					if got != without && (got || promised) {
+					if got != without && (got || promised) || size == replicas && got != promised {
 						t.Fatalf("%+v of %d, with %d old disks allowed, waited: %v, is enough: %v", knowing, replicas, oldDisks, waited, got)
 					}
 				}

@@ -66,6 +66,12 @@ var pastBugs = []mutant{
 	{"what a life said while recovering counts once it is admitted", of(5, budget{campaigns: 1, appends: 1, badDisks: 1}), func(r *rules) {
 		r.precedes = func(_, _ lifeStatus) bool { return false }
 	}},
+	{"a rewound disk makes up the majority beside a late mount", of(3, budget{campaigns: 1, badDisks: 2}).knowingAges(), func(r *rules) {
+		r.setEnough(orAlso(func(q quorum, replicas, _, _ int, _ bool) bool {
+			disks := q.counted + q.restarted
+			return disks-q.astray >= grid.Majority(replicas) && disks > q.old && disks == replicas
+		}))
+	}},
 	{"a vote goes to a later life than the one that asked", of(5, budget{campaigns: 2, badDisks: 1}), func(r *rules) { r.misaddressesVotes = true }},
 	{"a restart forgets that the disk was empty", of(5, budget{campaigns: 1, badDisks: 2, powerCuts: 1}), func(r *rules) {
 		r.forgetsEmptyDisk = true
