@@ -4,7 +4,7 @@
 
 **Found by** a model that [took an allowance out of the seeds](strict-checks.md), and had written none of the code.
 
-**How it shows.** In wide seed 58000260, at `6696d0ab`, two followers of five were never ready at once in a minute. Wide seeds 310019 and 310179 failed so at `af76898f`. Those two were traced.
+**How it shows.** In wide seed 58000260, at `6696d0ab`, two followers of five were never ready at once in a minute. Wide seeds 310019 and 310179 failed so at `af76898f`. Those two were traced, and pass since [S1900](S1900-an-awaited-copy-was-read-back-in-short-steps.md) was fixed.
 
 **The cause.** A move [doesn't wait](leaving-replicas-behind.md) for a replica that its group can spare, and a replica isn't ready while it waits at a takeover. Since [S641](S641-moves-outpace-a-slow-follower.md) it begins
 its copies early. But if each takes it longer than the time between two moves, it still goes from one takeover to the next. The wait for [stragglers](S531-a-replica-left-behind-lost-ground.md) doesn't prevent that:

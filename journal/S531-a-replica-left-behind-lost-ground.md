@@ -23,7 +23,7 @@ The wait ends when the replica has passed the takeovers that it was late for, ha
 | 200 moves: how far the follower fell behind; the time for all | 10.8; 20.1 s | 3.5; 20.5 s |
 | 400 moves | 21.7; 40.1 s | 4.0; 42.2 s |
 
-The 2.5 s were later halved. Moves had become shorter, so each wait gained less log: with no grace for verifications the follower fell 5.4 s behind, and with the change 3.5.
+The 2.5 s were later halved. Moves had become shorter, so each wait gained less log: with no grace for verifications the follower fell 5.4 s behind, and with the change 3.5. Since [P1901](P1901-moves-wait-for-a-straggler.md) they are 10 s.
 
 **What it costs.** Nothing while all replicas keep up. Otherwise mirrors last longer, by as long as that replica needs to catch up. On the full grid moves also waited for replicas that were behind for lack of CPU time, which [no longer count](delays-that-copies-do-not-cause.md).
 

@@ -133,6 +133,7 @@ func (a *applier) waitsForCopy(entry machine.Opened) bool {
 		return awaited.Move != 0
 	}
 	a.awaited = awaited
+	r.verifier.SetAwaited(awaited.Move)
 	a.stock()
 	a.report(nil, nil)
 	switch index := a.machine.Index(); {

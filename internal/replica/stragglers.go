@@ -9,8 +9,10 @@ import (
 
 // A replica that is left behind learns of a move only when it has passed the takeovers before it. So it makes one after another
 // the copies that its peers made side by side, and would lose ground for as long as moves keep coming. A straggler is one that
-// has long been behind in that way, and is getting on. No further service is frozen until it has caught up, or CopyGrace has
-// passed. One that stands still is not waited for. Nor is one that is behind for another reason, such as a lack of CPU time,
+// has been behind in that way for a whole CopyGrace, though it reads ahead (readahead.go), and is getting on. No further service is
+// frozen until it has caught up, or as long again has passed.
+//
+// One that stands still is not waited for. Nor is one that is behind for another reason, such as a lack of CPU time,
 // since holding up moves gains it nothing. See journal/S531-a-replica-left-behind-lost-ground.md.
 
 // A lag lasts from when a replica is left behind until it has passed every takeover that it was late for.
@@ -39,7 +41,7 @@ func (l *lag) follow(now, heardAt time.Duration, s *control.ReplicaStatus) {
 
 func (l *lag) straggles(now time.Duration, grace *limits.Duration) bool {
 	lasted := l.movedAt - l.since
-	return grace.Reached(8*lasted) && l.waited >= lasted/3 && !grace.Reached(2*(now-l.movedAt))
+	return grace.Reached(lasted) && l.waited >= lasted/3 && !grace.Reached(2*(now-l.movedAt))
 }
 
 // findStragglers follows findLeftBehind.

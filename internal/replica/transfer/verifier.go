@@ -9,6 +9,7 @@ import (
 
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/storage/store"
 )
@@ -24,7 +25,8 @@ type Verifier struct {
 	StepBytes int // that it reads before it lets other work have the lane
 	Event     func(name string)
 
-	read atomic.Int64
+	read    atomic.Int64
+	awaited atomic.Uint64 // see SetAwaited
 
 	mu      sync.Mutex
 	fetched map[store.SpaceID]*fetched
@@ -150,8 +152,15 @@ func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done fu
 	v.Lane.Do(step)
 }
 
-// stepBytes lengthens the steps if they would be too many, since each waits for its turn on the lane.
+// SetAwaited says, from any lane, at which move's takeover the state machine has stopped, or 0.
+func (v *Verifier) SetAwaited(move grid.MoveID) { v.awaited.Store(uint64(move)) }
+
+// stepBytes lengthens the steps if they would be too many, since each waits for its turn on the lane. A copy for which the state
+// machine has stopped takes the longest: until it is verified the replica isn't ready, and falls behind with the next moves.
 func (v *Verifier) stepBytes(claim host.Claim) int {
+	if uint64(claim.Move) == v.awaited.Load() {
+		return max(v.StepBytes, v.Limits.LongVerifyStepBytes.Use())
+	}
 	steps := v.Limits.VerifySteps.Clamp(int(claim.Sum.Bytes)/v.StepBytes + 1)
 	return max(v.StepBytes, v.Limits.LongVerifyStepBytes.Clamp(int(claim.Sum.Bytes)/steps))
 }

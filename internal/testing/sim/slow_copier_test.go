@@ -104,6 +104,46 @@ func TestMovesOneAfterAnotherDoNotWaitForOneSlowFollowerOfFive(t *testing.T) {
 	}
 }
 
+// S1900: this follower fetches its copies in time. But it read each back in short steps, though its state machine had stopped for that.
+func TestAFollowerThatWasLeftBehindReadsItsCopiesBackAtOnce(t *testing.T) {
+	withASlowCopier(t, 4, 96<<10, func(s *simulation, follower *member, movers []*service) {
+		follower.hardware.Latency = 0
+		var unready time.Duration
+		for _, c := range movers {
+			s.move(c, follower.group.id)
+			began := s.Now()
+			s.await(waitLimit, s.unreadyReplicas)
+			unready += s.Now() - began
+		}
+		s.expect(unready < 1500*time.Millisecond, "after four moves the follower was not ready for %v in all", unready)
+		s.needs(s.reached["event: waited for a copy"] > 0)
+	})
+}
+
+// P1901: this follower is behind for some seconds, and then catches up by itself.
+func TestMovesDoNotWaitForAFollowerThatIsAFewSecondsBehind(t *testing.T) {
+	expectQuickMoves(t, 6, 160<<10)
+}
+
+// This one can't carry the moves, and is a straggler after ten seconds.
+func TestALongRunOfMovesDoesNotWaitForOneSlowFollowerOfFive(t *testing.T) {
+	if knownbug.Open(t, "P1901", `move \d+ took`) {
+		return
+	}
+	expectQuickMoves(t, 16, 320<<10)
+}
+
+func expectQuickMoves(t *testing.T, services, bytes int) {
+	withASlowCopier(t, services, bytes, func(s *simulation, follower *member, movers []*service) {
+		for i, c := range movers {
+			began := s.Now()
+			s.move(c, follower.group.id)
+			s.expect(s.Now()-began < time.Second, "move %d took %v", i+1, s.Now()-began)
+			s.pass(time.Second)
+		}
+	})
+}
+
 // withASlowCopier has services in one group, and in another a follower that copies them slowly.
 func withASlowCopier(t *testing.T, services, bytes int, run func(s *simulation, follower *member, movers []*service)) {
 	shape := calm(2, 5)
