@@ -21,17 +21,33 @@ const (
 )
 
 // landscapeAfterMoves is landscapeSince, corrected for the latest moves. Just after one, that takes up to a second.
+// A move that ends meanwhile shows in no reading, so it then measures once more. A group that is still taking services is avoided.
 func (s *Server) landscapeAfterMoves(ctx context.Context, seen looks, earlier map[uint32]*control.Load, ofInterest func(group uint32) bool) (*landscape, error) {
-	latest, err := s.latestMoves(ctx)
+	measured, err := s.latestMoves(ctx)
 	if err != nil {
 		return nil, err
 	}
-	fresh := s.freshLoads(ctx, latest, seen)
-	land, err := s.landscapeSince(ctx, earlier, ofInterest)
-	if err == nil {
+	for again := false; ; again = true {
+		fresh := s.freshLoads(ctx, measured, seen)
+		land, err := s.landscapeSince(ctx, earlier, ofInterest)
+		if err != nil {
+			return nil, err
+		}
+		latest, err := s.latestMoves(ctx)
+		if err != nil {
+			return nil, err
+		}
 		latest.correct(land.grid, fresh)
+		missed := false
+		for i, g := range land.grid {
+			if latest.lastArrival(g.ID).GetSequence() > measured.lastArrival(g.ID).GetSequence() {
+				land.grid[i].Avoided, missed = true, true
+			}
+		}
+		if measured = latest; again || !missed {
+			return land, nil
+		}
 	}
-	return land, err
 }
 
 // latestMoves are what a rebalancing must allow for.
@@ -64,13 +80,19 @@ func (l latestMoves) age(m *apiv1.Move) time.Duration {
 
 // sinceArrival returns how long ago a group last took a service, and whether its average has yet to show that.
 func (l latestMoves) sinceArrival(group uint32) (age time.Duration, lags bool) {
-	age = averagesLag
-	for _, m := range l.moves {
+	if m := l.lastArrival(group); m != nil {
+		return l.age(m), l.age(m) < averagesLag
+	}
+	return 0, false
+}
+
+func (l latestMoves) lastArrival(group uint32) *apiv1.Move {
+	for _, m := range slices.Backward(l.moves) {
 		if m.Destination == group && m.Receipt != nil {
-			age = min(age, l.age(m))
+			return m
 		}
 	}
-	return age, age < averagesLag
+	return nil
 }
 
 // correct gives such a group its fresh load, if that is higher. And it has plans avoid a destination that may fail again.

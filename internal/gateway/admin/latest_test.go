@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ type gridAfterAMove struct {
 	fullRegistry
 	services []steadyService
 	orders   chan *request.Order
+	lateBy   *atomic.Int32 // so many lists of moves show only an arrival at group 0
 }
 
 type steadyService struct {
@@ -34,7 +36,12 @@ type steadyService struct {
 }
 
 func serverAfterAMove(t *testing.T, services ...steadyService) (*Server, <-chan *request.Order) {
-	g := gridAfterAMove{fullRegistry{make(chan *router.Router, 1)}, services, make(chan *request.Order, 1)}
+	return serverBeforeAMove(t, 0, services)
+}
+
+func serverBeforeAMove(t *testing.T, lateBy int32, services []steadyService) (*Server, <-chan *request.Order) {
+	g := gridAfterAMove{fullRegistry{make(chan *router.Router, 1)}, services, make(chan *request.Order, 1), new(atomic.Int32)}
+	g.lateBy.Store(lateBy)
 	w := process.New(g, new(process.Clock))
 	t.Cleanup(w.Stop)
 	r := router.New(router.Config{Replicas: 1}, w)
@@ -71,14 +78,17 @@ func (g gridAfterAMove) Send(to grid.NodeID, _ grid.Channel, frame []byte) {
 	}
 }
 
-func (gridAfterAMove) query(encoded []byte) *request.Response {
+func (g gridAfterAMove) query(encoded []byte) *request.Response {
 	q := new(request.Query)
 	err := proto.Unmarshal(encoded, q)
 	if q.GetMoves() == nil {
 		pilot := &apiv1.Autopilot{On: true, Hot: 0.7, MovesPerHour: 10, BytesPerHour: 1 << 30}
 		return request.NewResponse(&request.Survey{Groups: []*apiv1.Group{{Group: 0}, {Group: 1}, {Group: 2}}, Autopilot: pilot}, err)
 	}
-	move := &apiv1.Move{Destination: 1, Phase: apiv1.Phase_PHASE_DONE, Receipt: new(apiv1.Receipt), Timeline: []*apiv1.Step{{At: timestamppb.Now()}}}
+	move := &apiv1.Move{Sequence: 2, Destination: 1, Phase: apiv1.Phase_PHASE_DONE, Receipt: new(apiv1.Receipt), Timeline: []*apiv1.Step{{At: timestamppb.Now()}}}
+	if g.lateBy.Add(-1) >= 0 {
+		move.Sequence, move.Destination = 1, 0
+	}
 	return request.NewResponse(&apiv1.ListMovesResponse{Moves: []*apiv1.Move{move}}, err)
 }
 
@@ -122,6 +132,12 @@ func rebalanceAs(t *testing.T, s *Server, role token.Role) *apiv1.PlanResponse {
 // P1506.
 func TestARebalancingDoesNotOverfillAGroupThatHasJustTakenAService(t *testing.T) {
 	s, _ := serverAfterAMove(t, filledJustNow...)
+	expectOneMoveToGroup2(t, rebalanceAs(t, s, token.Operate).Moves)
+}
+
+// P1862.
+func TestARebalancingDoesNotOverfillAGroupThatTakesAServiceWhileItMeasures(t *testing.T) {
+	s, _ := serverBeforeAMove(t, 2, filledJustNow)
 	expectOneMoveToGroup2(t, rebalanceAs(t, s, token.Operate).Moves)
 }
 
