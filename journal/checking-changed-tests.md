@@ -465,3 +465,24 @@ That reader changed the check from outside in two places. Another found it as st
 
 A further reader found `TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway` as strict after 6b2b6eff: it wants the same line and the same condition from the other gateway, by the same deadline.
 Its load is narrower. One session sends bursts, where many callers made a lasting flood, whose held calls are [now refused](P550-a-floods-first-calls-wait.md). So it no longer shows what `status` says during a flood at one service.
+
+## L1700, S1504 and the undoing of S1280's fix
+
+A model that had written none of these read them at `74e9c836`. All 69 mutants were caught there, the slowest by its 138th seed.
+
+| change | as strict? | now |
+|---|---|---|
+| L1700: the model's `tolerated` | Stricter. Every state that it searched is still searched, and so are those with a rewound disk beside one that is astray | The model must also find harm in the old rule |
+| L1700: `age_test.go` promises fewer quorums | **Not quite.** It had to stop demanding that those serve, since that lost calls. But it then accepted either answer for them, and the new test fixed only one, in a group of 3 | With all replicas present, a quorum is enough exactly if it is promised, in groups of up to 7 |
+| S1504: the marked test's caller has returned from a group that is then retired | Yes. It demands the same. The old inquiry named no epoch, which no group sends. The case that was fixed has a test that must pass. But nothing showed that the marked test fails only for want of the unrelated group | `TestCallsBehindALostOneRunOnceAllGroupsAreFlushed` has the same steps with that group up, and passes |
+| S1280: the tests of stragglers | Yes. They and their code are as before the fix, to the letter. The deleted test was of the deleted rule | |
+| S1280: three tests of slow copiers are expected to fail | Their bodies are as strict as with the fix: the same load, seeds and bounds. They ask more than the one test before it. The product is weaker, and the known issues say so. No passing test would notice if such a follower were ready even less | |
+
+Four tests were weaker than their bugs. Each new form was seen to fail with a fault put in.
+
+| test | what it lacked | the fault that it now notices |
+|---|---|---|
+| `TestALongLinkIsNoHitch` | It set back a service's clock, and hitches no longer go by that | A group takes the time since its last watch for a hitch. No other test in `host` with "Hitch" or "Pause" in its name notices that |
+| P1506's | It checked only that the plan waits | The plan waits, and doesn't use what it has measured |
+| P1631's | It had no viewer | A fresh reading is shared among the listed services |
+| P1633's | It left out the autopilot | The autopilot as it was before `74e9c836` |
