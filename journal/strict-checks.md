@@ -43,6 +43,24 @@ The seeds for which rows 9 to 11 were made take other courses today, and nothing
 | 19 | The test of a paused registry began again after any abort | **No.** | Only after one for the limit on a freeze, and only if that much time has passed. No run has reached that branch |
 | 20 | `go test ./...` leaves sizes and tests to the tag `slow` | In CI, yes | Unchanged. Their full sizes can't fit ten minutes on 2 cores |
 
+## The waits after faults
+
+Rows 3 and 4 were that the check from outside had gone from a slack of 1 or 2 to 3 and a tmpfs, and that P642's symptom had lost its number and its test.
+The symptom has both again, as [S963](S963-a-loaded-restart-outlasts-ten-seconds.md), whose page has runs with a slack of 1 on a disk. The simulation holds loaded restarts to the promised 10 s.
+
+But on real processes CI allowed 100 s, and never ran `restart-two` or timed a lost leader. Its part `waits` now runs five such scenarios alone, with groups of 3 and no tmpfs of their own.
+These are the seconds of four runs with a slack of 2, on 3 cores of a machine whose load was over 100. The first failed.
+
+| | promised | | | | |
+|---|---|---|---|---|---|
+| a leader is killed or paused | 1 | 0.42 | 0.40 | 0.43 | 0.38 |
+| a link is cut one way | 3 | 0.89 | 1.04 | 0.99 | 0.87 |
+| a restarted group serves | 3 | 2.47 | 2.20 | 2.08 | 1.92 |
+| the last outcome after `restart-loaded` | 10 | **11.4** | **10.6** | 8.7 | 6.6 |
+| and after `restart-two` | 10 | **21.6** | **11.6** | 7.6 | 7.1 |
+
+So CI has a slack of 3, which is still weaker than the promise. A smaller one may do on its 32 idle cores, but that was not measured.
+
 ## What CI had never checked
 
 | | now |

@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -9,8 +10,8 @@ import (
 	"meridian/internal/testing/slow"
 )
 
-// testSlack keeps the time limits from depending on the machine. A grid that is stuck misses them all the same.
-const testSlack = 10
+// The default keeps the time limits from depending on the machine. A grid that is stuck misses them all the same.
+var testSlack = flag.Float64("slack", 10, "multiplies each time limit")
 
 func TestMain(m *testing.M) {
 	localgrid.EnterMountNamespace()
@@ -34,7 +35,7 @@ func shortRun(t *testing.T, o Options) *Report {
 	if testing.Short() {
 		t.Skip("starts a grid")
 	}
-	o.Dir, o.Seed, o.Slack, o.Log = t.TempDir(), 1, testSlack, t.Output()
+	o.Dir, o.Seed, o.Slack, o.Log = t.TempDir(), 1, *testSlack, t.Output()
 	o.Groups, o.Replicas, o.Rate, o.Largest = 2, 3, 200, 4<<20
 	report, err := Run(t.Context(), o)
 	if err != nil {
@@ -53,5 +54,17 @@ func shortRun(t *testing.T, o Options) *Report {
 func TestTheEditsForCarriersStillFit(t *testing.T) {
 	if _, err := carryingOverlay(t.TempDir()); err != nil {
 		t.Error(err)
+	}
+}
+
+// Its disks are real ones, and its groups have three replicas.
+func TestLostLeadersAndLoadedRestartsCostLittleTime(t *testing.T) {
+	slow.Only(t)
+	if *testSlack >= 10 {
+		t.Skip("give it a smaller -slack, and a machine to itself")
+	}
+	o := Options{Rounds: 1, Faults: []string{"kill-leader", "pause-leader", "cut-one-way", "restart-loaded", "restart-two"}}
+	if got := len(shortRun(t, o).Record.Faults); got < len(o.Faults) {
+		t.Errorf("%d of the scenarios %v were run", got, o.Faults)
 	}
 }
