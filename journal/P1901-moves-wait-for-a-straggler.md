@@ -2,7 +2,7 @@
 
 **Open in part.** No answer is wrong, and a service runs while its move waits.
 
-**Found by** the developer of [S1900](S1900-an-awaited-copy-was-read-back-in-short-steps.md)'s fix, with which the test of [P1640](P1640-moves-waited-for-one-slow-follower.md) failed. With more moves it failed without that fix too.
+**Found by** the model that wrote [S1900](S1900-an-awaited-copy-was-read-back-in-short-steps.md)'s fix, with which the test of [P1640](P1640-moves-waited-for-one-slow-follower.md) failed. With more moves it failed without that fix too.
 
 **How it shows.** [The manual](../docs/pacing.md) says that a move doesn't wait for one replica of five. In the simulation 16 services moved, a second apart, to a group with one slow follower. These many took over a second:
 

@@ -477,6 +477,7 @@ A model that had written none of these read them at `74e9c836`. All 69 mutants w
 | S1504: the marked test's caller has returned from a group that is then retired | Yes. It demands the same. The old inquiry named no epoch, which no group sends. The case that was fixed has a test that must pass. But nothing showed that the marked test fails only for want of the unrelated group | `TestCallsBehindALostOneRunOnceAllGroupsAreFlushed` has the same steps with that group up, and passes |
 | S1280: the tests of stragglers | Yes. They and their code are as before the fix, to the letter. The deleted test was of the deleted rule | |
 | S1280: three tests of slow copiers are expected to fail | Their bodies are as strict as with the fix: the same load, seeds and bounds. They ask more than the one test before it. The product is weaker, and the known issues say so. No passing test would notice if such a follower were ready even less | |
+| P1901, which came later: the test of stragglers plays 15 s, not 5 | Yes for the new rule, by reading: it also demands that none is found before 10 s. By design a straggler is now found later | |
 
 Four tests were weaker than their bugs. Each new form was seen to fail with a fault put in.
 
