@@ -31,7 +31,10 @@ type handling struct {
 	stoppedBy                 error
 }
 
-var errTrap = errors.New("trap")
+var (
+	errTrap  = errors.New("trap")
+	errPanic = fmt.Errorf("%w", errTrap) // a trap that has the service's own words
+)
 
 // atomically runs a handler, and keeps its effects only if it succeeds.
 func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handling, *sdk.Context) error) (err error) {
@@ -43,7 +46,7 @@ func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handl
 		if r := recover(); h.stoppedBy != nil {
 			err = h.stoppedBy
 		} else if r != nil {
-			err = fmt.Errorf("%w: %s", errTrap, reason(fmt.Sprint("panic: ", r)))
+			err = fmt.Errorf("%w: %s", errPanic, reason(fmt.Sprint("panic: ", r)))
 		}
 	}()
 	if g.onItsClock(func() { err = handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial)) }); err != nil || h.stoppedBy != nil {
@@ -77,6 +80,8 @@ func (g *Grid) runCall(s *service, from caller, method string, body []byte, a an
 		text := err.Error()
 		if !errors.Is(err, errTrap) {
 			text = reason(text)
+		} else if errors.Is(err, errPanic) && from.tenant != s.tenant { // those stay within its tenant
+			text = "trap: unreachable"
 		}
 		g.queue = append(g.queue, func() { a(sdk.Rejected, []byte(text)) })
 	}

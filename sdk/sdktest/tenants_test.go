@@ -46,3 +46,16 @@ func TestAHandlerLearnsItsCallerAndOthersAreKeptOut(t *testing.T) {
 	g.OpenToAll("acme:a")
 	try(g.As("", "old"), "cart:1", "relay", "||cart:1")
 }
+
+// P1822.
+func TestAPanicsWordsStayWithinItsTenant(t *testing.T) {
+	g := sdktest.New()
+	g.CreateTenant("acme")
+	g.Deploy("acme:a", sdk.Service{Calls: sdk.Calls{"buy": func(*sdk.Context, []byte) ([]byte, error) { panic("sold out") }}})
+	g.OpenToAll("acme:a")
+	for tenant, want := range map[string]string{"acme": "trap: panic: sold out", "zeta": "trap: unreachable", "": "trap: unreachable"} {
+		if _, err := g.As(tenant, "ann").Call("acme:a", "buy", ""); err == nil || err.Error() != want {
+			t.Errorf("a client of %q: %v, want %s", tenant, err, want)
+		}
+	}
+}
