@@ -85,13 +85,23 @@ func (s *Session) start(deadline time.Time, address, method string, body []byte,
 	}
 	payload := append(append(make([]byte, 0, len(method)+len(body)), method...), body...)
 	c := &call{payload: payload, methodLen: len(method), done: done, deadline: time.Since(client.epoch) + client.cfg.Timeout}
-	if !deadline.IsZero() {
-		// It is rounded up, so that no call is rejected before its deadline.
-		c.beginBy = uint64(max(1, deadline.Add(time.Millisecond-1).UnixMilli()))
-	}
+	c.beginBy = wireDeadline(deadline)
 	l := client.links[maphash.String(s.seed, address)%uint64(len(client.links))]
 	l.add(flowKey{s, address}, c)
 	return l, c
+}
+
+// wireDeadline rounds up, so that no call is rejected before its deadline. The milliseconds of a far time would overflow.
+func wireDeadline(deadline time.Time) uint64 {
+	switch {
+	case deadline.IsZero():
+		return 0
+	case deadline.Unix() <= 0:
+		return withdrawn
+	case deadline.Unix() >= pipeline.MaxStamp/1000:
+		return pipeline.MaxStamp
+	}
+	return uint64(deadline.Add(time.Millisecond - 1).UnixMilli())
 }
 
 func (s *Session) raiseFloor(to uint64) {
