@@ -189,6 +189,7 @@ func (g *Gateway) pollRevocations(confirmed bool) bool {
 	g.bearers.revoked.update(index, list.Ids)
 	g.bearers.mu.Unlock()
 	g.metrics.revocationsAt.SetToCurrentTime()
+	g.admin.SettledWall(list.SettledWall)
 	g.revokeEndedKeys()
 	g.learnTenants(list.TenantsVersion)
 	return true

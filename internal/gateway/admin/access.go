@@ -57,7 +57,7 @@ func (s *Server) IssueToken(ctx context.Context, r *connect.Request[apiv1.IssueT
 		Issued: timestamppb.New(now), Expires: timestamppb.New(claims.Expires), Rate: uint32(claims.Rate), InFlight: uint32(claims.InFlight),
 		Tenant: claims.Tenant, Service: claims.Service, Parent: parent,
 	}
-	err = s.submit(ctx, &request.Command{Kind: &request.Command_IssueToken{IssueToken: listed}}, listed, commandTimeout)
+	err = s.submit(ctx, &request.Command{SettledWall: s.SettledWall(0), Kind: &request.Command_IssueToken{IssueToken: listed}}, listed, commandTimeout)
 	if err == nil && listed.Id != claims.ID { // an earlier copy of this request has made the token
 		if listed.Expires.AsTime().Sub(listed.Issued.AsTime()) > life { // the registry compares all else
 			return nil, errorf(connect.CodeAlreadyExists, "this request's key was used for a token with a longer life: choose another")

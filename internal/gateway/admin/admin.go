@@ -135,6 +135,7 @@ type Server struct {
 	tallying   *turns      // or the groups' lists of usage
 	lateNotes  chan note
 	funcNames  funcNames
+	settled    settledClock
 
 	// seen is the furthest that the registry's log has been seen to reach. Queries are refused by a replica
 	// that is behind it, so through one gateway the registry never seems to go back.

@@ -18,11 +18,11 @@ func (r *Registry) issueToken(c *request.Command, t *apiv1.Token) error {
 	if _, taken := r.tokens.Get(t.Id); taken {
 		return request.Refuse(request.Response_EXISTS, "there is a token %q already", t.Id)
 	}
-	if err := r.checkTenantsToken(t); err != nil {
+	if err := r.checkTenantsToken(t, r.settledWall(c)); err != nil {
 		return err
 	}
 	// The other half of the room is for revocations, which must not be crowded out.
-	if err := r.roomForToken(uint32(r.limits.MaxTokens.Get() / 2)); err != nil {
+	if err := r.roomForToken(uint32(r.limits.MaxTokens.Get()/2), r.settledWall(c)); err != nil {
 		return err
 	}
 	t.IssuedBy, t.Revoked = c.Subject, false
@@ -41,7 +41,7 @@ func (r *Registry) saveToken(t *apiv1.Token) {
 }
 
 // checkTenantsToken also refuses a token whose parent has been revoked, which a gateway may not know yet.
-func (r *Registry) checkTenantsToken(t *apiv1.Token) error {
+func (r *Registry) checkTenantsToken(t *apiv1.Token, settled grid.Time) error {
 	if t.Tenant == "" {
 		return nil
 	}
@@ -51,7 +51,7 @@ func (r *Registry) checkTenantsToken(t *apiv1.Token) error {
 	if _, revoked := r.records.GetBytes(record.NamedKey(record.RevokedKeys, t.Parent)); revoked {
 		return forbidden("the token has been revoked")
 	}
-	return r.vetTokenShare(t.Tenant)
+	return r.vetTokenShare(t.Tenant, settled)
 }
 
 // revokeToken can be told to take an id that it doesn't know, since a token can be made with the grid's key alone.
@@ -65,7 +65,7 @@ func (r *Registry) revokeToken(c *request.Command, q *apiv1.RevokeTokenRequest) 
 		if !q.Unlisted || c.Tenant != "" {
 			return notFound("nothing was revoked: no listed token has this id: see meridian token list, or give the token itself")
 		}
-		if err := r.roomForToken(uint32(r.limits.MaxTokens.Get())); err != nil {
+		if err := r.roomForToken(uint32(r.limits.MaxTokens.Get()), r.settledWall(c)); err != nil {
 			return err
 		}
 		t = &apiv1.Token{Id: id}
@@ -95,12 +95,17 @@ func (r *Registry) withDescendants(t *apiv1.Token) []*apiv1.Token {
 	return family
 }
 
+// settledWall is the settled wall time, with those of the registry's outages that a command's gateway has timed.
+func (r *Registry) settledWall(c *request.Command) grid.Time {
+	return max(r.env.SettledWall(), min(grid.Time(c.SettledWall), r.env.Wall()))
+}
+
 // roomForToken counts one more token. Expired ones are dropped only when their room is needed, and by
 // the settled wall time, so that a jump of the clock doesn't bring a revoked token back.
-func (r *Registry) roomForToken(limit uint32) error {
+func (r *Registry) roomForToken(limit uint32, settled grid.Time) error {
 	if r.state.Tokens >= limit {
 		r.limits.MaxTokens.Use()
-		r.forgetTokens(func(t *apiv1.Token) bool { return expiredBy(t, r.env.SettledWall()) })
+		r.forgetTokens(func(t *apiv1.Token) bool { return expiredBy(t, settled) })
 	}
 	if r.state.Tokens >= limit {
 		return request.Refuse(request.Response_FULL, "the registry lists %d tokens that have not expired, and has no room for more", r.state.Tokens)
@@ -136,7 +141,7 @@ func (r *Registry) listTokens(in scope) *apiv1.ListTokensResponse {
 }
 
 func (r *Registry) revocations() *request.Revocations {
-	revoked := &request.Revocations{TenantsVersion: r.state.TenantsVersion}
+	revoked := &request.Revocations{TenantsVersion: r.state.TenantsVersion, SettledWall: int64(r.env.SettledWall())}
 	for _, id := range r.records.Scan(record.Key(record.RevokedKeys), nil) {
 		revoked.Ids = append(revoked.Ids, string(id))
 	}

@@ -7,6 +7,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/admission"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
@@ -93,9 +94,9 @@ func (r *Registry) vetModuleShare(c *request.Command, hash []byte, upgraded *rec
 }
 
 // vetTokenShare is for a token that a tenant makes itself. Revoked ones count until they expire.
-func (r *Registry) vetTokenShare(tenant string) error {
+func (r *Registry) vetTokenShare(tenant string, settled grid.Time) error {
 	held, left := 0, r.limits.MaxTokens.Get()/2
-	for _, t := range r.findTokens(func(t *apiv1.Token) bool { return !expiredBy(t, r.env.SettledWall()) }) {
+	for _, t := range r.findTokens(func(t *apiv1.Token) bool { return !expiredBy(t, settled) }) {
 		if t.Tenant == tenant {
 			held++
 		} else {

@@ -106,6 +106,7 @@ type Command struct {
 	CheckedVersion *uint64  `protobuf:"varint,32,opt,name=checked_version,json=checkedVersion,proto3,oneof" json:"checked_version,omitempty"` // with retire_group or upgrade: of the table that the gateway's checks rest on
 	Acked          *uint64  `protobuf:"varint,34,opt,name=acked,proto3,oneof" json:"acked,omitempty"`                                         // with condemn_group: what probe_group has answered. A group that has acknowledged more is alive
 	AsOf           uint64   `protobuf:"varint,33,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`                                     // an index of the registry's log, read while the client still waited, or 0: see registry/overtaking.go
+	SettledWall    int64    `protobuf:"varint,420,opt,name=settled_wall,json=settledWall,proto3" json:"settled_wall,omitempty"`               // with issue_token: Revocations.settled_wall, and the time since by the gateway's monotonic clock; or 0
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Rollout
@@ -256,6 +257,13 @@ func (x *Command) GetAcked() uint64 {
 func (x *Command) GetAsOf() uint64 {
 	if x != nil {
 		return x.AsOf
+	}
+	return 0
+}
+
+func (x *Command) GetSettledWall() int64 {
+	if x != nil {
+		return x.SettledWall
 	}
 	return 0
 }
@@ -1404,6 +1412,7 @@ type Revocations struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Ids            []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	TenantsVersion uint64                 `protobuf:"varint,2,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"` // rises when a tenant is created, set or deleted
+	SettledWall    int64                  `protobuf:"varint,3,opt,name=settled_wall,json=settledWall,proto3" json:"settled_wall,omitempty"`          // see Command
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1448,6 +1457,13 @@ func (x *Revocations) GetIds() []string {
 func (x *Revocations) GetTenantsVersion() uint64 {
 	if x != nil {
 		return x.TenantsVersion
+	}
+	return 0
+}
+
+func (x *Revocations) GetSettledWall() int64 {
+	if x != nil {
+		return x.SettledWall
 	}
 	return 0
 }
@@ -2186,7 +2202,7 @@ var File_internal_statemachine_registry_request_request_proto protoreflect.FileD
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xa4\x0f\n" +
+	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xc8\x0f\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -2200,7 +2216,8 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x12,\n" +
 	"\x0fchecked_version\x18  \x01(\x04H\x01R\x0echeckedVersion\x88\x01\x01\x12\x19\n" +
 	"\x05acked\x18\" \x01(\x04H\x02R\x05acked\x88\x01\x01\x12\x13\n" +
-	"\x05as_of\x18! \x01(\x04R\x04asOf\x129\n" +
+	"\x05as_of\x18! \x01(\x04R\x04asOf\x12\"\n" +
+	"\fsettled_wall\x18\xa4\x03 \x01(\x03R\vsettledWall\x129\n" +
 	"\arollout\x18d \x01(\v2\x1d.meridian.request.RolloutStepH\x00R\arollout\x125\n" +
 	"\x06backup\x18\xd4\x02 \x01(\v2\x1a.meridian.v1.BackupRequestH\x00R\x06backup\x121\n" +
 	"\x05where\x18\x03 \x01(\v2\x19.meridian.v1.WhereRequestH\x00R\x05where\x124\n" +
@@ -2286,10 +2303,11 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\atenants\x18G \x01(\v2\x1f.meridian.v1.ListTenantsRequestH\x00R\atenants\x128\n" +
 	"\x06owners\x18\xa4\x03 \x01(\v2\x1d.meridian.request.OwnersQueryH\x00R\x06ownersB\x06\n" +
 	"\x04kindB\t\n" +
-	"\a_tenant\"H\n" +
+	"\a_tenant\"k\n" +
 	"\vRevocations\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12'\n" +
-	"\x0ftenants_version\x18\x02 \x01(\x04R\x0etenantsVersion\";\n" +
+	"\x0ftenants_version\x18\x02 \x01(\x04R\x0etenantsVersion\x12!\n" +
+	"\fsettled_wall\x18\x03 \x01(\x03R\vsettledWall\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\"\xf5\x06\n" +
