@@ -25,10 +25,10 @@ func compileTypeScript(t *testing.T) string {
 	return dir
 }
 
-// L810, L890, S806, S816, S913, S915, P813, S941, P942, S943, S944, L1120, S1122.
+// L810, L890, S806, S816, S913, S915, P813, S941, P942, S943, S944, L1120, S1122, S1820.
 func TestTheTypeScriptClientAgainstAModel(t *testing.T) {
 	dir := compileTypeScript(t)
-	for _, scenario := range []string{"faults", "acknowledgements", "poll", "silence", "oddText", "slowReply", "slowBody", "manyBodies", "pausedInABody", "clock", "ownClock", "paused", "patience", "backlog", "resentBurst", "doubtInAFlood", "lowRate", "clockAndWait", "shortLived", "sideBySide", "oldDoubt"} {
+	for _, scenario := range []string{"faults", "acknowledgements", "poll", "silence", "oddText", "slowReply", "slowBody", "manyBodies", "pausedInABody", "clock", "ownClock", "paused", "pausedLater", "patience", "backlog", "resentBurst", "doubtInAFlood", "lowRate", "clockAndWait", "shortLived", "sideBySide", "oldDoubt"} {
 		for _, host := range []string{"node", "browser"} {
 			t.Run(scenario+" in "+host, func(t *testing.T) { runModel(t, dir, scenario, host) })
 		}
@@ -50,9 +50,14 @@ func TestATypeScriptCallOutlastsAnOutageOfOverFiveMinutes(t *testing.T) {
 	runModel(t, dir, "manyOutages", "node")
 }
 
+// P1654.
 func TestATypeScriptCallStaysWithTheGatewayThatHoldsIt(t *testing.T) {
+	runModel(t, compileTypeScript(t), "heldPlace", "node")
+}
+
+func TestATypeScriptCallStaysThoughItsHandshakeWasSlow(t *testing.T) {
 	if knownbug.Open(t, "P1654", `got 1,two, want 1,one`) {
 		return
 	}
-	runModel(t, compileTypeScript(t), "heldPlace", "node")
+	runModel(t, compileTypeScript(t), "slowHandshake", "node")
 }

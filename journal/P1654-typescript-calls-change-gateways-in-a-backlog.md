@@ -1,27 +1,26 @@
 # P1654: with two gateways, a fixed number of TypeScript calls is refused as an overload
 
-Open. No answer is wrong. The last release has it too.
+Fixed in part. No answer is wrong. The last release has it too.
 
 **Found by** a model that attacked the clients' fixes and had written none of the code, on real processes.
 
-**How it shows.** 190 callers each make one call at a time to a busy service, and wait 2 to 3 s. About half of the calls are refused as `overloaded`. With one gateway, none is.
+**How it showed.** 190 callers each made one call at a time to a busy service, and waited 2 to 3 s. About half of the calls were refused as `overloaded`. With one gateway, none was.
 
-**The cause.** After its first attempt of 2 s, a call goes to the next gateway, though it [has kept its place](S1581-a-typescript-call-was-refused-for-a-short-wait.md) in the first.
-So it waits in both, and the second queue rises like a flood's.
+**The cause.** After its first attempt of 2 s, a call went to the next gateway, though it [had kept its place](S1581-a-typescript-call-was-refused-for-a-short-wait.md) in the first.
+So it waited in both, and the second queue rose like a flood's.
 
-**What failed.** The gateway said in a header that it still held the call. The client then stayed with it, while that left as much time for another gateway. This was undone.
+**The fix.** The gateway says in the header `Meridian-Held` that it still holds the call. The client then stays with it, while that leaves as much time for another gateway.
 
-| With that change | Refusals in 20 s |
-|---|---|
-| 190 callers | 0, 65 and 70 |
-| 300 callers | 1,570, 748 and 503 |
-| 300 callers, one gateway | 0 |
+| 300 callers in one Node program | Refusals in 15 s, before | after |
+|---|---|---|
+| plain HTTP | 745, 1,022 and 1,133 | 0, 0 and 0 |
+| TLS, with all connections new | 0 and 247 | 140, 0 and 110 |
 
-The one run without it, of 190 callers, had no refusal, since its calls waited at most 2.2 s. So no gain was shown.
+**What it costs.** Two gateways no longer split a queue. So one that stays over 5 s long is now an overload, as it is with one gateway. With waits of up to 15 s, one run each had 4 refusals before, 569 after, and 544 with one gateway.
 
-In a trace of 300 callers, 257 first attempts had no answer within the client's 3 s, so they never saw the header. Probably their TLS handshakes used up the 0.75 s that are left for an answer.
-Those calls changed gateways all the same, and then both gateways refused calls.
+**What is left.** Hundreds of handshakes at once keep the program so busy that first attempts get no answer within 3 s. Those calls never see the header, and change gateways.
+An attempt was given 3 s more if its timer had fired over 0.1 s late. Fewer were then given up, but three runs had 1,199, 387 and 427 refusals, so that was not kept.
+To count no resend in doubt toward a queue's rise was not tried.
 
-**Not tried.** To ask `/healthz` before a gateway is taken for silent, as well as that header. Or to count no resend in doubt toward a queue's rise.
-
-**The test.** `TestATypeScriptCallStaysWithTheGatewayThatHoldsIt`, in `client`, is expected to fail. It shows the change of gateways, and not the refusals.
+**The tests.** `TestATypeScriptCallStaysWithTheGatewayThatHoldsIt`, in `client`, and `TestAPatientCallKeepsItsPlaceInABacklogAfterItsRequestHasEnded`, in `gateway`, hold the fix.
+`TestATypeScriptCallStaysThoughItsHandshakeWasSlow` is expected to fail. It shows the change of gateways, and not the refusals.

@@ -424,7 +424,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P890](P890-a-session-is-forgotten-soon-after-a-deferred-reply.md): a session was forgotten soon after a long deferred reply.
 - [P942](P942-one-fast-clock-was-counted-twice.md): one gateway's fast clock still failed a TypeScript client's calls that waited.
 - [P945](P945-one-fast-clock-failed-exports.md): one gateway's fast clock still failed every `export`.
-- [P1527](P1527-expired-tokens-count-after-an-outage.md): after an outage, expired tokens still count (open).
+- [P1527](P1527-expired-tokens-count-after-an-outage.md): after an outage, expired tokens still count (fixed in part).
 - [L1653](L1653-an-outage-was-taken-for-a-wait-for-a-quota.md): an outage was taken for a wait for a quota.
 
 ### Accepted work was dropped when it failed or had no room
@@ -769,6 +769,9 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1651](S1651-probes-cut-off-slow-transfers.md): with two gateways, no deploy ended over a slow tunnel.
 - [S1652](S1652-a-dead-gateway-hid-an-unready-one.md): behind proxies, a dead gateway kept changes from an unready one.
 - [P1654](P1654-typescript-calls-change-gateways-in-a-backlog.md): with two gateways, a fixed number of TypeScript calls is refused as an overload.
+- [S1820](S1820-a-call-spent-its-last-time-at-a-silent-gateway.md): a browser's call spent its last 16 s at a silent gateway.
+- [P1821](P1821-a-far-deadline-overflowed.md): `CallBy` rejected a call whose deadline was the end of time.
+- [P1822](P1822-sdktest-told-another-tenant-a-panic.md): `sdktest` told another tenant's caller a panic's words.
 - [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.
 - [P1584](P1584-dearer-calls-are-refused-late.md): if calls grow dearer, refusals begin only after 5 s.
 - [P1585](P1585-status-misses-a-wait-in-three-queues.md): `status` misses a wait that is spread over three queues.

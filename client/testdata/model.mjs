@@ -28,7 +28,7 @@ async function finish(promise) {
 const sleep = (ms, signal) => new Promise((wake, fail) => (setTimeout(wake, ms), signal?.addEventListener("abort", fail)));
 const streamOf = (parts, ms) => ({ getReader: () => ({ read: async () => (ms && (await sleep(ms)), { done: parts.length === 0, value: new TextEncoder().encode(parts.shift()) }) }) });
 const respond = (answer) => ({
-  ok: "reply" in answer, headers: new Map([["Date", new Date(trueTime()).toUTCString()], ...("reply" in answer ? [["Meridian-Epoch", "1"]] : [])]),
+  ok: "reply" in answer, headers: new Map([["Date", new Date(trueTime()).toUTCString()], ...("reply" in answer ? [["Meridian-Epoch", "1"]] : []), ...(answer.held ? [["Meridian-Held", "1"]] : [])]),
   body: streamOf([answer.reply]), json: async () => answer,
 });
 const refusal = (code) => ({ kind: "refusal", code, retryable: !["unknown_session", "unauthenticated"].includes(code) });
@@ -197,6 +197,16 @@ await {
     want(await finish(connect().text("s", "m", "1")), "1");
   },
 
+  // S1820: the reply comes after 15 s. The second gateway is paused after it has answered one attempt.
+  async pausedLater() {
+    const service = new Service();
+    globalThis.fetch = async (url, request) => {
+      await sleep(url.includes("//two") && now > 8000 ? 100_000 : Math.min(+request.headers["Meridian-Timeout"], Math.max(0, 15_000 - now)), request.signal);
+      return respond(now >= 15_000 ? service.serve(request) : { ...expired, reason: "timeout", retryable: true });
+    };
+    want(await finish(connect().text("s", "m", "1")), "1");
+  },
+
   // The gateways are away for two minutes, and the call has no timeout.
   async patience() {
     const service = new Service();
@@ -232,10 +242,23 @@ await {
       globalThis.fetch = async (url, request) => {
         const timeout = +request.headers["Meridian-Timeout"], wait = (last = new URL(url).host) === "one" ? Math.max(0, turn - now) : 0;
         await sleep(Math.min(timeout, wait));
-        return respond(wait <= timeout ? service.serve(request) : { ...expired, reason: "timeout", retryable: true });
+        return respond(wait <= timeout ? service.serve(request) : { ...expired, reason: "timeout", retryable: true, held: true });
       };
       want([await finish(connect().text("s", "m", "1")), last], `1,${wanted}`);
     }
+  },
+
+  // P1654: the first gateway holds the call for 5 s, and a new connection takes 1.5 s.
+  async slowHandshake() {
+    const service = new Service();
+    let last;
+    globalThis.fetch = async (url, request) => {
+      if (last !== (last = new URL(url).host)) await sleep(1500, request.signal);
+      const timeout = +request.headers["Meridian-Timeout"], wait = last === "one" ? Math.max(0, 5000 - now) : 0;
+      await sleep(Math.min(timeout, wait), request.signal);
+      return respond(wait <= timeout ? service.serve(request) : { ...expired, reason: "timeout", retryable: true, held: true });
+    };
+    want([await finish(connect().text("s", "m", "1")), last], "1,one");
   },
 
   // S1221: the call has run, and its answer is lost. From then on all new calls are refused.

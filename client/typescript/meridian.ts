@@ -32,7 +32,7 @@ interface Problem {
   retryable: boolean;
 }
 
-type Answer = { era?: string; gatewayTime?: number } & ({ reply: Uint8Array } | { problem: Problem });
+type Answer = { era?: string; gatewayTime?: number; held?: boolean } & ({ reply: Uint8Array } | { problem: Problem });
 
 type Body = BodyInit & { length: number };
 
@@ -286,9 +286,10 @@ export class Client {
   }
 
   private async post(flow: Flow, request: Attempt, attempt: number, { end, answered, unwilling }: Wait): Promise<Answer> {
-    // A gateway that may be silent must leave time to go back to one that is not.
-    const gateway = this.gateway, left = (end - performance.now()) / (answered.size > 0 && !answered.has(gateway) ? 4 : 1);
-    const timeout = Math.max(1, Math.ceil(Math.min(firstAttemptMs * 2 ** attempt, longestAttemptMs, left)));
+    // Any gateway may fall silent, and must leave time to go back to one that is not. It leaves more if it has yet to answer, and another has.
+    const gateway = this.gateway, left = end - performance.now();
+    const share = answered.size > 0 && !answered.has(gateway) ? left / 4 : Math.max(left / 2, Math.min(left, firstAttemptMs));
+    const timeout = Math.max(1, Math.ceil(Math.min(firstAttemptMs * 2 ** attempt, longestAttemptMs, share)));
     const watch = new Watch(timeout + answerMs, end + answerMs), bytes = request.withdrawn ? 0 : request.body?.length ?? 0;
     this.openBytes += bytes;
     if (bytes > smallBodyBytes) watch.allowForSending(bytes, () => this.openBytes, () => this.probe(gateway));
@@ -324,7 +325,9 @@ export class Client {
     const { kind, code, retryable } = answer.problem;
     // A gateway whose clock is ahead takes a good token for one that has expired.
     if (code === "unauthenticated") answer.problem.retryable = unwilling.add(gateway).size < this.gateways.length;
-    if ((kind === "outcome_unknown" && retryable) || code === "unavailable" || code === "unauthenticated") this.gateway = (gateway + 1) % this.gateways.length;
+    // A call that left its place would wait twice, and look like a flood to the next gateway. But that one may be faster, and must get its turn.
+    const stays = answer.held && timeout < longestAttemptMs && end - performance.now() > 4 * timeout;
+    if ((kind === "outcome_unknown" && retryable && !stays) || code === "unavailable" || code === "unauthenticated") this.gateway = (gateway + 1) % this.gateways.length;
     return answer;
   }
 }
@@ -393,7 +396,7 @@ async function read(response: Response, watch: Watch): Promise<Answer> {
   if (response.ok && headers.has("Meridian-Epoch")) return { ...known, reply: await readReply(response, watch) };
   const problem = await response.json().catch(() => undefined);
   if (!["reject", "refusal", "outcome_unknown"].includes(problem?.kind)) throw new Error(`status ${response.status}, from something other than a gateway`);
-  return { ...known, problem };
+  return { ...known, problem, held: headers.has("Meridian-Held") };
 }
 
 async function readReply(response: Response, watch: Watch): Promise<Uint8Array> {

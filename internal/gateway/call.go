@@ -32,10 +32,11 @@ const (
 type ending struct {
 	router.Outcome
 	retryable bool
+	held      bool // the request has timed out, and its call keeps its place in a backlog
 }
 
 func (d *denial) ending() ending {
-	return ending{router.Outcome{Code: d.code, RetryAfter: d.retryAfter(), Body: []byte(d.detail)}, d.code.Retryable()}
+	return ending{Outcome: router.Outcome{Code: d.code, RetryAfter: d.retryAfter(), Body: []byte(d.detail)}, retryable: d.code.Retryable()}
 }
 
 func (e *ending) problem() outcome.Problem {
@@ -117,6 +118,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	select {
 	case e.Outcome = <-ended:
 	case <-overdue:
+		e.held = true
 	case <-ctx.Done():
 	}
 	if e.Returned != nil && e.Code != outcome.Timeout {
@@ -164,6 +166,9 @@ func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, b *bearer) {
 	setRoute(w.Header(), e.Route)
 	setEra(w.Header(), e.Era)
 	g.forwarder.sayLast(w.Header())
+	if e.held {
+		w.Header().Set("Meridian-Held", "1")
+	}
 	if e.Code != outcome.Replied {
 		setRetryAfter(w.Header(), e.RetryAfter)
 		writeProblem(w, e.problem())

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"strconv"
 	"testing"
 	"time"
 
@@ -24,6 +25,12 @@ func TestAPatientCallKeepsItsPlaceInABacklogAfterItsRequestHasEnded(t *testing.T
 		gateway.cfg.Router.Backlogs(func(b []router.Backlog) { backlogs <- b })
 		b := <-backlogs
 		return told == "outcome_unknown outcome_unknown retryable" && len(b) == 1 && b[0].Held == 1
+	})
+	sessions := 0
+	eventually(t, "such an answer says that the call is held (P1654)", func() bool {
+		sessions++
+		response, _ := gateway.do(http.MethodPost, callPath+"s/add", ada, "", append(identity(strconv.Itoa(sessions), 1), "Meridian-Timeout", "1", "Meridian-Patience", "180000")...)
+		return response.Header.Get("Meridian-Held") == "1"
 	})
 }
 
