@@ -65,11 +65,14 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: this machine's clock is at least %s behind the old grid's. If the new grid's clocks are too, a lost call may run again.\n", durationText(-sinceSeen))
 			}
 			lead := backup.RestoreWait(sinceSeen, noWait)
-			lostUntil := time.Now().Add(lead)
+			lostUntil, unwaited := time.Now().Add(lead), backup.RestoreWait(sinceSeen, false)-lead
+			if unwaited > 0 {
+				fmt.Fprintln(cmd.ErrOrStderr(), `In the grid's first minute, a call whose Meridian-Call has no era will be told "expired".`)
+			}
 			spec.Furnish = func(plan *provision.Plan) error {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restoring %s and %s from backup %s, which began at %s.\n",
 					counted(m.Total().Services, "service"), sizeText(m.Total().Bytes), m.ID, timeText(m.Began))
-				return node.Restore(cmd.Context(), plan, from, m, lostUntil, func() error {
+				return node.Restore(cmd.Context(), plan, from, m, lostUntil, unwaited, func() error {
 					if release(); !onHosts {
 						if err := node.CompileRestored(cmd.Context(), plan); err != nil && cmd.Context().Err() == nil {
 							fmt.Fprintf(cmd.ErrOrStderr(), "Warning: first calls may have to wait, since not all modules could be compiled: %v\n", err)
@@ -99,9 +102,9 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 	}
 	f := cmd.Flags()
 	addBackupIDFlag(cmd, &id)
-	// Gains up to a minute. Off, since a lost call whose stamp is ahead could run again. Give it if the old grid has been down
-	// for over a minute. See journal/lost-calls-on-a-new-group.md.
-	f.BoolVar(&noWait, "no-wait", false, "the old grid has been down for over a minute, so wait only until its last backup is a minute old")
+	// Gains up to a minute. Off, since clients that use no eras have their calls expire in that minute.
+	// See journal/L1320-a-restore-cannot-tell-when-its-grid-stopped.md.
+	f.BoolVar(&noWait, "no-wait", false, "start at once if the last backup is over a minute old. Calls with no era then expire for a minute")
 	f.IntVar(&local.Gateways, "gateways", 1, "gateways of a grid on this machine")
 	f.BoolVar(&local.Detach, "detach", true, "leave a grid on this machine running, and return")
 	elsewhere.Flags().VisitAll(func(flag *pflag.Flag) {

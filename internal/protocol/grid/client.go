@@ -20,6 +20,27 @@ type AttemptID uint32
 // such a call is too new to have run and been forgotten, whatever its stamp says: see host/sessions/eras.go. 0 is none.
 type Era uint64
 
+// An EraSeries is the high bits of an era. It is 0 in a grid that was never restored. A restore takes the services' clocks back, so
+// it begins another series, and no era of the old grid passes for one of the new.
+type EraSeries uint64
+
+const (
+	eraCountBits  = 34        // hold the seconds of any Time
+	lastEraSeries = 1<<19 - 1 // a prime, and with it an era still fits JavaScript's numbers
+)
+
+// NewEraSeries draws one from the nanoseconds of a restore's time. To count restores would give two grids from one backup the same.
+func NewEraSeries(at Time) EraSeries { return 1 + EraSeries(at)%lastEraSeries }
+
+// Era returns the one with this count.
+func (s EraSeries) Era(count uint64) Era { return Era(s)<<eraCountBits | Era(count) }
+
+// Series returns the era's high bits.
+func (e Era) Series() EraSeries { return EraSeries(e >> eraCountBits) }
+
+// Count returns the era's place in its series.
+func (e Era) Count() uint64 { return uint64(e) & (1<<eraCountBits - 1) }
+
 // A GroupSet holds groups by their numbers modulo 64. In a larger grid it may seem to have some that were never added.
 type GroupSet uint64
 

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"time"
+
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
@@ -36,22 +38,25 @@ func (e *Env) passCut(number uint64) {
 
 // A Restore is what all groups of a restored grid are told.
 type Restore struct {
-	At          grid.Time // no call of the old grid was first sent later, by the clock of the machine that restores
+	At          grid.Time     // no call of the old grid was first sent later, by the clock of the machine that restores
+	Unwaited    time.Duration // unless the operator has cut the restore's wait short, by so much, and was wrong to
 	Origin      *apiv1.BackupOrigin
 	Retirements map[uint32][]byte // the new authority's signature for each retired group
 }
 
 // A restoration says when a group was last restored from a backup.
 type restoration struct {
-	wall    grid.Time
-	steady  grid.Time
-	founder bool // the group has begun with the restored grid, at that steady time
+	wall     grid.Time
+	steady   grid.Time
+	founder  bool // the group has begun with the restored grid, at that steady time
+	unwaited time.Duration
+	series   grid.EraSeries // 0 if a release before format 26 has restored it
 }
 
 // Restored turns the state of a backup into that of a new group, whose log begins in term 1. It must then be checkpointed.
 func (m *Machine) Restored(r Restore) {
 	m.Term = 1
-	m.env.restored = restoration{r.At, m.env.Now, true}
+	m.env.restored = restoration{r.At, m.env.Now, true, r.Unwaited, grid.NewEraSeries(r.At)}
 	m.env.saveCuts()
 	if l, ok := m.logic.(interface{ Restored(Restore) }); ok {
 		l.Restored(r)
@@ -64,6 +69,15 @@ func (e *Env) BeforeRestore(firstSent grid.Time) bool {
 	return firstSent <= e.restoredAt() && e.Now.Sub(e.restored.steady) <= e.Limits.Client.OutcomeTTL.Get()
 }
 
+// MayBeBeforeRestore is what BeforeRestore would say if the restore had waited for all of its time. Fresh calls have such stamps too.
+func (e *Env) MayBeBeforeRestore(firstSent grid.Time) bool {
+	more := e.restored.unwaited
+	return firstSent <= e.restoredAt().Add(more) && e.Now.Sub(e.restored.steady) <= e.Limits.Client.OutcomeTTL.Get()+more
+}
+
+// EraSeries returns that of all the eras which this grid gives.
+func (e *Env) EraSeries() grid.EraSeries { return e.restored.series }
+
 // restoredAt goes by two clocks, since either may be behind: that of the machine which has restored the grid, and the group's own.
 // The restored grid began only after every stamp of the old one had passed. That moment is kept in steady time, and so follows
 // any correction of the group's clock.
@@ -74,20 +88,27 @@ func (e *Env) restoredAt() grid.Time {
 	return max(e.restored.wall, e.restored.steady.Add(e.wall.offset))
 }
 
-// RecentRestore returns the time of the restore, for as long as BeforeRestore heeds it.
-func (e *Env) RecentRestore() (at grid.Time, ok bool) {
-	return e.restoredAt(), e.restored.wall != 0 && e.BeforeRestore(e.restored.wall)
+// RecentRestore returns the times of the restore for as long as they are heeded, and then zeros.
+func (e *Env) RecentRestore() (at grid.Time, unwaited time.Duration) {
+	if e.restored.wall == 0 || !e.MayBeBeforeRestore(e.restored.wall) {
+		return 0, 0
+	}
+	return e.restoredAt(), e.restored.unwaited
 }
 
-// NoteRestore takes the time at which the grid was restored, for a group that has been added since.
-func (e *Env) NoteRestore(at grid.Time) {
-	e.restored = restoration{at, e.Now, false}
-	e.saveCuts()
+// NoteRestore tells a group that has been added since. A founder knows better: the news may be from the backup, and of an earlier restore.
+func (e *Env) NoteRestore(at grid.Time, unwaited time.Duration, series grid.EraSeries) {
+	if !e.restored.founder {
+		e.restored = restoration{at, e.Now, false, unwaited, series}
+		e.saveCuts()
+	}
 }
 
 func (e *Env) saveCuts() {
 	value := wire.Uint(wire.Uint(wire.Uint(nil, e.Streams.Cut), e.restored.wall), e.restored.steady)
-	if e.restored.founder {
+	if e.restored.series != 0 {
+		value = wire.Uint(wire.Uint(wire.Bool(value, e.restored.founder), e.restored.unwaited), e.restored.series)
+	} else if e.restored.founder {
 		value = wire.Bool(value, true)
 	}
 	e.Store.Set(cutSpace, cutKey, value)
@@ -96,6 +117,9 @@ func (e *Env) saveCuts() {
 func (e *Env) loadCuts() {
 	if value, ok := e.Store.Get(cutSpace, cutKey); ok {
 		r := wire.Read(value)
-		e.Streams.Cut, e.restored = r.Uint(), restoration{grid.Time(r.Uint()), grid.Time(r.Uint()), r.More() && r.Bool()}
+		e.Streams.Cut, e.restored = r.Uint(), restoration{wall: grid.Time(r.Uint()), steady: grid.Time(r.Uint()), founder: r.More() && r.Bool()}
+		if r.More() {
+			e.restored.unwaited, e.restored.series = time.Duration(r.Uint()), grid.EraSeries(r.Uint())
+		}
 	}
 }

@@ -79,7 +79,11 @@ func (r *Registry) Restored(restore machine.Restore) {
 
 // tellOfRestore keeps a new group from running calls that the restore has lost. It comes before any service does.
 func (r *Registry) tellOfRestore(group uint32) {
-	if at, ok := r.env.RecentRestore(); ok {
+	at, unwaited := r.env.RecentRestore()
+	if series := r.env.EraSeries(); series != 0 {
+		restored := &control.Restored{At: int64(at), Unwaited: int64(unwaited), EraSeries: uint64(series)}
+		r.tell(group, &control.Message{Kind: &control.Message_Restored{Restored: restored}})
+	} else if at != 0 { // an earlier release has restored the grid, and the group may still run that
 		r.tell(group, &control.Message{Kind: &control.Message_RestoredAt{RestoredAt: int64(at)}})
 	}
 }

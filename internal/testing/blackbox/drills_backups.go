@@ -40,7 +40,7 @@ func backUpAndRestore(t *target) {
 	s, dir := t.newSide(""), place+"-restored"
 	defer s.close()
 	// The old grid goes on, but the new one is sent only calls from before the restore, and all clocks are right.
-	_, failure := t.meridian("restore", place, "--dir", dir, "--no-wait", "--replicas", 3, "--port", 0)
+	_, failure := t.meridian("restore", place, "--dir", dir, "--replicas", 3, "--port", 0)
 	restored, err := localgrid.Open(dir)
 	if err == nil {
 		defer restored.Stop()

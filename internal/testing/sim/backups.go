@@ -33,6 +33,8 @@ type backups struct {
 	restoreOn     build
 	restorersSkew time.Duration // of the clock of the machine that restores
 	restoredAfter time.Duration // more than a second after the old grid's end, by the new grid's clocks
+	unwaited      time.Duration
+	restoredAt    grid.Time // by the clock of the machine that restores
 }
 
 // A takenBackup is a finished one, with what had been confirmed when it began.
@@ -135,6 +137,7 @@ func (b *backups) checkRestore(plot func(restored *simulation)) {
 	s.setup, s.coverage, s.reached, s.interruption, s.load = old.setup, old.coverage, old.reached, old.interruption, old.load
 	s.setup.weather, s.setup.groups, s.origin = simworld.Calm, b.last.GroupNumbers(), b
 	s.Leap(old.TrueTime().Sub(s.TrueTime()) + time.Second + b.restoredAfter)
+	b.restoredAt = s.TrueTime().Add(b.restorersSkew)
 	result := s.play(func() {
 		s.inherit(old)
 		s.boot()
@@ -166,7 +169,7 @@ func (s *simulation) format(m *member) error {
 		return replica.Format(m.config())
 	}
 	m.installed.build = b.restoreOn
-	index, err := backup.Restore(context.Background(), b.place, b.last.Manifest, b.last.Groups[i], m.config(), machine.Restore{At: s.TrueTime().Add(b.restorersSkew)})
+	index, err := backup.Restore(context.Background(), b.place, b.last.Manifest, b.last.Groups[i], m.config(), machine.Restore{At: b.restoredAt, Unwaited: b.unwaited})
 	if err != nil {
 		return err
 	}

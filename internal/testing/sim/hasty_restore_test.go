@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"meridian/internal/backup"
+	"meridian/internal/gateway/router"
+	"meridian/internal/protocol/grid"
+	code "meridian/internal/protocol/outcome"
 	"meridian/internal/testing/knownbug"
 )
 
@@ -26,11 +29,68 @@ func TestALostCallExpiresThoughAllNewClocksAreSlow(t *testing.T) {
 	resendAfterRestore(t, lostJustBefore(time.Minute))
 }
 
-func TestALostCallExpiresThoughNoWaitWasGivenTooSoon(t *testing.T) {
-	if knownbug.Open(t, "L1320", `the resend was told (?i:repl)`) {
-		return
+// eachWayToResend sends a lost call again at once, when its stamp has passed, and on a group that is newer than the restore.
+func eachWayToResend(t *testing.T, c lostCall, later time.Duration) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*simulation, *service){
+		"at once": nil,
+		"later":   func(s *simulation, _ *service) { s.pass(later) },
+		"on a new group": func(s *simulation, bank *service) {
+			s.pass(later)
+			s.groups = append(s.groups, s.found(1))
+			s.announce(s.groups[1])
+			s.await(waitLimit, s.operator.pending)
+			s.move(bank, 1)
+		},
+	} {
+		c := c
+		c.meanwhile = meanwhile
+		t.Run(name, func(t *testing.T) { resendAfterRestore(t, c) })
 	}
+}
+
+// L1320.
+func TestALostCallExpiresThoughNoWaitWasGivenTooSoon(t *testing.T) {
 	c := lostJustBefore(0)
 	c.restoredAfter = backup.RestoreWait(c.afterBackup, true)
-	resendAfterRestore(t, c)
+	c.unwaited = backup.RestoreWait(c.afterBackup, false) - c.restoredAfter
+	eachWayToResend(t, c, grid.OutcomeTTL+10*time.Second)
+}
+
+// L1320.
+func TestALostCallWithAnEraNeverRunsHoweverSlowTheNewClocksAre(t *testing.T) {
+	c := lostJustBefore(8 * time.Minute)
+	c.withEra = true
+	eachWayToResend(t, c, -c.restoredAfter)
+}
+
+func TestTwoGridsFromOneBackupTakeNoneOfEachOthersEras(t *testing.T) {
+	module, engine := bankCode(t)
+	scenario(t, calm(1, 3), func(s *simulation) {
+		s.load = engine.Load
+		address, b := s.create(module, 0)[0].address, s.newBackups()
+		s.await(waitLimit, s.operator.pending)
+		s.services = nil // it keeps no diary
+		b.mustTake()
+		era := s.asOperator(address, "total", nil).Era
+		for range 2 {
+			s.pass(time.Second)
+			b.checkRestore(func(s *simulation) {
+				s.await(waitLimit, s.unreadyReplicas)
+				s.pass(5 * time.Second)
+				c := router.Call{Address: []byte(address), Method: []byte("total"), Session: grid.SessionID{1}, Number: 1, FirstSent: s.TrueTime(), Eras: router.ClientsEra, Era: era}
+				o := s.attemptOnce(c)
+				s.expect(o.Code == code.Expired && o.Era < 1<<53, "a call with another grid's era was told %v, and the era %d", o.Code, o.Era)
+				c.Session, c.Era, era = grid.SessionID{2}, o.Era, o.Era
+				s.expect(s.attemptOnce(c).Code == code.Replied, "a call has not run with the era that was given")
+			})
+		}
+	})
+}
+
+func TestCallsWithNoEraAreServedAMinuteAfterARestoreThatDidNotWait(t *testing.T) {
+	resendAfterRestore(t, lostCall{unwaited: time.Minute, meanwhile: func(s *simulation, bank *service) {
+		s.pass(time.Minute + time.Second)
+		s.expectReply(bank, "total", "", "0")
+	}})
 }

@@ -15,7 +15,9 @@ type lostCall struct {
 	lead          time.Duration // of its stamp
 	restorersSkew time.Duration
 	restoredAfter time.Duration
+	unwaited      time.Duration
 	withEra       bool
+	meanwhile     func(restored *simulation, bank *service) // before the resend; may be nil
 }
 
 // resendAfterRestore loses a call, and sends it again.
@@ -26,6 +28,7 @@ func resendAfterRestore(t *testing.T, c lostCall) {
 		address, b := s.create(module, 0)[0].address, s.newBackups()
 		s.await(waitLimit, s.operator.pending)
 		s.services, b.restorersSkew, b.restoredAfter = nil, c.restorersSkew, c.restoredAfter // it keeps no diary
+		b.unwaited = c.unwaited
 		b.mustTake()
 		s.pass(c.afterBackup)
 		lost := router.Call{Address: []byte(address), Method: []byte("deposit"), Body: []byte("ann 5"), Session: grid.SessionID{1}, Number: 1, FirstSent: s.TrueTime().Add(c.lead)}
@@ -34,9 +37,17 @@ func resendAfterRestore(t *testing.T, c lostCall) {
 		}
 		s.expect(s.attemptOnce(lost).Code == code.Replied, "the call has not run")
 		b.checkRestore(func(s *simulation) {
+			if c.meanwhile != nil {
+				c.meanwhile(s, &service{address: address})
+			}
 			o := s.attemptOnce(lost)
 			s.expect(o.Code == code.Expired, "the resend was told %v %q", o.Code, o.Body)
-			s.expectReply(&service{address: address}, "total", "", "0")
+			fresh := router.Call{Address: lost.Address, Method: []byte("total"), Session: grid.SessionID{2}, Number: 1, FirstSent: s.TrueTime()}
+			if c.unwaited > 0 {
+				fresh.Eras = router.RoutersEra
+			}
+			o = s.attemptOnce(fresh)
+			s.expect(o.Code == code.Replied && string(o.Body) == "0", "a fresh call was told %v %q", o.Code, o.Body)
 		})
 	})
 }

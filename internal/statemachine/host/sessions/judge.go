@@ -30,7 +30,7 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 		return Answer, o
 	}
 	past := t.tooOld(c) || t.env.BeforeRestore(c.FirstSent) // then its era may be one that a restore has taken back
-	if c.Era > t.Era() && !t.service.StandIn() && !past {
+	if c.Era > t.Era() && !t.service.StandIn() && !past && !t.mayBeLost(c) {
 		return RefuseForEra, Outcome{Status: grid.BadStamp}
 	}
 	if recorded := c.Number <= s.Ran && c.FirstSent <= s.newestStamp; !recorded && past {
@@ -55,6 +55,11 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 		}
 		t.env.Note("expired resend")
 		return refuse(grid.Expired)
+	case t.mayBeLost(c):
+		if c.Era == 0 { // its stamp won't count as the old grid's for ever
+			t.expire(c)
+		}
+		return RefuseForEra, Outcome{Status: grid.Expired}
 	case t.outOfStep(c.FirstSent):
 		t.env.Note("stamp out of step")
 		return refuse(grid.BadStamp)
