@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -401,4 +403,38 @@ func TestALostCallWhoseStampIsAheadDoesNotRunAfterARestore(t *testing.T) {
 		t.Errorf("the resend was told: %s", body)
 	}
 	r.prints("call visits add 1", "1")
+}
+
+// L1320.
+func TestALostCallDoesNotRunAfterARestoreThatDidNotWait(t *testing.T) {
+	t.Parallel()
+	u, r := newUser(t), newUser(t)
+	u.run("up --groups 1 --replicas 1 --port 0 --detach")
+	u.run("deploy hoard --address visits")
+	u.run("backup backups")
+	time.Sleep(grid.MaxStampLead) // so that the backup no longer shows the flag to be wrong
+	era, stamp := "", time.Now().Add(55*time.Second).UnixMilli()
+	lost := map[string]string{}
+	for _, session := range []string{"plain", "first", "later"} {
+		identity, want := fmt.Sprintf("%s/1/%d", session, stamp), "expired"
+		if session != "plain" {
+			identity, want = identity+"/"+cmp.Or(era, "0"), "expired|stale_era"
+		}
+		response, body := u.post("/v1/call/visits/add", "5", "Meridian-Call", identity)
+		if response.StatusCode != http.StatusOK {
+			t.Fatal(body)
+		}
+		era, lost[identity] = response.Header.Get("Meridian-Era"), want
+	}
+	u.run("down")
+	r.run("restore %s --port 0 --no-wait", filepath.Join(u.home, "backups"))
+	for identity, want := range lost {
+		if _, body := r.post("/v1/call/visits/add", "5", "Meridian-Call", identity); !regexp.MustCompile(want).MatchString(body) {
+			t.Errorf("the resend of %s was told: %s", identity, body)
+		}
+	}
+	r.prints("call visits add 1", "1")
+	if _, body := r.post("/v1/call/visits/add", "1"); body != "2" {
+		t.Errorf("a call with no identity was told: %s", body)
+	}
 }
