@@ -33,9 +33,10 @@ type Service struct {
 	Deleted       bool                   `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"` // the move that it is in, if any, unless that is staged
 	StagedMove    uint64                 `protobuf:"varint,320,opt,name=staged_move,json=stagedMove,proto3" json:"staged_move,omitempty"`
-	Tenant        string                 `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`      // empty if it has none
-	Audience      *Audience              `protobuf:"bytes,10,opt,name=audience,proto3" json:"audience,omitempty"` // unset if it is private
-	Owner         string                 `protobuf:"bytes,11,opt,name=owner,proto3" json:"owner,omitempty"`       // the subject that may change it. Only its exports and imports are told that
+	Tenant        string                 `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`        // empty if it has none
+	Audience      *Audience              `protobuf:"bytes,10,opt,name=audience,proto3" json:"audience,omitempty"`   // unset if it is private
+	Owner         string                 `protobuf:"bytes,11,opt,name=owner,proto3" json:"owner,omitempty"`         // the subject that may change it. Only its exports and imports are told that
+	Revivals      uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"` // how often it has been revived
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +153,13 @@ func (x *Service) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *Service) GetRevivals() uint32 {
+	if x != nil {
+		return x.Revivals
+	}
+	return 0
 }
 
 // A Module is WebAssembly code. Give the code, or the hash of code that the grid already has.
@@ -781,7 +789,9 @@ type UpgradeRequest struct {
 	// Without one the answer is FAILED_PRECONDITION if an earlier release may have run the migration: see docs/migrations.md.
 	Again string `protobuf:"bytes,421,opt,name=again,proto3" json:"again,omitempty"`
 	// For `meridian revive`: this is the code of a revived service's backup, which no budget for modules refuses. Only for an operator.
-	Revival       bool `protobuf:"varint,422,opt,name=revival,proto3" json:"revival,omitempty"`
+	Revival bool `protobuf:"varint,422,opt,name=revival,proto3" json:"revival,omitempty"`
+	// With that: the upgrade is refused unless this is still the service's count of revivals, or is 0.
+	Revivals      uint32 `protobuf:"varint,423,opt,name=revivals,proto3" json:"revivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,6 +859,13 @@ func (x *UpgradeRequest) GetRevival() bool {
 		return x.Revival
 	}
 	return false
+}
+
+func (x *UpgradeRequest) GetRevivals() uint32 {
+	if x != nil {
+		return x.Revivals
+	}
+	return 0
 }
 
 type UpgradeResponse struct {
@@ -1705,7 +1722,7 @@ var File_api_v1_services_proto protoreflect.FileDescriptor
 
 const file_api_v1_services_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/services.proto\x12\vmeridian.v1\x1a\x14api/v1/tenants.proto\"\xc0\x02\n" +
+	"\x15api/v1/services.proto\x12\vmeridian.v1\x1a\x14api/v1/tenants.proto\"\xdd\x02\n" +
 	"\aService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +
@@ -1720,7 +1737,8 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x06tenant\x18\t \x01(\tR\x06tenant\x121\n" +
 	"\baudience\x18\n" +
 	" \x01(\v2\x15.meridian.v1.AudienceR\baudience\x12\x14\n" +
-	"\x05owner\x18\v \x01(\tR\x05owner\"0\n" +
+	"\x05owner\x18\v \x01(\tR\x05owner\x12\x1b\n" +
+	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xb4\x01\n" +
@@ -1769,13 +1787,14 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x0eDeployResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
-	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\xa8\x01\n" +
+	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\xc5\x01\n" +
 	"\x0eUpgradeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x1d\n" +
 	"\tmigration\x18\xa4\x03 \x01(\tR\tmigration\x12\x15\n" +
 	"\x05again\x18\xa5\x03 \x01(\tR\x05again\x12\x19\n" +
-	"\arevival\x18\xa6\x03 \x01(\bR\arevival\"\xaf\x01\n" +
+	"\arevival\x18\xa6\x03 \x01(\bR\arevival\x12\x1b\n" +
+	"\brevivals\x18\xa7\x03 \x01(\rR\brevivals\"\xaf\x01\n" +
 	"\x0fUpgradeResponse\x12.\n" +
 	"\aservice\x18\x01 \x01(\v2\x14.meridian.v1.ServiceR\aservice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +

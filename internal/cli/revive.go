@@ -111,6 +111,12 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 	if _, err := v.retire(ctx, retirement); err != nil {
 		return err
 	}
+	if group, err = v.findGroup(ctx); err != nil {
+		return err
+	} else if group.Backup != m.ID { // another run has retired it first
+		release()
+		return v.begunWith(group.Backup)
+	}
 	services, err := v.list(ctx, &apiv1.ListServicesRequest{RevivedFrom: &v.group})
 	if err != nil {
 		return err
@@ -125,19 +131,31 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 		"Revived %s from backup %s. They wait for \"meridian revive %d --resume\".", counted(len(services), "service"), m.ID, v.group)
 }
 
-// findBackup keeps to the backup with which the revival has begun.
-func (v *revival) findBackup(ctx context.Context, from place.Place) (*apiv1.Group, *backup.Manifest, error) {
+func (v *revival) findGroup(ctx context.Context) (*apiv1.Group, error) {
 	listed, err := ask(ctx, v.remote, v.api.Directory, new(apiv1.DirectoryRequest))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	i := slices.IndexFunc(listed.Groups, func(g *apiv1.Group) bool { return g.Group == v.group })
 	if i < 0 {
-		return nil, nil, fmt.Errorf("there is no group %d", v.group)
+		return nil, fmt.Errorf("there is no group %d", v.group)
 	}
 	group := listed.Groups[i]
 	if group.Retired && group.Backup == "" {
-		return nil, nil, fmt.Errorf("group %d was retired with no services to revive", v.group)
+		return nil, fmt.Errorf("group %d was retired with no services to revive", v.group)
+	}
+	return group, nil
+}
+
+func (v *revival) begunWith(id string) error {
+	return fmt.Errorf("the revival of group %d has begun with backup %s, and can't change to another", v.group, id)
+}
+
+// findBackup keeps to the backup with which the revival has begun.
+func (v *revival) findBackup(ctx context.Context, from place.Place) (*apiv1.Group, *backup.Manifest, error) {
+	group, err := v.findGroup(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	own, err := ask(ctx, v.remote, v.api.Backup, &apiv1.BackupRequest{LostGroup: &v.group})
 	if err != nil {
@@ -153,7 +171,7 @@ func (v *revival) findBackup(ctx context.Context, from place.Place) (*apiv1.Grou
 	switch {
 	case err != nil:
 	case !backup.Matches(m.ID, v.id):
-		err = fmt.Errorf("the revival of group %d has begun with backup %s, and can't change to another", v.group, m.ID)
+		err = v.begunWith(m.ID)
 	case m.Grid != own.Status.GetGrid():
 		err = fmt.Errorf("%v holds the backups of another grid", from)
 	case own.Formats != formats.Current.String():

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/backup"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host"
 )
 
 // maxLoadTries bounds how often a service is loaded on one group. An upgrade or a move of it spoils the try that it falls in.
@@ -36,6 +38,8 @@ func (v *revival) loadSomewhere(ctx context.Context, s *apiv1.Service, catalog b
 		now, listing := v.list(ctx, &apiv1.ListServicesRequest{Addresses: []string{s.Address}})
 		if listing != nil || len(now) == 0 || now[0].Deleted {
 			return listing
+		} else if now[0].Revivals != s.Revivals {
+			return errors.New(grid.RevivedAgain)
 		}
 		s = now[0]
 	}
@@ -81,12 +85,12 @@ func (v *revival) load(ctx context.Context, s *apiv1.Service, catalog backup.Cat
 	}
 	saved, _ := v.find(catalog, s)
 	_, err = saved.Send(ctx, s.Module, func(page []byte) error {
-		_, err := ask(ctx, v.remote, v.api.Import, &apiv1.ImportRequest{Address: s.Address, Page: page, Revival: true})
+		_, err := ask(ctx, v.remote, v.api.Import, &apiv1.ImportRequest{Address: s.Address, Page: host.PageFor(s.Revivals, page), Revival: true})
 		return err
 	}, func(old *apiv1.Module) error {
 		// It may have been upgraded since confirm made its list. We say so first, since this run may not live to hear the answer.
 		v.note("%s goes back to module %x. Once it is resumed, repeat its upgrades since the backup, also any made during this revival.", s.Address, old.Hash)
-		_, err := ask(ctx, v.remote, upgrade, &apiv1.UpgradeRequest{Address: s.Address, Module: old, Revival: true})
+		_, err := ask(ctx, v.remote, upgrade, &apiv1.UpgradeRequest{Address: s.Address, Module: old, Revival: true, Revivals: s.Revivals})
 		return err
 	})
 	return err

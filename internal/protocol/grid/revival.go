@@ -17,6 +17,9 @@ const (
 	RevivalImporting = "importing" // in place of the last two, for an import that the backup has not seen end
 )
 
+// RevivedAgain is why a step of a revival is refused once the next has begun, perhaps with another backup.
+const RevivedAgain = "the service has been revived again since, from another lost group"
+
 // StepsRevival reports whether a method is a step of a revival. Those run no handler.
 func StepsRevival(method []byte) bool {
 	return string(method) == MethodRevive || string(method) == MethodResume

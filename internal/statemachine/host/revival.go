@@ -39,9 +39,10 @@ import (
 // If it was lost with the destination of a move that had not ended, it needs no backup: the source still has its final state.
 
 const (
-	errWaiting   sandbox.Reject = "the service is being revived from a backup, and has not been resumed"
-	errOtherCode sandbox.Reject = "the service doesn't have the code that it had in the backup"
-	errNotLoaded sandbox.Reject = "the service's state has not been loaded from the backup yet"
+	errWaiting      sandbox.Reject = "the service is being revived from a backup, and has not been resumed"
+	errOtherCode    sandbox.Reject = "the service doesn't have the code that it had in the backup"
+	errRevivedAgain sandbox.Reject = grid.RevivedAgain
+	errNotLoaded    sandbox.Reject = "the service's state has not been loaded from the backup yet"
 )
 
 // incarnationGap is how far each incarnation's clock is ahead of the last one's. No group's time is wrong by as much.
@@ -104,7 +105,11 @@ func (h *Host) reincarnate(s *service) {
 func (w *shard) stepsRevival(t *handler) bool {
 	s, method := t.service, t.message.Method
 	var err error
+	if string(method) == grid.MethodRevive {
+		t.message.Body, err = s.ownPage(t.message.Body)
+	}
 	switch {
+	case err != nil:
 	case string(method) == grid.MethodRevive && s.phase() == awaitingBackup && IsDataPage(t.message.Body):
 		return false // the importer writes it
 	case string(method) == grid.MethodRevive && s.phase() == awaitingBackup:
@@ -129,6 +134,23 @@ func (w *shard) stepsRevival(t *handler) bool {
 		w.conclude(s, &t.asker, grid.Replied, []byte(s.phase()))
 	}
 	return true
+}
+
+// PageFor marks a page for grid.MethodRevive as meant for a service that has had so many revivals. The mark is a pair with no key.
+func PageFor(revivals uint32, page []byte) []byte {
+	return append(store.AppendPair(nil, nil, wire.Uint(nil, revivals)), page...)
+}
+
+// ownPage takes that mark off, and refuses a page of another revival.
+func (s *service) ownPage(page []byte) ([]byte, error) {
+	if len(page) == 0 || page[0] != 0 { // the length of its first key
+		return page, nil
+	}
+	rest, own := bytes.CutPrefix(page, PageFor(s.shard.host.rows[s.id].Revivals, nil))
+	if !own {
+		return nil, errRevivedAgain
+	}
+	return rest, nil
 }
 
 // inherit takes one of the lost incarnation's records. Its head comes last.

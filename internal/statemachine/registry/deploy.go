@@ -161,6 +161,9 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 	if err != nil {
 		return nil, nil, err
 	}
+	if u.Revivals != 0 && u.Revivals != s.Revivals {
+		return nil, nil, conflict(grid.RevivedAgain)
+	}
 	if err := cmp.Or(checkAsOf(c, s.ModuleAsOf, "%q", s.Address), r.vetDisks(diskspace.ClientCall, 0), r.vetModuleShare(c, u.Module.Hash, s)); err != nil {
 		return nil, nil, err
 	}

@@ -148,7 +148,7 @@ func (r *Registry) still(address string) (*record.Service, error) {
 func (r *Registry) describe(s *record.Service) *apiv1.Service {
 	described := &apiv1.Service{
 		Address: s.Address, Id: s.Id, Group: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted,
-		Pinned: r.services[s.Id-1].Pinned, Tenant: s.Tenant, Audience: s.Audience,
+		Pinned: r.services[s.Id-1].Pinned, Tenant: s.Tenant, Audience: s.Audience, Revivals: s.Revivals,
 	}
 	if v := r.moves.Of(s.Id).GetView(); v.GetStaged() {
 		described.StagedMove = v.Id
