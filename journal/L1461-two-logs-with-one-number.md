@@ -27,7 +27,7 @@ So there are three renames: the node's folder notes that the number is issued, t
 - The data is a copy that was made while the replica ran, and the replica has not been admitted anew since. Telling that after a crash would take a write to the node's folder with every flush.
 - An earlier release left both logs, and this one has never been admitted on either. That ends moments after the rollout's switch.
 
-Each is an old disk, of which [a minority loses nothing](../docs/guarantees.md#what-recovery-tolerates).
+Each is an old disk, of which [a minority loses nothing](../docs/guarantees.md#what-recovery-tolerates). They break no promise, and so have no marked test. The guarantees say that a replica can't always tell an old disk, and that a group which is all back keeps a call only while one of its disks has it.
 
 **The tests.** `TestAReplicaThatCountsHasSupersededItsOtherLog`, in `replica`, fails without the fix. `TestALogNoLongerCountsOnceItsCopyHasCaughtUp` and `TestAPowerCutNeitherDisownsAWholeLogNorLetsItsNumberBeGivenAgain` are in `wal`.
 

@@ -6,7 +6,7 @@
 
 **The fix.** The example waits.
 
-**What it costs.** The test of that page takes a minute longer. The flag is still the operator's word, which nothing can check: a backup doesn't say when its grid stopped.
+**What it costs.** The test of that page takes a minute longer. The flag itself was made safe with [L1320](L1320-a-restore-cannot-tell-when-its-grid-stopped.md).
 
 **The tests.** `e2e`: `TestNoExampleRestoresWithoutWaiting`.
 

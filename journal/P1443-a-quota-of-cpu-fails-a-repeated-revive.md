@@ -10,6 +10,6 @@
 
 **The same mistake.** A service that was being revived still waited until its tenant had paid its debt of CPU, and its pages added to that debt. Now it neither waits nor is charged for them.
 
-**What is left.** The repeated step of a service that runs again, or awaits its import, takes its turn behind the tenant's accepted work. If that outlasts `--timeout`, the command fails, though it has dealt with all other services.
+**The rest.** The repeated step of a service that runs again, or awaits its import, took its turn behind the tenant's accepted work, which can outlast `--timeout`. The command now first inspects the service, which takes no turn, and sends it no step that it doesn't need. That costs one read for each step.
 
-**Tests.** `TestAQuotaOfCPURefusesNoRepeatedStepOfARevival` and `TestARevivalDoesNotWaitForItsTenantsDebtOfCPU`, in `host`.
+**Tests.** `TestAQuotaOfCPURefusesNoRepeatedStepOfARevival` and `TestARevivalDoesNotWaitForItsTenantsDebtOfCPU`, in `host`. `TestARevivalIsRepeatedThoughAResumedServiceWaitsForItsQuota`, in `e2e`.

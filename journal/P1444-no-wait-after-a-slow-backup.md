@@ -6,7 +6,7 @@
 
 **Cause.** The wait counted from when the newest backup began, though the grid ran until that ended.
 
-**Fix.** It counts from when the manifest was written. If the grid has run for long after that, the flag remains the operator's word: see [L1320](L1320-a-restore-cannot-tell-when-its-grid-stopped.md).
+**Fix.** It counts from when the manifest was written. If the grid has run for long after that, the flag remained the operator's word, until the fix of [L1320](L1320-a-restore-cannot-tell-when-its-grid-stopped.md).
 
 **What was undone.** At first every restore waited its minute, and the flag did nothing. That broke scripts which give it rightly and allow the restore less time.
 Starting at once and refusing calls for a minute would break them too.

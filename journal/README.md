@@ -440,6 +440,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P11](P11-where-the-documents-promised-less.md): where the documents promised less than the design asked.
 - [P932](P932-a-move-after-close-refuses-accepted-calls.md): after `close`, a move refused the calls that the service had accepted.
 - [L1530](L1530-calls-expired-while-they-waited-for-a-quota.md): calls expired while they waited for a quota of CPU.
+- [P1893](P1893-an-old-call-expires-behind-a-younger-one.md): a call that waits for a quota expires behind a younger one.
 - [P1529](P1529-calls-expire-while-held-for-a-rate.md): calls expired while they were held for their token's rate.
 
 ### The calls in a dead group were guessed at
@@ -687,6 +688,9 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L1141](L1141-an-old-schedule-took-torn-backups.md): a schedule that outlived a rollout took backups that were not of one moment.
 - [P1144](P1144-revive-did-not-name-a-migration.md): `revive` undid a migration, and didn't name its service.
 - [L1320](L1320-a-restore-cannot-tell-when-its-grid-stopped.md): a restore can't tell when its old grid has stopped.
+- [L1890](L1890-two-revivals-loaded-different-backups.md): two runs of `revive` loaded different backups.
+- [L1891](L1891-an-earlier-revival-loaded-a-later-one.md): a stalled `revive` loaded a service that had been revived again.
+- [L1892](L1892-a-revival-kept-an-earlier-ones-pages.md): a revival kept the pages of an earlier one.
 - [S1540](S1540-an-import-spoiled-a-revival.md): an operator's import spoiled a revival for good.
 
 ### An error was taken for proof of its cause

@@ -418,6 +418,7 @@ type InspectResponse struct {
 	Timers        *InspectResponse_Timers  `protobuf:"bytes,5,opt,name=timers,proto3" json:"timers,omitempty"`
 	Calls         *InspectResponse_Calls   `protobuf:"bytes,6,opt,name=calls,proto3" json:"calls,omitempty"`
 	Replies       *InspectResponse_Replies `protobuf:"bytes,7,opt,name=replies,proto3" json:"replies,omitempty"`
+	Revival       string                   `protobuf:"bytes,340,opt,name=revival,proto3" json:"revival,omitempty"` // if it has ever been revived: loading, waiting, importing or running
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +500,13 @@ func (x *InspectResponse) GetReplies() *InspectResponse_Replies {
 		return x.Replies
 	}
 	return nil
+}
+
+func (x *InspectResponse) GetRevival() string {
+	if x != nil {
+		return x.Revival
+	}
+	return ""
 }
 
 // An Excerpt is the start of some bytes.
@@ -1161,7 +1169,7 @@ const file_api_v1_debug_proto_rawDesc = "" +
 	"\vLIST_TIMERS\x10\x02\x12\x0e\n" +
 	"\n" +
 	"LIST_CALLS\x10\x03\x12\x10\n" +
-	"\fLIST_REPLIES\x10\x04\"\xe3\x05\n" +
+	"\fLIST_REPLIES\x10\x04\"\xfe\x05\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\fR\x06module\x12\x18\n" +
@@ -1169,7 +1177,8 @@ const file_api_v1_debug_proto_rawDesc = "" +
 	"\x04keys\x18\x04 \x01(\v2!.meridian.v1.InspectResponse.KeysR\x04keys\x12;\n" +
 	"\x06timers\x18\x05 \x01(\v2#.meridian.v1.InspectResponse.TimersR\x06timers\x128\n" +
 	"\x05calls\x18\x06 \x01(\v2\".meridian.v1.InspectResponse.CallsR\x05calls\x12>\n" +
-	"\areplies\x18\a \x01(\v2$.meridian.v1.InspectResponse.RepliesR\areplies\x1au\n" +
+	"\areplies\x18\a \x01(\v2$.meridian.v1.InspectResponse.RepliesR\areplies\x12\x19\n" +
+	"\arevival\x18\xd4\x02 \x01(\tR\arevival\x1au\n" +
 	"\x04Keys\x12-\n" +
 	"\x05items\x18\x01 \x03(\v2\x17.meridian.v1.StoredPairR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x14\n" +

@@ -299,6 +299,11 @@ func eachService(services []*apiv1.Service, do func(*apiv1.Service) error) error
 
 // step makes a call that may be repeated. The first may go to the lost group, and then has no known outcome.
 func (v *revival) step(ctx context.Context, s *apiv1.Service, method string) (state string, err error) {
+	// A service that is beyond both steps would have the call wait for its turn, and for its tenant's quota.
+	seen, err := ask(ctx, v.remote, v.api.Inspect, &apiv1.InspectRequest{Address: s.Address, List: apiv1.InspectRequest_LIST_KEYS, Limit: 1})
+	if state = seen.GetRevival(); err == nil && (state == grid.RevivalOver || state == grid.RevivalImporting) {
+		return state, nil
+	}
 	for tries := 1; ; tries++ {
 		reply, err := v.client.Call(ctx, s.Address, method, nil)
 		if !errors.Is(err, client.ErrOutcomeUnknown) || tries == 3 {

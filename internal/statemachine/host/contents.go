@@ -41,6 +41,9 @@ func (h *Host) listContents(id grid.ServiceID, q *apiv1.InspectRequest) *apiv1.I
 	l := listing{h.rows[id].service, q.GetFrom(), min(cmp.Or(int(q.GetLimit()), defaultListed), maxListed), cmp.Or(int(q.GetValueBytes()), defaultExcerpt)}
 	wanted := func(list apiv1.InspectRequest_List) bool { return cmp.Or(q.GetList(), list) == list }
 	page := &apiv1.InspectResponse{Group: uint32(h.env.Group), Module: slices.Clone(l.module[:]), Waiting: l.waiting()}
+	if h.rows[id].Revivals > 0 {
+		page.Revival = string(l.phase())
+	}
 	if wanted(apiv1.InspectRequest_LIST_KEYS) {
 		page.Keys = l.listKeys(q.GetPrefix())
 	}

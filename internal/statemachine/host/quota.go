@@ -231,7 +231,27 @@ const reasonQuotaWait = "the call is about to expire, and its tenant is over its
 // outwaitedQuota reports whether a client's call is to be rejected. The calls behind it would expire while it was paid for, and
 // their clients could not tell whether those had run.
 func (s *service) outwaitedQuota(stamp grid.Time) bool {
-	return s.overCPU() && s.shard.env.Wall().Sub(stamp) > grid.OutcomeTTL-3*s.tenant.quota.told.Price(timeOf(sandbox.MaxFuel))-3*time.Second
+	return s.overCPU() && s.shard.env.Wall().Sub(stamp) > s.longestQuotaWait()
+}
+
+func (s *service) longestQuotaWait() time.Duration {
+	return grid.OutcomeTTL - 3*s.tenant.quota.told.Price(timeOf(sandbox.MaxFuel)) - 3*time.Second
+}
+
+// firstStamp returns that of the client's call which is next in the mailbox.
+func (s *service) firstStamp() (grid.Time, bool) {
+	var c grid.ClientCall
+	ok := s.mail.Clients.Len() > 0 && c.Decode(s.mail.Clients.At(0)) == nil
+	return c.FirstSent, ok
+}
+
+// sitsOutForQuota is waitsForQuota, unless the next client's call is to be rejected. That runs no handler, so it needn't wait.
+func (s *service) sitsOutForQuota() bool {
+	if !s.waitsForQuota() {
+		return false
+	}
+	stamp, ok := s.firstStamp()
+	return !ok || !s.outwaitedQuota(stamp)
 }
 
 // waitsForQuota reports whether the work that a tenant has had accepted, such as timers, is by itself more than its quota of CPU.
@@ -240,12 +260,20 @@ func (s *service) waitsForQuota() bool {
 	return debt > 0 && s.shard.limits.CPUBurst.Exceeded(debt/2) && !s.deleted && !s.beingRevived()
 }
 
-// quotaWaitEnds returns when waitsForQuota ends, unless the tenant is charged more.
+// quotaWaitEnds returns when sitsOutForQuota ends, unless the tenant is charged more.
 func (s *service) quotaWaitEnds() grid.Time {
 	if s.beingRevived() {
 		return 0
 	}
-	return s.tenant.quota.paidAt.Add(-2 * s.shard.limits.CPUBurst.Get())
+	env, end := s.shard.env, s.tenant.quota.paidAt.Add(-2*s.shard.limits.CPUBurst.Get())
+	if end <= env.Now {
+		return end
+	}
+	if stamp, ok := s.firstStamp(); ok {
+		age := max(env.Wall().Sub(stamp), -grid.MaxStampLead)
+		end = min(end, env.Now.Add(s.longestQuotaWait()-min(age, grid.OutcomeTTL)+1))
+	}
+	return end
 }
 
 // ByteQuota returns a tenant's quota of bytes as this group knows it, or 0. The simulation checks rejects against it.

@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/testing/knownbug"
 )
 
 // burstOverQuota wants each call to be run, or rejected for its wait, and counts the latter.
@@ -53,4 +54,41 @@ func TestOldCallsThatAQuotaSoonPaysForRun(t *testing.T) {
 	if outwaited := burstOverQuota(t, 50, 245*time.Second); outwaited > 0 {
 		t.Errorf("%d calls were rejected for their wait", outwaited)
 	}
+}
+
+// behindADebt lets in calls of these ages. Then the tenant turns out to have used an hour of its quota in other groups.
+func behindADebt(t *testing.T, ages ...time.Duration) {
+	g := newBench(t)
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 50})
+	g.host.rows[10].service.restUntil = g.now.Add(time.Second)
+	var burst []byte
+	for i, age := range ages {
+		c := grid.ClientCall{To: 10, Epoch: 1, Caller: ann, Session: grid.SessionID{uint64(i)}, Number: 1, FirstSent: g.now.Add(-age), Method: []byte("set")}
+		burst = wire.Bytes(burst, c.Append(nil))
+	}
+	g.apply(machine.Inputs{}.Calls(burst))
+	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(time.Hour)})
+	if wait := g.host.rows[10].service.nextTry().Sub(g.now); wait > grid.OutcomeTTL {
+		t.Errorf("the service wants no entry for %v", wait)
+	}
+	g.passSeconds(grid.OutcomeTTL)
+	for _, a := range g.answers {
+		if string(a.Body) != reasonQuotaWait {
+			t.Errorf("a call got the status %d", a.Status)
+		}
+	}
+	g.expect(len(g.answers) == len(ages), "true")
+}
+
+// L1530.
+func TestNoCallExpiresThoughItsServiceGetsNoTurn(t *testing.T) {
+	behindADebt(t, time.Minute, 0, 0)
+}
+
+func TestNoCallExpiresBehindAYoungerOne(t *testing.T) {
+	if knownbug.Open(t, "P1893", `a call got the status`) {
+		return
+	}
+	behindADebt(t, 0, time.Minute, 0)
 }

@@ -236,13 +236,8 @@ func (h *Host) Revivals() (known uint64, unloaded []string) {
 		known += uint64(h.rows[i].Revivals)
 	}
 	for _, old := range h.oldCopies {
-		if old.freeAt != grid.Never {
-			continue
-		}
-		value, _ := h.env.Store.Get(old.space, headKey)
-		r := wire.Read(value)
-		if left := readHead(&r); left.importing && left.loaded == loadedNothing {
-			known -= left.handled >> calls.IncarnationBits
+		if old.freeAt == grid.Never {
+			known -= h.unloadedRevivals(old)
 		}
 	}
 	for s := range h.services {
@@ -251,6 +246,20 @@ func (h *Host) Revivals() (known uint64, unloaded []string) {
 		}
 	}
 	return known, unloaded
+}
+
+// unloadedRevivals returns how many revivals a service had had, if it left while it awaited its backup. Otherwise it returns 0.
+// No revival begins from such a copy, whose pages may be of another backup.
+func (h *Host) unloadedRevivals(old *oldCopy) uint64 {
+	if old == nil {
+		return 0
+	}
+	value, _ := h.env.Store.Get(old.space, headKey)
+	r := wire.Read(value)
+	if left := readHead(&r); left.importing && left.loaded == loadedNothing {
+		return left.handled >> calls.IncarnationBits
+	}
+	return 0
 }
 
 // describeRevivals is for status.

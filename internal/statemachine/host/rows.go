@@ -36,7 +36,7 @@ func (h *Host) onRow(change *control.Row) {
 		h.create(id, change)
 	case mine && r.service == nil && r.Deleted && change.Move == 0:
 		h.recreateDeleted(id, r.Epoch)
-	case mine && r.service == nil && change.Move == 0:
+	case mine && r.service == nil && (change.Move == 0 || h.unloadedRevivals(h.oldCopies[grid.MoveID(change.Move)]) > 0):
 		h.revive(id, change)
 	case mine && r.service == nil && h.oldCopies[grid.MoveID(change.Move)] != nil:
 		h.reviveFromCopy(id, grid.MoveID(change.Move))

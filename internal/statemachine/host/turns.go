@@ -205,7 +205,7 @@ func (w *shard) done(more int64) bool {
 
 // sitsOut reports whether a service must wait for what it has written to be sent or stored, for its module, for its tenant's quota, for the registry, or for having held up the group.
 func (s *service) sitsOut() bool {
-	return s.slowed() || s.waitsForStream() || s.waitsForStore() || s.waitsForModule() || s.waitsForQuota() || s.waitsForLookup() || s.shard.env.Now < s.restUntil
+	return s.slowed() || s.waitsForStream() || s.waitsForStore() || s.waitsForModule() || s.sitsOutForQuota() || s.waitsForLookup() || s.shard.env.Now < s.restUntil
 }
 
 // nextTry returns when a service that sits out is worth another entry. Only the ends of a rest and of a wait for the quota are known beforehand.
@@ -249,7 +249,10 @@ func (s *service) clientsNext() bool {
 // step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
 func (w *shard) step(s *service, client bool) int64 {
 	clock, calendar := s.times()
-	if min(s.sweepAt, s.nextLook(), s.nextPulse()) <= clock || min(s.nextTimer(), s.nextRetry()) <= calendar || s.deletion != nil {
+	if s.waitsForQuota() { // it has this turn only to reject a call
+		client = true
+		s.excuse(s.clock, clock) // its wait doesn't count toward its deferred replies
+	} else if min(s.sweepAt, s.nextLook(), s.nextPulse()) <= clock || min(s.nextTimer(), s.nextRetry()) <= calendar || s.deletion != nil {
 		return w.stepWithTasks(s, client)
 	}
 	if !client && s.mail.Services.Len() == 0 {

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -11,12 +12,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	apiv1 "meridian/api/v1"
+	"meridian/client"
 	"meridian/internal/backup"
 	places "meridian/internal/backup/place"
 	"meridian/internal/identity/topology"
@@ -249,4 +252,34 @@ func TestARestoreThatIsInterruptedInItsWaitLeavesNoData(t *testing.T) {
 	if err := restore.Wait(); err == nil || written == 0 || states() > 0 {
 		t.Errorf("it ended with %v, and left %d of %d states", err, states(), written)
 	}
+}
+
+// P1443. The quota pays for one call in 20 s, so those that are let in outlast the commands.
+func TestARevivalIsRepeatedThoughAResumedServiceWaitsForItsQuota(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.must(os.CopyFS(filepath.Join(u.home, "spinner"), os.DirFS("testdata/spinner")))
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("tenant create acme")
+	u.run("deploy spinner --address acme:busy,acme:other --group 1")
+	u.run("backup backups")
+	u.fault("kill", "1")
+	u.run("revive 1 backups --yes --resume --address acme:busy")
+	u.run("tenant set acme --cpu 0.001")
+	c, err := client.New(client.Config{Gateways: u.manifest().Gateways, Token: u.manifest().Token})
+	u.must(err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var burst sync.WaitGroup
+	defer func() { cancel(); burst.Wait(); c.Close() }()
+	const calls = 50
+	ended := make(chan error, calls)
+	for range calls {
+		burst.Go(func() {
+			_, err := c.Call(ctx, "acme:busy", "spin", nil)
+			ended <- err
+		})
+	}
+	<-ended
+	u.run("revive 1 backups --yes")
+	u.mentions("revive 1 --resume", "Resumed 2 services")
 }

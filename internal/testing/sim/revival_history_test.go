@@ -8,6 +8,7 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	code "meridian/internal/protocol/outcome"
+	"meridian/internal/storage/store"
 )
 
 // loseAfterCommit has a bank with 5 in a backup and 105 at its move, whose destination takes 1000 more and is then lost.
@@ -82,5 +83,32 @@ func TestAMoveOfAServiceThatWasOnceRevivedHoldsUpNoBackup(t *testing.T) {
 		b.mustTake()
 		mend()
 		s.expectDone(move)
+	})
+}
+
+// L1892. The second revival may be from another backup than the first.
+func TestARevivalKeepsNoPagesOfOneThatWasLostInAMove(t *testing.T) {
+	module, engine := bankCode(t)
+	scenario(t, calm(3, 3), func(s *simulation) {
+		s.load = engine.Load
+		bank, b := s.create(module, 2)[0], s.newBackups()
+		s.await(waitLimit, s.operator.pending)
+		s.services = nil // it keeps no diary
+		s.atBank(bank, "deposit", "ann 5")
+		b.mustTake()
+		s.killGroup(s.groups[2])
+		b.retireLast()
+		s.expectReply(bank, grid.MethodRevive, string(store.AppendPair(nil, []byte("dbob"), []byte("7"))), "")
+
+		bank.doomed, s.services = true, []*service{bank} // so that its moves may begin at its heir
+		s.watch.promptly = phaseCommitted
+		s.when(phaseCommitted, func(*sighting) { s.cutLinks(1, grid.Registry) })
+		s.awaitPhase(s.startMove(bank, 1), phaseCommitted)
+		s.killGroup(s.groups[1])
+		b.reviveLast()
+		s.expectReply(bank, grid.MethodResume, "", grid.RevivalOver)
+		s.expectReply(bank, "total", "", "5")
+		s.pass(time.Minute)
+		b.mustTake()
 	})
 }
