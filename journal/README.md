@@ -245,6 +245,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S212](S212-damaged-lists-were-believed.md): damaged lists of revoked tokens and retired groups, and damaged audit notes, were believed.
 - [S970](S970-a-linked-program-was-not-flushed.md): a local grid's program could be empty after a power cut.
 - [L1700](L1700-a-late-mount-beside-an-old-disk.md): a late mount beside an old disk lost calls.
+- [L1863](L1863-calls-to-many-services-expired-behind-a-quota.md): calls to many services expired behind a quota of CPU.
 - [L1701](L1701-a-mended-folder-stayed-unwritten.md): a node's mended folder stayed unwritten.
 - [L1860](L1860-an-empty-mount-point-beside-an-old-disk.md): an empty mount point beside an old disk lost calls.
 
@@ -750,6 +751,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1425](S1425-a-short-timeout-at-a-cut-off-gateway.md): with a short timeout, commands stayed with a gateway that was cut off.
 - [S1505](S1505-the-autopilot-repeated-a-failing-move.md): the autopilot ordered the same failing move again and again.
 - [P1800](P1800-a-staged-copy-let-a-migration-overtake.md): a staged copy let a migration overtake the calls that were waiting.
+- [P1824](P1824-a-withdrawal-was-refused-for-the-quota.md): a withdrawal was refused for the quota of CPU.
 - [P1861](P1861-any-move-delayed-the-autopilot.md): any move in the grid delayed the autopilot by a second.
 - [P1862](P1862-a-plan-missed-a-move-that-ended-meanwhile.md): a plan missed a move that ended while it measured.
 - [S1920](S1920-a-returning-holder-was-asked-late.md): a group waited for a minute after the only holder of a copy was back.

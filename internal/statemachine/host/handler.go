@@ -60,7 +60,7 @@ func (t *handler) isCall() bool { return t.message.Kind == sandbox.KindCall }
 // runCall begins a call whose turn has come, or rejects it if its deadline has passed. Either way the call has its
 // one outcome, so the calls that follow it go on in order.
 func (w *shard) runCall(t *handler, deadline grid.Time) int64 {
-	if deadline != 0 && deadline < w.env.Wall() {
+	if w.hasPassed(deadline) {
 		w.env.Note("past its deadline")
 		w.countRefusal(t.service.id, control.Refused_DEADLINE)
 		w.rejectUnrun(t, grid.ReasonDeadline)
@@ -76,6 +76,8 @@ func (w *shard) runCall(t *handler, deadline grid.Time) int64 {
 	}
 	return w.run(t).Fuel
 }
+
+func (w *shard) hasPassed(deadline grid.Time) bool { return deadline != 0 && deadline < w.env.Wall() }
 
 func (w *shard) rejectUnrun(t *handler, reason string) {
 	w.rejects++

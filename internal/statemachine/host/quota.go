@@ -201,11 +201,12 @@ func (s *service) keepsTooMuch(kept int64) bool {
 // heldBytes is what a service stores, with the outcomes that await a retry.
 func (s *service) heldBytes() int64 { return s.data.Bytes + s.retries.BodyBytes() }
 
-// withinCPU refuses a client's call if its tenant is over its quota. A resend or an acknowledgement runs no handler, and is let in.
+// withinCPU refuses a client's call if its tenant is over its quota. What runs no handler is let in: a resend, an acknowledgement,
+// or a call that is to be rejected. A refusal would leave the client of that in doubt.
 func (h *Host) withinCPU(s *service, message []byte) bool {
 	debt := s.tenant.quota.paidAt.Sub(h.env.Now)
 	var c grid.ClientCall
-	if !h.limits.CPUBurst.Exceeded(debt) || c.Decode(message) != nil || c.Received == c.Number {
+	if !h.limits.CPUBurst.Exceeded(debt) || c.Decode(message) != nil || c.Received == c.Number || s.endsUnrun(&c) {
 		return true
 	}
 	if known, _ := s.sessions.Get(sessions.ID(c.Session)); c.Number <= known.Ran {
@@ -238,11 +239,15 @@ func (s *service) longestQuotaWait() time.Duration {
 	return grid.OutcomeTTL - 3*s.tenant.quota.told.Price(timeOf(sandbox.MaxFuel)) - 3*time.Second
 }
 
-// firstStamp returns that of the client's call which is next in the mailbox.
-func (s *service) firstStamp() (grid.Time, bool) {
-	var c grid.ClientCall
-	ok := s.mail.Clients.Len() > 0 && c.Decode(s.mail.Clients.At(0)) == nil
-	return c.FirstSent, ok
+// endsUnrun reports whether a client's call would get no handler if its turn came now.
+func (s *service) endsUnrun(c *grid.ClientCall) bool {
+	return s.shard.hasPassed(c.Deadline) || s.outwaitedQuota(c.FirstSent)
+}
+
+// firstClientCall returns the one that is next in the mailbox.
+func (s *service) firstClientCall() (c grid.ClientCall, ok bool) {
+	ok = s.mail.Clients.Len() > 0 && c.Decode(s.mail.Clients.At(0)) == nil
+	return c, ok
 }
 
 // sitsOutForQuota is waitsForQuota, unless the next client's call is to be rejected. That runs no handler, so it needn't wait.
@@ -250,8 +255,8 @@ func (s *service) sitsOutForQuota() bool {
 	if !s.waitsForQuota() {
 		return false
 	}
-	stamp, ok := s.firstStamp()
-	return !ok || !s.outwaitedQuota(stamp)
+	c, ok := s.firstClientCall()
+	return !ok || !s.endsUnrun(&c)
 }
 
 // waitsForQuota reports whether the work that a tenant has had accepted, such as timers, is by itself more than its quota of CPU.
@@ -269,8 +274,8 @@ func (s *service) quotaWaitEnds() grid.Time {
 	if end <= env.Now {
 		return end
 	}
-	if stamp, ok := s.firstStamp(); ok {
-		age := max(env.Wall().Sub(stamp), -grid.MaxStampLead)
+	if c, ok := s.firstClientCall(); ok {
+		age := max(env.Wall().Sub(c.FirstSent), -grid.MaxStampLead)
 		end = min(end, env.Now.Add(s.longestQuotaWait()-min(age, grid.OutcomeTTL)+1))
 	}
 	return end

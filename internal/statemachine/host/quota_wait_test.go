@@ -92,3 +92,29 @@ func TestNoCallExpiresBehindAYoungerOne(t *testing.T) {
 	}
 	behindADebt(t, 0, time.Minute, 0)
 }
+
+// P1824 and L1863.
+func TestACallThatNeedsNoHandlerEndsThoughItsTenantIsOverItsQuota(t *testing.T) {
+	g := newBench(t)
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(time.Hour)})
+	for i, c := range []struct {
+		age      time.Duration
+		deadline grid.Time
+		want     grid.Status
+	}{
+		{0, 0, grid.OverQuota},
+		{0, grid.Withdrawn, grid.Rejected},
+		{grid.OutcomeTTL - time.Second, 0, grid.Rejected},
+		{grid.OutcomeTTL + time.Second, 0, grid.Expired},
+	} {
+		call := grid.ClientCall{
+			To: 10, Epoch: 1, Caller: ann, Session: grid.SessionID{uint64(i)}, Number: 1, FirstSent: g.now.Add(-c.age), Deadline: c.deadline, Method: []byte("set"),
+		}
+		g.answers = nil
+		if g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, call.Append(nil)))); len(g.answers) != 1 || g.answers[0].Status != c.want {
+			t.Errorf("%+v: the answers are %+v", c, g.answers)
+		}
+	}
+	g.expect(g.ran, "[]")
+}
