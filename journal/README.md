@@ -691,6 +691,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L1320](L1320-a-restore-cannot-tell-when-its-grid-stopped.md): a restore can't tell when its old grid has stopped.
 - [L1890](L1890-two-revivals-loaded-different-backups.md): two runs of `revive` loaded different backups.
 - [L1891](L1891-an-earlier-revival-loaded-a-later-one.md): a stalled `revive` loaded a service that had been revived again.
+- [S1846](S1846-deletions-kept-a-revival-from-ending.md): deletions on an heir kept a revival from ending.
+- [P1847](P1847-an-empty-address-resumed-every-service.md): an empty `--address` resumed every revived service.
 - [L1892](L1892-a-revival-kept-an-earlier-ones-pages.md): a revival kept the pages of an earlier one.
 - [S1540](S1540-an-import-spoiled-a-revival.md): an operator's import spoiled a revival for good.
 

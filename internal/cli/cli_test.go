@@ -173,3 +173,18 @@ func TestTextFromTheGridCannotSteerTheTerminal(t *testing.T) {
 		t.Errorf("printed %q", text)
 	}
 }
+
+// P1847. A script's variable may be empty.
+func TestAnEmptyChoiceIsNotTakenForNone(t *testing.T) {
+	for _, line := range []string{
+		"revive 1 --resume --address=", "revive 1 place --yes --id=", "restore place --id=",
+		"deploy module --address=", "upgrade module --address=", "import file --address=",
+		"token create shop --service=", "token create shop --tenant=",
+	} {
+		var stdout, stderr bytes.Buffer
+		args := append(strings.Fields(line), "--dir", t.TempDir())
+		if code := run(t.Context(), args, nil, &stdout, &stderr); code != 1 || !strings.Contains(stderr.String(), "is empty") {
+			t.Errorf("meridian %s: exit %d: %s", line, code, &stderr)
+		}
+	}
+}

@@ -93,8 +93,9 @@ Commands find a local grid through --dir, and any other through --endpoint and -
   meridian deploy ./examples/counter --address visits
   meridian call visits add 1
   meridian move visits --to 2`,
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		PersistentPreRunE: refuseEmptyChoices,
 	}
 	addSharedFlags(root)
 	root.SetFlagErrorFunc(misuse)
@@ -107,4 +108,15 @@ Commands find a local grid through --dir, and any other through --endpoint and -
 	}
 	readDecimals(root)
 	return root
+}
+
+// refuseEmptyChoices keeps a script's empty variable from standing for all services, or for the newest backup.
+func refuseEmptyChoices(cmd *cobra.Command, _ []string) error {
+	for _, name := range []string{"address", "id", "service", "tenant"} {
+		f := cmd.Flags().Lookup(name)
+		if f != nil && f.Changed && (f.Value.String() == "" || f.Value.Type() == "stringSlice" && f.Value.String() == "[]") {
+			return misuse(cmd, fmt.Errorf("--%s is empty", name))
+		}
+	}
+	return nil
 }

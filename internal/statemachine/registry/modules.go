@@ -120,9 +120,10 @@ func (r *Registry) storedModule(hash []byte) *record.Module {
 
 // modulesInUse returns the hashes of the modules that some groups use, or may be about to.
 func (r *Registry) modulesInUse(by func(group uint32) bool) map[string]bool {
-	used := map[string]bool{}
+	used, condemned := map[string]bool{}, r.Condemned()
 	use := func(s *record.Service, group uint32) {
-		if !s.Deleted && by(group) && !used[string(s.Module)] {
+		// Any group may be the heir of a condemned one's service.
+		if !s.Deleted && (by(group) || slices.Contains(condemned, s.Owner)) && !used[string(s.Module)] {
 			used[string(s.Module)] = true
 		}
 	}

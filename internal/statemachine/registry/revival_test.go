@@ -70,3 +70,11 @@ func TestAFullRegistryTakesTheCodeOfABackup(t *testing.T) {
 		})
 	}
 }
+
+// S1846.
+func TestAnHeirKeepsTheModuleOfAPlannedRevival(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(2, 2)
+	must(0, errors.Join(h.operate(`upgrade{address:"s2" module{code:"two."}}`), h.operate(`revival_backup:"b" condemn_group:0`),
+		h.operate(`upgrade{address:"s2" module{code:"more"}}`), h.operate(`retire_group{dead:true backup:"b"}`)))(t)
+}
