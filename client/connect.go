@@ -27,8 +27,8 @@ import (
 	"meridian/internal/protocol/pipeline"
 )
 
-// connectTimeout covers a connection, and then its handshakes, with a gateway that is never silent for long.
-const connectTimeout = 3 * time.Second
+// handshakeRoundTrips is how many a connection's handshakes may take, each as long as a silence. TLS 1.2 and the upgrade need three.
+const handshakeRoundTrips = 4
 
 // dialer is shared, so that a new client knows the addresses that an earlier one has found.
 var dialer dial.Dialer
@@ -48,11 +48,11 @@ type connection struct {
 func (c *connection) Close() error { return c.socket.Close() }
 
 func (c *Client) connect(ctx context.Context, gateway *url.URL, silence time.Duration) (*connection, error) {
-	socket, err := dialer.Dial(ctx, net.JoinHostPort(gateway.Hostname(), cmp.Or(gateway.Port(), gateway.Scheme)), min(silence, connectTimeout))
+	socket, err := dialer.Dial(ctx, net.JoinHostPort(gateway.Hostname(), cmp.Or(gateway.Port(), gateway.Scheme)), silence)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeRoundTrips*silence)
 	defer cancel()
 	w := &watch{silence: silence, began: time.Now(), uplink: uplinkOf(socket)}
 	conn := &connection{Conn: watchedSocket{socket, w}, socket: socket, watch: w}

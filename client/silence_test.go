@@ -91,3 +91,22 @@ func TestAProxysAnswerIsNotTakenForTheGrids(t *testing.T) {
 		d.ended("a")
 	}
 }
+
+// S1825. Each line of the answer stands for a round trip.
+func TestHandshakesMayTakeLongerAsSilencesMay(t *testing.T) {
+	t.Parallel()
+	far := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		for _, line := range []string{"HTTP/1.1 101 Switching Protocols", "Connection: Upgrade", "Upgrade: " + pipeline.Protocol, ""} {
+			time.Sleep(time.Second)
+			io.WriteString(conn, line+"\r\n")
+		}
+	}))
+	defer far.Close()
+	c, err := Dial(t.Context(), Config{Gateways: []string{far.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Close()
+}
