@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -97,6 +98,9 @@ var compressLarge = connect.WithCompressMinBytes(64 << 10)
 func (a api) Call(ctx context.Context, r *connect.Request[apiv1.CallRequest]) (*connect.Response[apiv1.CallResponse], error) {
 	e := a.call(ctx, r.Msg, r.Header())
 	if a.gateway.metrics.count(e.Code); e.Code != outcome.Replied {
+		if r.Peer().Protocol == connect.ProtocolGRPC { // HTTP/2 allows no space at either end of a trailer, and clients drop such a one
+			e.Body = bytes.Trim(e.Body, " ")
+		}
 		return nil, apiError(e)
 	}
 	return connect.NewResponse(&apiv1.CallResponse{Body: e.Body, Group: uint32(e.Route.Owner), Epoch: uint32(e.Route.Epoch), Era: uint64(e.Era)}), nil

@@ -62,3 +62,19 @@ func TestARequestThatAHandoverInterruptsIsUnavailable(t *testing.T) {
 	running.Go(func() { gateway.Forward(ctx, new(net.TCPAddr)) })
 	<-gateway.ctx.Done()
 }
+
+// P1827.
+func TestARejectsReasonOverGRPCHasNoSpaceAtItsEnd(t *testing.T) {
+	g := newTestGrid(t)
+	gateway, transport := g.open(0, Config{}), &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	for reason, option := range map[string]connect.ClientOption{"no funds:": connect.WithGRPC(), "no funds: ": connect.WithProtoJSON()} {
+		request := connect.NewRequest(&apiv1.CallRequest{Address: "s", Method: "reject", Body: []byte(": ")})
+		request.Header().Set("Authorization", "Bearer "+g.token(token.Claims{Role: token.Call}))
+		_, err := apiv1connect.NewGridClient(&http.Client{Transport: transport}, gateway.url, option).Call(t.Context(), request)
+		if failure, ok := errors.AsType[*connect.Error](err); !ok || failure.Message() != reason {
+			t.Errorf("%q, want %q", err, reason)
+		}
+	}
+}

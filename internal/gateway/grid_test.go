@@ -193,7 +193,7 @@ func (g *testGrid) deliver(group grid.GroupID, c grid.ClientCall, replies map[ui
 		return
 	default:
 		if string(c.Method) == "reject" {
-			a.Status, a.Body = grid.Rejected, []byte("no funds")
+			a.Status, a.Body = grid.Rejected, append([]byte("no funds"), c.Body...)
 		} else if string(c.Method) == "echo" {
 			a.Body = c.Body
 		} else if string(c.Method) == "crowded" {
