@@ -87,6 +87,7 @@ func (c censor) lines(lines []string) []string {
 		if c.tenant != nil && *c.tenant != "" {
 			return c.hides(lineSubject.FindStringSubmatch(line)[1])
 		}
+		line, _, _ = strings.Cut(line, " has handlers that fail") // the rest is that service's own words, by which it could test addresses
 		return slices.ContainsFunc(tenantAddress.FindAllString(line, -1), func(word string) bool {
 			return c.hides(word) || c.hides(strings.TrimRight(word, ".:"))
 		})

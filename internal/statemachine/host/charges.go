@@ -184,8 +184,8 @@ func (h *Host) UnloggedOvertime() (all []*control.Overtime) {
 }
 
 // restingServices names those that have lately held up the group, for its status.
-func (h *Host) restingServices() (lines []string) {
-	for s := range h.services {
+func (h *Host) restingServices(asker *string) (lines []string) {
+	for s := range h.ownFirst(asker) {
 		if left := s.restUntil.Sub(h.env.Now); left >= time.Second && !s.deleted && len(lines) < maxBlockedReported {
 			lines = append(lines, fmt.Sprintf("%s has held up the group, and rests for up to %v more", h.rows[s.id].Address, left.Round(time.Second)))
 		}

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -116,7 +117,7 @@ func (h *Host) Answer(q *control.Question) *control.Report {
 
 func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	load := &control.Load{
-		Version: h.routes.Version, Busy: h.meters.busy, Stuck: h.stuck(), Blocked: h.blocked.longest(),
+		Version: h.routes.Version, Busy: h.meters.busy, Stuck: h.stuck(q.Tenant), Blocked: h.blocked.longest(),
 		Leaving: uint32(len(h.departures)), Arriving: uint32(len(h.arrivals)), OldCopies: uint32(len(h.oldCopies)),
 		Calls: h.meters.calls, Forwarded: h.meters.forwarded, CalendarLead: h.describeCalendars(grid.Time(q.SteadyTime)),
 		Refusals: h.meters.refusals, Refused: h.meters.refused,
@@ -212,11 +213,27 @@ func (s *service) waiting() int64 {
 	return int64(n)
 }
 
-func (h *Host) stuck() (reasons []string) {
+// ownFirst lists the services of the tenant that asks, if one does, and then the others. Only the first few of a list are named.
+func (h *Host) ownFirst(tenant *string) iter.Seq[*service] {
+	if tenant == nil {
+		return h.services
+	}
+	return func(yield func(*service) bool) {
+		for _, own := range [...]bool{true, false} {
+			for s := range h.services {
+				if (s.tenant.name == *tenant) == own && !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (h *Host) stuck(asker *string) (reasons []string) {
 	if trouble := h.diskTrouble(); trouble != "" {
 		reasons = append(reasons, trouble)
 	}
-	return slices.Concat(reasons, h.describeUnburied(), h.describeDoubts(), h.describeLookups(), h.describeFailures(), h.restingServices())
+	return slices.Concat(reasons, h.describeUnburied(), h.describeDoubts(), h.describeLookups(), h.describeFailures(asker), h.restingServices(asker))
 }
 
 // SpaceOf returns the space of a service that runs here, for an export.

@@ -108,9 +108,9 @@ func (w *shard) hearPutOffOrClient(s *service, client bool) int64 {
 }
 
 // describeFailures names, for status, the first few services whose handlers fail.
-func (h *Host) describeFailures() (lines []string) {
+func (h *Host) describeFailures(asker *string) (lines []string) {
 	failing := 0
-	for s := range h.services {
+	for s := range h.ownFirst(asker) {
 		if n := s.retries.Len() + s.timers.Failed(); n == 0 || s.deleted || s.importing {
 			continue
 		} else if failing++; failing <= maxBlockedReported {

@@ -91,7 +91,7 @@ func TestACallStaysOpenWhileItsTimeoutsHandlerTraps(t *testing.T) {
 	g.passSeconds(2 * grid.MaxReplyWait)
 	g.restart()
 	g.expect(g.told(), "")
-	g.expect(strings.Contains(g.host.describeFailures()[0], `the timeout handler "give up" has failed`), "true")
+	g.expect(strings.Contains(g.host.describeFailures(nil)[0], `the timeout handler "give up" has failed`), "true")
 	p.onTimeout = nil
 	g.passSeconds(time.Minute)
 	g.expect(g.told(), "1 replied no news")

@@ -470,7 +470,7 @@ func (p *play) conclude() {
 				owed := 0
 				h.env.Store.Scan(s.space, []byte{record.TagData, 'o'}, []byte{record.TagData, 'o' + 1}, func(_, _ []byte) bool { owed++; return true })
 				if counts := [...]int{owed, s.outgoing.Len(), s.retries.Len(), s.timers.Len(), s.tickets.Len(), s.mail.Services.Len(), s.mail.Bytes() - s.mail.ActiveBytes(), int(s.retainedBytes)}; counts != [len(counts)]int{} || s.deleted != s.buried {
-					left = append(left, fmt.Sprint("service ", s.id, counts, h.stuck()))
+					left = append(left, fmt.Sprint("service ", s.id, counts, h.stuck(nil)))
 				}
 			}
 		}
