@@ -8,7 +8,7 @@
 
 **The fix.** While its tenant is over the quota, a client's call that is about to expire is rejected. That means within 3 s, and the time in which the quota pays for three of the longest handlers. That costs almost nothing, so the calls behind it get their turns in time.
 
-At first a call still expired if its service got no turn in that time, as when the tenant's debt came from other groups. Such a service now gets a turn for that rejection alone. [P1893](P1893-an-old-call-expires-behind-a-younger-one.md) is what remains.
+At first a call still expired if its service got no turn in that time, as when the tenant's debt came from other groups. Such a service now gets a turn for that rejection alone. [P1893](P1893-an-old-call-expires-behind-a-younger-one.md) has the rest.
 
 To judge a stamp as of its arrival would let a call run later than its client is promised. A mere refusal would not end the doubt of a client whose earlier attempts have timed out.
 

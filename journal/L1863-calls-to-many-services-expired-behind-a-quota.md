@@ -6,7 +6,7 @@
 
 **The causes.** One round runs a handler in each shard, and the tenant then sits out for all of them. That pause passed over the time in which calls are rejected. And an attempt was refused for the quota before its stamp was looked at.
 
-**The fix** ([`host/quota.go`](../internal/statemachine/host/quota.go)). A call that would get no handler is let in, and its service gets a turn for it, whatever the quota. [P1893](P1893-an-old-call-expires-behind-a-younger-one.md) remains.
+**The fix** ([`host/quota.go`](../internal/statemachine/host/quota.go)). A call that would get no handler is let in, and its service gets a turn for it, whatever the quota. [P1893](P1893-an-old-call-expires-behind-a-younger-one.md) has the rest: without it, 13 of the 950 still expired.
 
 **What it costs.** A tenant that is over its quota can still have calls rejected, each with a record. That is charged to it, and gets no more than its share of the group's time and memory.
 

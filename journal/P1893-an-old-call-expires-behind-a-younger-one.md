@@ -1,15 +1,18 @@
-# P1893: a call that waits for a quota expires behind a younger one
+# P1893: a call that waited for a quota expired behind a younger one
 
-**Open.** Found by a model that mended the rest of [L1530](L1530-calls-expired-while-they-waited-for-a-quota.md), in a unit test.
+**Found by** a model that mended the rest of [L1530](L1530-calls-expired-while-they-waited-for-a-quota.md), in a unit test.
 
-**How it shows.** A tenant is minutes over its quota of CPU. Two of its calls wait, and the second has a stamp that is a minute older. The first is rejected in time. The second is told `expired`, though it never ran.
+**How it showed.** A tenant was minutes over its quota of CPU. Two of its calls waited, and the second had a stamp that was a minute older. The first was rejected in time. The second was told `expired`, though it never ran.
 
-**The cause.** Only the first call of a mailbox is looked at.
+**The cause.** Only the first call of a mailbox was looked at.
 
-**What was tried.** A service that waits for its quota now gets a turn for that first call. This mends all calls whose stamps are in order, to within 3 s. Three ways to mend the rest were rejected:
+**The fix** ([`host/quota_wait.go`](../internal/statemachine/host/quota_wait.go)). Once a second, calls that would get no handler go to the front of such a mailbox. None passes a call of its own session, and a waiting migration counts those that have passed it.
 
-- To read the whole mailbox in each entry would let a tenant that is over its quota use its group's time.
-- To take a call from the middle would mislead a waiting migration, which counts the calls that were taken from the front.
-- To reject any call that is too old would say "it had no effect" of one that a restore has lost. A mailbox doesn't keep the times of arrival that would tell them apart.
+| rejected | |
+|---|---|
+| Read the whole mailbox in each entry | A tenant that is over its quota could use its group's time. |
+| Reject any call that is too old | That would say "it had no effect" of one that a restore has lost. |
 
-**The test.** `TestNoCallExpiresBehindAYoungerOne`, in `host`, is expected to fail.
+**What it costs.** While clients' calls wait for a quota, their group makes an entry each second, and reads them in it. A mailbox whose first call is to be run again, as after a trial, keeps its order.
+
+**The tests.** `TestNoCallExpiresBehindAYoungerOne` and `TestARejectThatGoesFirstLetsNoMigrationPassACall`, in `host`.

@@ -441,7 +441,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P11](P11-where-the-documents-promised-less.md): where the documents promised less than the design asked.
 - [P932](P932-a-move-after-close-refuses-accepted-calls.md): after `close`, a move refused the calls that the service had accepted.
 - [L1530](L1530-calls-expired-while-they-waited-for-a-quota.md): calls expired while they waited for a quota of CPU.
-- [P1893](P1893-an-old-call-expires-behind-a-younger-one.md): a call that waits for a quota expires behind a younger one.
+- [P1893](P1893-an-old-call-expires-behind-a-younger-one.md): a call that waited for a quota expired behind a younger one.
+- [P1802](P1802-a-schedule-held-back-timeouts.md): a schedule that was catching up held back its service's timeouts.
 - [P1529](P1529-calls-expire-while-held-for-a-rate.md): calls expired while they were held for their token's rate.
 
 ### The calls in a dead group were guessed at

@@ -65,6 +65,8 @@ func (h *handling) queueTimers() {
 			t.at, t.turn, t.queued = g.now, g.entry, true
 		} else if f := h.fired; t.setBy == g.serial && f != nil && f.askedFor < t.at && t.at < f.at { // a queued schedule's next step
 			t.at, t.turn, t.queued = f.at, f.turn, true
+		} else if t.setBy == g.serial && f != nil && f.askedFor < t.at && t.at < g.now { // a schedule that is behind waits for no entry
+			t.setIn = 0
 		}
 		return t
 	}

@@ -218,6 +218,8 @@ func (w *shard) commitTimers(by *handler, e *executor.Effects, serves tickets.ID
 		} else if t.NotBefore != 0 && by.source == fromTimers && by.firedAt < t.At && t.At < by.place { // a queued schedule's next step
 			t.NotBefore = by.place
 			t.Queue()
+		} else if t.NotBefore != 0 && by.source == fromTimers && by.firedAt < t.At && t.At < s.calendar {
+			t.NotBefore = s.calendar // later timers wait for a schedule that is behind, so it doesn't wait for the next entry
 		}
 		s.timers.Set(t.Name, t.Timer)
 		w.ledger.Written += int64(len(t.Body))

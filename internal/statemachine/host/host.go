@@ -232,7 +232,7 @@ func (h *Host) Advance(observations *control.Observations) grid.Time {
 	h.merge(h.desk())
 	h.posted.EndEntry()
 	defer h.advanceLookups() // when it is known who has been frozen
-	wake = min(wake, h.reloadModules(), h.proofDueAt())
+	wake = min(wake, h.hastenUnrun(), h.reloadModules(), h.proofDueAt())
 	return min(wake, h.drainOverflows(), h.advanceDoubts(), h.advanceDepartures(observations), h.freeOldCopies(), h.reportQuotas(), h.nextAlarm(), h.recheckAt)
 }
 

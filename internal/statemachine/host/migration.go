@@ -57,6 +57,15 @@ func (h *Host) postMigrations() grid.Time {
 	return wake
 }
 
+// keepMigrationBehind is for a client's call that goes to the front from some place in its queue.
+func (h *Host) keepMigrationBehind(s *service, place int) {
+	for i := range h.migrations {
+		if m := &h.migrations[i]; m.service == s && s.clientsTaken+place >= m.after {
+			m.after++
+		}
+	}
+}
+
 // saveMigrations leaves no pair if none waits, so the store is the same whenever a replica has saved.
 func (h *Host) saveMigrations() {
 	var b []byte

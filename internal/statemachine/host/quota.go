@@ -7,7 +7,6 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/storage/store"
@@ -225,60 +224,6 @@ func (h *Host) withinCPU(s *service, message []byte) bool {
 // overCPU reports whether a service's calls may wait for its tenant's quota, which is no fault of the group.
 func (s *service) overCPU() bool {
 	return s.tenant.quota.paidAt.Sub(s.shard.env.Now) > s.shard.limits.CPUBurst.Get()
-}
-
-const reasonQuotaWait = "the call is about to expire, and its tenant is over its quota of cpu"
-
-// outwaitedQuota reports whether a client's call is to be rejected. The calls behind it would expire while it was paid for, and
-// their clients could not tell whether those had run.
-func (s *service) outwaitedQuota(stamp grid.Time) bool {
-	return s.overCPU() && s.shard.env.Wall().Sub(stamp) > s.longestQuotaWait()
-}
-
-func (s *service) longestQuotaWait() time.Duration {
-	return grid.OutcomeTTL - 3*s.tenant.quota.told.Price(timeOf(sandbox.MaxFuel)) - 3*time.Second
-}
-
-// endsUnrun reports whether a client's call would get no handler if its turn came now.
-func (s *service) endsUnrun(c *grid.ClientCall) bool {
-	return s.shard.hasPassed(c.Deadline) || s.outwaitedQuota(c.FirstSent)
-}
-
-// firstClientCall returns the one that is next in the mailbox.
-func (s *service) firstClientCall() (c grid.ClientCall, ok bool) {
-	ok = s.mail.Clients.Len() > 0 && c.Decode(s.mail.Clients.At(0)) == nil
-	return c, ok
-}
-
-// sitsOutForQuota is waitsForQuota, unless the next client's call is to be rejected. That runs no handler, so it needn't wait.
-func (s *service) sitsOutForQuota() bool {
-	if !s.waitsForQuota() {
-		return false
-	}
-	c, ok := s.firstClientCall()
-	return !ok || !s.endsUnrun(&c)
-}
-
-// waitsForQuota reports whether the work that a tenant has had accepted, such as timers, is by itself more than its quota of CPU.
-func (s *service) waitsForQuota() bool {
-	debt := s.tenant.quota.paidAt.Sub(s.shard.env.Now)
-	return debt > 0 && s.shard.limits.CPUBurst.Exceeded(debt/2) && !s.deleted && !s.beingRevived()
-}
-
-// quotaWaitEnds returns when sitsOutForQuota ends, unless the tenant is charged more.
-func (s *service) quotaWaitEnds() grid.Time {
-	if s.beingRevived() {
-		return 0
-	}
-	env, end := s.shard.env, s.tenant.quota.paidAt.Add(-2*s.shard.limits.CPUBurst.Get())
-	if end <= env.Now {
-		return end
-	}
-	if c, ok := s.firstClientCall(); ok {
-		age := max(env.Wall().Sub(c.FirstSent), -grid.MaxStampLead)
-		end = min(end, env.Now.Add(s.longestQuotaWait()-min(age, grid.OutcomeTTL)+1))
-	}
-	return end
 }
 
 // ByteQuota returns a tenant's quota of bytes as this group knows it, or 0. The simulation checks rejects against it.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/machine"
-	"meridian/internal/testing/knownbug"
 )
 
 // burstOverQuota wants each call to be run, or rejected for its wait, and counts the latter.
@@ -86,10 +86,8 @@ func TestNoCallExpiresThoughItsServiceGetsNoTurn(t *testing.T) {
 	behindADebt(t, time.Minute, 0, 0)
 }
 
+// P1893.
 func TestNoCallExpiresBehindAYoungerOne(t *testing.T) {
-	if knownbug.Open(t, "P1893", `a call got the status`) {
-		return
-	}
 	behindADebt(t, 0, time.Minute, 0)
 }
 
@@ -117,4 +115,24 @@ func TestACallThatNeedsNoHandlerEndsThoughItsTenantIsOverItsQuota(t *testing.T) 
 		}
 	}
 	g.expect(g.ran, "[]")
+}
+
+func TestARejectThatGoesFirstLetsNoMigrationPassACall(t *testing.T) {
+	g, hash := newBench(t), sha256.Sum256([]byte("code"))
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 50})
+	s := g.host.rows[10].service
+	s.restUntil = g.now.Add(time.Second)
+	send := func(session uint64, deadline grid.Time) {
+		c := grid.ClientCall{To: 10, Epoch: 1, Caller: ann, Session: grid.SessionID{session}, Number: 1, FirstSent: g.now, Deadline: deadline, Method: []byte("set")}
+		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+	}
+	send(1, 0)
+	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(time.Hour)})
+	g.orderMigration(10, hash, 0)
+	send(2, grid.Withdrawn)
+	g.passSeconds(4 * time.Second)
+	if len(g.answers) != 1 || s.mail.Clients.Len() != 1 || len(g.host.migrations) != 1 {
+		t.Errorf("%d calls are answered, %d wait, and %d migrations are behind them", len(g.answers), s.mail.Clients.Len(), len(g.host.migrations))
+	}
 }

@@ -238,3 +238,25 @@ func TestOnlyTheTimersThatAHandlerLeavesCountTowardTheLimit(t *testing.T) {
 		g.wait(time.Second)
 	}
 }
+
+// P1802.
+func TestAScheduleCatchesUpInFewEntries(t *testing.T) {
+	const ticks = 3000
+	g := newBench(t)
+	began := int64(g.now)
+	g.withTimers(func(h sandbox.Host, _ *sandbox.Message) error {
+		return errors.Join(setTimer(h, "tick", began+1e6), setTimer(h, "close", began+ticks*1e6+1))
+	}, func(h sandbox.Host, m *sandbox.Message) error {
+		if string(m.Method) == "close" {
+			return h.CancelTimer([]byte("tick"))
+		}
+		return setTimer(h, "tick", began+int64(len(g.ran)+1)*1e6)
+	})
+	g.client(1, g.now, "begin")
+	g.wait(time.Minute)
+	for range ticks / 30 {
+		g.restart()
+		g.wait(time.Millisecond)
+	}
+	g.expect(slices.Index(g.ran, "close"), fmt.Sprint(ticks))
+}

@@ -100,6 +100,13 @@ func (q *Queue) Len() int { return q.messages.Len() }
 // At returns a message, counted from the front.
 func (q *Queue) At(i int) []byte { return *q.messages.At(i) }
 
+// Reorder takes the queue's own messages in another order. It comes after Posts.EndEntry.
+func (q *Queue) Reorder(messages [][]byte) {
+	for i, message := range messages {
+		*q.messages.At(i) = message
+	}
+}
+
 // Prefetch asks the processor for the front of the queue.
 func (q *Queue) Prefetch() {
 	if q.Len() > 0 {
