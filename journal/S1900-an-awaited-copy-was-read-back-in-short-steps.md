@@ -13,6 +13,7 @@ Copies can be fetched ahead of the machine, but not verified, so those times add
 
 **How much it mends.** Both seeds pass. Their slowest replicas' pages are tiny. With real ones a step only grows from 256 KiB to 1 MiB, and that was not measured on real processes.
 Seed 310019 passes too, but it also has S1280's other cause: its followers lose pages, its sources keep an old copy for 1 ms, and so they fetch whole states.
+500 new wide seeds, from 1901000, all passed.
 
 **What it costs.** Other copies wait for such a step. And a follower that gets on sooner was sooner waited for, which showed [P1901](P1901-moves-wait-for-a-straggler.md).
 

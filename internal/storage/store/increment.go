@@ -48,7 +48,7 @@ func tracks(spaces []Tracked, sp SpaceID) bool {
 // An increment is what one checkpoint changed in one tracked space: the keys written after one index and up to
 // another, sorted, with their deletions. The checkpoint has to write just that anyway. So an increment is a second
 // name for one of its tables, which outlasts the table's compaction, and tracking writes nothing twice.
-// If nothing changed, the file is empty.
+// If nothing changed, the file is empty. An empty increment takes in the one before it, if that is empty too: it has the same start.
 type increment struct {
 	space    SpaceID
 	from, to uint64
@@ -120,6 +120,7 @@ func (s *Store) measure(i *increment) error {
 }
 
 // linkIncrements names a checkpoint's increments, before its ingest takes their tables and syncs the folder.
+// If the disk has no room for them, it forgets all increments instead, which only makes the copies begin again.
 func (s *Store) linkIncrements(tracked []Tracked, tables map[SpaceID]*table, index uint64) (added []increment, err error) {
 	if len(tracked) == 0 {
 		return nil, nil
@@ -128,9 +129,15 @@ func (s *Store) linkIncrements(tracked []Tracked, tables map[SpaceID]*table, ind
 	if err != nil || previous >= index {
 		return nil, err
 	}
+	unchanged := s.increments.unchangedSince(previous)
 	for _, t := range tracked {
-		i := increment{space: t.Space, from: previous, to: index}
-		if err := s.link(tables[t.Space], s.pathOf(i)); err != nil {
+		i, changes := increment{space: t.Space, from: previous, to: index}, tables[t.Space]
+		if from, ok := unchanged[t.Space]; ok && !hasFile(changes) {
+			i.from = from
+		}
+		if err := s.link(changes, s.pathOf(i)); errors.Is(err, ErrNoSpace) {
+			return nil, s.keepIncrements(nil, append(added, i))
+		} else if err != nil {
 			return nil, err
 		}
 		if err := s.measure(&i); err != nil {
@@ -141,10 +148,25 @@ func (s *Store) linkIncrements(tracked []Tracked, tables map[SpaceID]*table, ind
 	return added, nil
 }
 
+// unchangedSince returns, for each space whose empty increment ends at an index, where that begins.
+func (all *increments) unchangedSince(index uint64) map[SpaceID]uint64 {
+	all.RLock()
+	defer all.RUnlock()
+	since := map[SpaceID]uint64{}
+	for _, i := range all.list {
+		if i.to == index && i.bytes == 0 {
+			since[i.space] = i.from
+		}
+	}
+	return since
+}
+
+func hasFile(t *table) bool { return t != nil && t.path != "" }
+
 // link gives a table a second name. If there is no table, it makes an empty file.
 func (s *Store) link(t *table, path string) error {
 	_ = s.fs.Remove(path) // left by an attempt at this checkpoint that ran out of space
-	if t == nil || t.path == "" {
+	if !hasFile(t) {
 		return createEmpty(s.fs, path, CategoryCheckpoint)
 	}
 	if err := t.finish(); err != nil {
@@ -157,17 +179,21 @@ func (s *Store) link(t *table, path string) error {
 func (s *Store) keepIncrements(tracked []Tracked, added []increment) (err error) {
 	s.increments.Lock()
 	defer s.increments.Unlock()
-	room := map[SpaceID]int64{}
-	for _, t := range tracked {
-		if !t.Staged || s.SpareBytes() >= 0 {
-			room[t.Space] = t.KeepBytes
-		}
-	}
 	all := append(s.increments.list, added...)
 	slices.SortFunc(all, increment.compare)
+	room, files, share := map[SpaceID]int64{}, map[SpaceID]int{}, s.shareOfFiles(len(all), len(tracked))
+	for _, t := range tracked {
+		if !t.Staged {
+			room[t.Space], files[t.Space] = t.KeepBytes, len(all)
+		} else if s.SpareBytes() >= 0 {
+			room[t.Space], files[t.Space] = t.KeepBytes, share
+		}
+	}
 	var kept []increment
 	for _, i := range slices.Backward(all) {
-		if room[i.space] > 0 {
+		takenIn := len(kept) > 0 && kept[len(kept)-1].space == i.space && kept[len(kept)-1].from == i.from
+		if room[i.space] > 0 && files[i.space] > 0 && !takenIn {
+			files[i.space]--
 			room[i.space] -= max(i.bytes, leastIncrementBytes)
 			kept = append(kept, i)
 		} else if failure := s.fs.Remove(s.pathOf(i)); !errors.Is(failure, fs.ErrNotExist) {
@@ -180,6 +206,19 @@ func (s *Store) keepIncrements(tracked []Tracked, added []increment) (err error)
 		err = errors.Join(err, durable.SyncDir(s.fs, s.dir))
 	}
 	return err
+}
+
+// shareOfFiles returns how many increments a staged space may keep. Each takes an inode, of which a file system has a number in
+// proportion to its size. So once there is one for each leastIncrementBytes of the disk, the spaces share that many equally.
+func (s *Store) shareOfFiles(files, spaces int) int {
+	if spaces == 0 {
+		return 0
+	}
+	disk, err := s.fs.GetDiskUsage(s.dir)
+	if most := disk.TotalBytes / leastIncrementBytes; err == nil && 0 < most && most < uint64(files) {
+		return max(1, int(most)/spaces)
+	}
+	return files
 }
 
 // after returns the increments of a space that end after an index, and the last index that its increments cover.

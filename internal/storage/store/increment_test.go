@@ -7,9 +7,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/storage/diskspace"
 )
 
 // A replicaOfSource applies the same writes as its peers, and checkpoints at moments of its own.
@@ -134,5 +137,101 @@ func TestChangesThatAreNotKeptAreNotPassedOffAsComplete(t *testing.T) {
 	names, err := fs.List("store")
 	if must(t, err); strings.Contains(strings.Join(names, " "), IncrementSuffix) {
 		t.Errorf("files are left: %v", names)
+	}
+}
+
+// An inodeDisk has a size, and may have no inode left for an increment.
+type inodeDisk struct {
+	vfs.FS
+	bytes     uint64
+	exhausted bool
+}
+
+func (d *inodeDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: d.bytes, AvailBytes: 1 << 30}, nil
+}
+
+func (d *inodeDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, IncrementSuffix) && d.exhausted {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(name, category)
+}
+
+func (d *inodeDisk) increments(t *testing.T) int {
+	names, err := d.List("store")
+	must(t, err)
+	return strings.Count(strings.Join(names, " "), IncrementSuffix)
+}
+
+// openWithStaged tracks the spaces from 1 on.
+func (d *inodeDisk) openWithStaged(t *testing.T, spaces SpaceID) *Store {
+	s, err := Open(d, "store", Options{Space: diskspace.New(d, "store", testReserve, nil)})
+	must(t, err)
+	t.Cleanup(func() { s.Close() })
+	var tracked []Tracked
+	for sp := range spaces {
+		tracked = append(tracked, Tracked{Space: sp + 1, KeepBytes: 64 << 20, Staged: true})
+	}
+	s.Track(tracked)
+	return s
+}
+
+// S1801.
+func TestASpaceThatDoesNotChangeKeepsOneIncrement(t *testing.T) {
+	d := &inodeDisk{FS: vfs.NewMem(), bytes: 1 << 30}
+	s := d.openWithStaged(t, 2)
+	for index := uint64(1); index <= 20; index++ {
+		if index == 10 {
+			s.Set(1, []byte("key"), nil)
+		}
+		checkpoint(t, s, index)
+	}
+	if files := d.increments(t); files != 3+1 {
+		t.Errorf("there are %d increments", files)
+	}
+	must(t, s.Close())
+	s = d.openWithStaged(t, 2)
+	for since := uint64(1); since <= 20; since++ {
+		if page, err := s.ReadChanges(1, since, 0, nil, nil, 1<<20); err != nil || page.Index != 20 || len(page.Pairs) > 0 != (since < 10) {
+			t.Errorf("the changes since %d are %+v: %v", since, page, err)
+		}
+	}
+}
+
+func TestStagedSpacesKeepNoMoreIncrementsThanTheirDiskHasRoomFor(t *testing.T) {
+	const most = 40
+	d := &inodeDisk{FS: vfs.NewMem(), bytes: most * leastIncrementBytes}
+	s := d.openWithStaged(t, 10)
+	for index := uint64(1); index <= 20; index++ {
+		for sp := range SpaceID(10) {
+			s.Set(sp+1, []byte("key"), []byte{byte(index)})
+		}
+		checkpoint(t, s, index)
+	}
+	if files := d.increments(t); files > most {
+		t.Errorf("there are %d increments", files)
+	}
+	for since, kept := range map[uint64]bool{15: false, 16: true} {
+		if _, err := s.ReadChanges(1, since, 0, nil, nil, 1<<20); errors.Is(err, ErrForgotten) == kept {
+			t.Errorf("the changes since %d: %v", since, err)
+		}
+	}
+}
+
+func TestACheckpointLandsThoughItsIncrementsDoNotFit(t *testing.T) {
+	d := &inodeDisk{FS: vfs.NewMem(), bytes: 1 << 30}
+	s := d.openWithStaged(t, 2)
+	for index := uint64(1); index <= 4; index++ {
+		d.exhausted = index == 3
+		s.Set(1, []byte("key"), []byte{byte(index)})
+		if checkpoint(t, s, index); d.exhausted && d.increments(t) > 0 {
+			t.Errorf("%d increments are left", d.increments(t))
+		}
+	}
+	for since, kept := range map[uint64]bool{1: false, 2: false, 3: true} {
+		if _, err := s.ReadChanges(1, since, 0, nil, nil, 1<<20); errors.Is(err, ErrForgotten) == kept {
+			t.Errorf("the changes since %d: %v", since, err)
+		}
 	}
 }
