@@ -12,6 +12,7 @@ Models that had written none of the code read it, and listed these without havin
 | A restored grid's `status` names the backup before its own | See [L824](L824-revive-took-a-backup-of-another-history.md) | `e2e`: `TestARevivalTakesNoBackupThatARestoreHasLeftBehind` |
 | A backup that hangs on its place keeps the replicas' snapshots for ever | It stops renewing them after half an hour without progress | `backup`: `TestABackupThatStandsStillLetsItsSnapshotsGo` |
 | Two lost groups that both own services can't be revived, since each retirement waits for the other group | A silent group that has been condemned is passed over, and counts as one that doesn't know. The rest was [S1023](S1023-two-lost-groups-and-a-later-table.md) | `e2e`: `TestTwoLostGroupsAreRevived` |
+| Two runs of `revive` mix their backups | See [L1890](L1890-two-revivals-loaded-different-backups.md) | `e2e`: `TestOnlyOneOfTwoRevivalsLoadsItsBackup` |
 | A full bucket stops `revive`, which can't write its mark | It warns and goes on. At first it did so only for status 507: see [S1146](S1146-a-full-s3-server-stopped-a-revival.md) | `place`: `TestAFullBucketIsLikeAFullDisk` |
 
 ## Ruled out, by reading today's code
@@ -23,6 +24,7 @@ Models that had written none of the code read it, and listed these without havin
 | One rotten part spoils all kept backups | See [L811](L811-one-flipped-bit-spoiled-every-later-backup.md) |
 | A schedule whose place is wrong from the start is never `OVERDUE` | `take` tells the grid the greatest age before it reads the place |
 | With a full standard output, a schedule backs up every minute and never prunes | `once` prunes and counts the backup as whole, whatever became of its report |
+| Two imports at one address mix their pages | The address belongs to the first one's export: `TestTwoImportsAtOnceDoNotMix` |
 | A revived service answers `bad_stamp` to an era from after the backup | Its clock begins 90 days ahead of the lost one's |
 
 ## True, and left as they are
