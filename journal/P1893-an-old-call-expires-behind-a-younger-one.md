@@ -11,8 +11,9 @@
 | rejected | |
 |---|---|
 | Read the whole mailbox in each entry | A tenant that is over its quota could use its group's time. |
+| Pass over a mailbox whose first call has had a trial cut short | The first form. On real processes 66 of 950 calls still expired. |
 | Reject any call that is too old | That would say "it had no effect" of one that a restore has lost. |
 
-**What it costs.** While clients' calls wait for a quota, their group makes an entry each second, and reads them in it. A mailbox whose first call is to be run again, as after a trial, keeps its order.
+**What it costs.** While clients' calls wait for a quota, their group makes an entry each second, and reads them in it.
 
 **The tests.** `TestNoCallExpiresBehindAYoungerOne` and `TestARejectThatGoesFirstLetsNoMigrationPassACall`, in `host`.

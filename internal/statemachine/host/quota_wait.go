@@ -59,9 +59,8 @@ func (h *Host) hastenUnrun() grid.Time {
 	}
 	for _, w := range h.shards {
 		for s := range w.turns.all {
-			// If a run is to be repeated, no other call may inherit its seed or its lookup.
-			if s.mail.Clients.Len() > 1 && s.overCPU() && s.drawn[fromClients] == 0 && s.hastenUnrun() {
-				wake = h.env.Now
+			if s.mail.Clients.Len() > 1 && s.overCPU() && s.hastenUnrun() {
+				wake, s.lookup = h.env.Now, lookup{} // which spoke for the calls that were first
 			}
 		}
 	}

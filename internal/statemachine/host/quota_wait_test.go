@@ -68,6 +68,7 @@ func behindADebt(t *testing.T, ages ...time.Duration) {
 		burst = wire.Bytes(burst, c.Append(nil))
 	}
 	g.apply(machine.Inputs{}.Calls(burst))
+	g.host.rows[10].service.drawn[fromClients] = 1 // as if a trial of the first had been cut short
 	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(time.Hour)})
 	if wait := g.host.rows[10].service.nextTry().Sub(g.now); wait > grid.OutcomeTTL {
 		t.Errorf("the service wants no entry for %v", wait)
