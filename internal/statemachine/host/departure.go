@@ -288,6 +288,8 @@ func (e *sourceEnd) advanceDepartures(observations *control.Observations) grid.T
 		// Getting ready to freeze is itself a write, so it must not add to a backlog that can't be sent.
 		ready := d.mayFreeze(observations.GetReachable()) && !e.wouldStrandCalls(d.service)
 		mayFreeze := ready && d.mirror.storedBytes == 0 && e.hasRoomFor(d)
+		// If that write is all that a slowed service makes, it needs no room. Or it would be left over and made again for ever.
+		onlyReadied := mayFreeze && d.credit < 0 && d.mirror.written == 0
 		if mayFreeze {
 			d.service.updateTimes() // this entry may be its last here
 		}
@@ -299,7 +301,7 @@ func (e *sourceEnd) advanceDepartures(observations *control.Observations) grid.T
 		if d.state.IsSending() {
 			// Each move may send half as much again as this entry wrote. Beyond that they share what the group can spare.
 			spare += d.mirror.written * 3 / 2
-			spare -= e.sendChanges(d, spare, ready, mayFreeze)
+			spare -= e.sendChanges(d, spare, ready, mayFreeze, onlyReadied)
 			wake = min(wake, e.supervise(d))
 		}
 		d.mirror.written = 0
@@ -372,9 +374,9 @@ func (d *departure) mayFreeze(reachable []uint32) bool {
 
 // sendChanges sends about this many bytes of the backlog, as far as the stream has room, and returns how many it
 // sent. If that empties the backlog and all is ready, it freezes the service.
-func (e *sourceEnd) sendChanges(d *departure, budget int64, ready, mayFreeze bool) (sent int64) {
+func (e *sourceEnd) sendChanges(d *departure, budget int64, ready, mayFreeze, onlyReadied bool) (sent int64) {
 	m := d.mirror
-	for m.hasFull() && sent < budget && e.hasRoomFor(d) {
+	for m.hasFull() && (onlyReadied || sent < budget && e.hasRoomFor(d)) {
 		sent += m.sendOldest(e.env.Store, func(batch []byte) { e.sendBatch(d, batch) })
 	}
 	d.credit, d.sentBytes = d.credit+d.earnedBy(sent), d.sentBytes+sent
