@@ -396,8 +396,14 @@ func (p *Plan) sharers(host string) string {
 }
 
 func (p *Plan) place(id grid.NodeID, host string, generation uint32) topology.Member {
-	m := topology.Member{Node: topology.Name(id), Address: address(host, p.Port+2*p.Taken[p.sharers(host)]), Generation: generation}
-	p.Taken[p.sharers(host)]++
+	taken, machine := 0, machineOf(p.sharers(host))
+	for spelling, n := range p.Taken { // its keys stay as they were typed, which is how earlier builds look them up
+		if machineOf(spelling) == machine {
+			taken = max(taken, n)
+		}
+	}
+	m := topology.Member{Node: topology.Name(id), Address: address(host, p.Port+2*taken), Generation: generation}
+	p.Taken[p.sharers(host)] = taken + 1
 	p.Grid.Put(m)
 	return m
 }

@@ -108,21 +108,29 @@ func (p *Plan) needZones(hosts ...string) error {
 	return nil
 }
 
-// checkZones refuses a group that can't lose one of these zones.
+// checkZones refuses a group that can't lose one of these zones. As in status, a replica whose zone is unknown counts as in each.
 func (p *Plan) checkZones(group grid.GroupID, zones ...string) error {
+	in := func(zone string) []topology.Member {
+		return slices.DeleteFunc(p.Grid.Group(group), func(m topology.Member) bool { return p.ZoneOf(m) != zone })
+	}
+	unknown, doubt := in(""), ""
+	if len(unknown) > 0 {
+		doubt = fmt.Sprintf(" (counting %d whose zone is unknown, such as %v)", len(unknown), unknown[0].ID())
+	}
 	for _, zone := range zones {
-		held := len(slices.DeleteFunc(p.Grid.Group(group), func(m topology.Member) bool { return p.ZoneOf(m) != zone }))
+		held := len(in(zone)) + len(unknown)
 		if zone != "" && held > grid.Minority(p.Grid.Replicas) && !p.AllowZoneLoss {
-			return fmt.Errorf("%w: zone %s would have %d of the %d replicas of group %v, which can spare %d",
-				ErrZoneLoss, zone, held, p.Grid.Replicas, group, grid.Minority(p.Grid.Replicas))
+			return fmt.Errorf("%w: zone %s would have %d of the %d replicas of group %v, which can spare %d%s",
+				ErrZoneLoss, zone, held, p.Grid.Replicas, group, grid.Minority(p.Grid.Replicas), doubt)
 		}
 	}
 	return nil
 }
 
-// checkReplacementsZone lets a replacement stay in its predecessor's zone, since that makes nothing worse.
+// checkReplacementsZone lets a replacement stay in its predecessor's zone, since that makes nothing worse. Even the old host needs
+// a known zone: its dead node may have had one that the new folder would lack.
 func (p *Plan) checkReplacementsZone(old, m topology.Member) error {
-	if m.Node.Group == grid.Gateways || Host(m) == Host(old) || p.ZoneOf(m) != "" && p.ZoneOf(m) == p.ZoneOf(old) {
+	if m.Node.Group == grid.Gateways || p.ZoneOf(m) != "" && p.ZoneOf(m) == p.ZoneOf(old) {
 		return nil
 	}
 	return cmp.Or(p.needZones(Host(m)), p.checkZones(m.Node.Group, p.ZoneOf(m)))

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/identity/topology"
 	"meridian/internal/protocol/grid"
 )
 
@@ -80,5 +81,45 @@ func TestAPlanLearnsTheZonesThatNodesWereGivenLater(t *testing.T) {
 	p.LearnZones(&apiv1.StatusResponse{Groups: []*apiv1.GroupStatus{{Replicas: []*apiv1.ReplicaStatus{{Zone: "moved"}, {Index: 1}}}}})
 	if group := p.Grid.Group(0); p.ZoneOf(group[0]) != "moved" || p.ZoneOf(group[1]) == "" {
 		t.Errorf("the zones are %v", p.Zones)
+	}
+}
+
+func TestADeadHostsUnknownZoneIsNotTakenForNone(t *testing.T) {
+	first, _ := zoned(t, "a1 a2 a3 b1 b2 c1 c2", Zoning{})
+	on := func(host string) grid.NodeID {
+		group := first.Grid.Group(0)
+		return group[slices.IndexFunc(group, func(m topology.Member) bool { return Host(m) == host })].ID()
+	}
+	for _, c := range []struct{ old, host, want string }{
+		{"a3", "a3", "a3 has no zone"},
+		{"b1", "a4 zone=a", "zone a would have 4 of the 7"},
+		{"a3", "a3 zone=a", "<nil>"},
+	} {
+		p, _ := Open(first.dir)
+		delete(p.Zones, "a3") // as if the others had been learned from their replicas
+		hosts, _ := p.AddHosts(c.host)
+		if _, err := p.Replace(on(c.old), hosts[0], nil); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("replacing %s on %s: %v", c.old, c.host, err)
+		}
+	}
+}
+
+func TestAllSpellingsOfAHostShareItsPorts(t *testing.T) {
+	p, err := Create(t.TempDir(), Spec{Groups: 1, Replicas: 3, Hosts: []string{"Db1"}, Gateways: []string{"DB1"}, Settings: Settings{Port: 8100, PublicPort: 7100}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, replaceErr := p.Replace(grid.NodeID{}, "db1.", nil)
+	_, addErr := p.AddGroup([]string{"Db1"}, nil)
+	if err := errors.Join(replaceErr, addErr); err != nil {
+		t.Fatal(err)
+	}
+	taken := map[string]bool{}
+	for _, m := range p.Grid.Members {
+		port := strings.TrimPrefix(m.Address, Host(m))
+		if taken[port] {
+			t.Errorf("node %v has another's port: %s", m.ID(), m.Address)
+		}
+		taken[port] = true
 	}
 }
