@@ -320,3 +320,16 @@ func TestUpStartsTheNodesThatWereKilledAMomentAgo(t *testing.T) {
 		}
 	}
 }
+
+func TestUpWaitsForAMajorityOfTheGroupsThatRunAlready(t *testing.T) {
+	t.Parallel()
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 2, Replicas: 3})
+	pause := func(n *localgrid.Node) {
+		check(t, n.Pause())
+		t.Cleanup(func() { check(t, n.Resume()) })
+	}
+	pause(g.Group(1)[0])
+	meridian(t, g.Dir(), "up", "--detach")
+	pause(g.Group(1)[1])
+	refuses(t, "only part of the grid is ready", gridtest.Binary(t), "up", "--detach", "--timeout", "10s", "--dir", g.Dir())
+}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,6 +63,9 @@ func (g *Grid) start(ctx context.Context) error {
 	if err = g.bringUp(ctx, idle); err == nil && g.Node(grid.NodeID{Group: grid.Gateways}) != nil {
 		err = g.announceGroups(ctx)
 	}
+	if err == nil && len(idle) < len(g.Nodes()) {
+		err = g.awaitGroups(ctx)
+	}
 	if err != nil && g.options.Partly && !errors.Is(ctx.Err(), context.Canceled) {
 		trouble := errors.Join(err, awaitRest(ctx, slices.DeleteFunc(slices.Clone(idle), func(n *Node) bool { return !n.Running() })))
 		if slices.ContainsFunc(g.Nodes(), func(n *Node) bool { return n.ID.Group != grid.Gateways && n.Running() }) {
@@ -73,6 +77,38 @@ func (g *Grid) start(ctx context.Context) error {
 		return errors.Join(err, each(idle, (*Node).Kill), undo())
 	}
 	return nil
+}
+
+// awaitGroups returns when a majority of each group has been ready. A node that was running already may be paused, or still starting.
+func (g *Grid) awaitGroups(ctx context.Context) error {
+	retired := g.Retired()
+	for _, group := range append(g.plan.Grid.Groups(), grid.Registry) {
+		if retired[group] {
+			continue
+		}
+		if err := awaitMajority(ctx, g.Group(group)); err != nil {
+			return fmt.Errorf("no majority of group %v is ready: %w", group, err)
+		}
+	}
+	return nil
+}
+
+func awaitMajority(ctx context.Context, replicas []*Node) error {
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	var ready atomic.Int64
+	needed := int64(grid.Majority(len(replicas)))
+	err := each(replicas, func(n *Node) error {
+		err := n.WaitReady(ctx)
+		if err == nil && ready.Add(1) == needed {
+			enough()
+		}
+		return err
+	})
+	if ready.Load() >= needed {
+		return nil
+	}
+	return err
 }
 
 // awaitDying lets the nodes that have just been killed end, so that they aren't taken to be running. A request to one fails once it has.
