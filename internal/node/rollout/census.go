@@ -92,15 +92,21 @@ func (r *Rollout) avoidStrayGateways(ctx context.Context) {
 	}
 }
 
-// shortGroups names the groups that have no majority without the laggards.
-func (r *Rollout) shortGroups(nodes []*apiv1.NodeRollout, laggards []laggard) (short []string) {
+func (r *Rollout) noteAlive(nodes []*apiv1.NodeRollout) {
 	if r.alive == nil {
 		r.alive = map[string]bool{}
 	}
+	for _, n := range nodes {
+		r.alive[groupOf(n)] = r.alive[groupOf(n)] || answered(n)
+	}
+}
+
+// shortGroups names the groups that have no majority without the laggards.
+func (r *Rollout) shortGroups(nodes []*apiv1.NodeRollout, laggards []laggard) (short []string) {
+	r.noteAlive(nodes)
 	sizes, lagging, stranded := map[string]int{}, map[string]int{}, false
 	for _, n := range nodes {
 		sizes[groupOf(n)]++
-		r.alive[groupOf(n)] = r.alive[groupOf(n)] || answered(n)
 	}
 	// A gateway is ready only while some group is.
 	nothingServes := !slices.ContainsFunc(nodes, func(n *apiv1.NodeRollout) bool {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -60,7 +61,7 @@ func (r *Rollout) prepare(ctx context.Context, order *upgrade.Order) (*upgrade.O
 	if err := r.incurDebt(ctx); err != nil { // staged moves are aborted at once
 		return nil, err
 	}
-	for began, first := time.Now(), true; ; first = false {
+	for noted, first := time.Now(), true; ; first = false {
 		view, err := r.ask(ctx, request)
 		switch moves := view.GetRegistry().GetMoves(); {
 		case err != nil:
@@ -74,14 +75,40 @@ func (r *Rollout) prepare(ctx context.Context, order *upgrade.Order) (*upgrade.O
 			return order, err
 		case first:
 			r.Note("Moves under way: %d. They get %v to finish.", moves, movesTimeout)
-		case !request.AbortMoves && time.Since(began) > movesTimeout:
+		case time.Since(noted) > movesTimeout:
+			if err := r.checkCommitted(ctx); err != nil {
+				return nil, err
+			}
 			if err := r.incurDebt(ctx); err != nil {
 				return nil, err
 			}
-			request.AbortMoves = true
+			request.AbortMoves, noted = true, time.Now()
 		}
 		process.Sleep(ctx, poll)
 	}
+}
+
+// checkCommitted names a move that can't be aborted, and so is waited for. It fails if one goes to a group that has been down throughout the run.
+func (r *Rollout) checkCommitted(ctx context.Context) error {
+	view, err := r.ask(ctx, new(apiv1.RolloutRequest))
+	if err != nil {
+		return fmt.Errorf("asking which groups are down: %w", err)
+	}
+	active, err := retry(ctx, r, r.API.ListMoves, &apiv1.ListMovesRequest{Active: true})
+	if err != nil {
+		return fmt.Errorf("listing the moves: %w", err)
+	}
+	r.noteAlive(view.Nodes)
+	committed := slices.DeleteFunc(active.Moves, func(m *apiv1.Move) bool { return m.Phase != apiv1.Phase_PHASE_COMMITTED })
+	for _, m := range committed {
+		if !r.alive[fmt.Sprint(m.Destination)] {
+			return fmt.Errorf("move %d of %s is committed, and can't end while group %d is down: bring that back, and run the command again", m.Id, m.Address, m.Destination)
+		}
+	}
+	if len(committed) > 0 {
+		r.Note("Waiting for committed moves: %d, such as move %d of %s to group %d.", len(committed), committed[0].Id, committed[0].Address, committed[0].Destination)
+	}
+	return nil
 }
 
 // settleDebt orders again each move that a rollout has aborted, unless it was paused, or its service has a later one. So it may be repeated.

@@ -20,6 +20,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/versions"
 	"meridian/internal/replica/formats"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/upgrade"
 )
 
@@ -95,7 +96,7 @@ func (g *fakeGrid) Rollout(ctx context.Context, r *connect.Request[apiv1.Rollout
 			if m.Phase == apiv1.Phase_PHASE_COPYING && (m.Staged || r.Msg.AbortMoves) {
 				g.sequence++
 				m.Phase, m.AbortReason, m.Paused, m.Sequence = apiv1.Phase_PHASE_ABORTED, "the grid was about to switch to another build", false, g.sequence
-			} else if m.Phase == apiv1.Phase_PHASE_COPYING {
+			} else if m.Phase == apiv1.Phase_PHASE_COPYING || m.Phase == apiv1.Phase_PHASE_COMMITTED {
 				g.registry.Moves++
 			}
 		}
@@ -305,5 +306,72 @@ func TestAPreparedRolloutIsEndedThoughTheNodesHaveGotTheProgramInAnotherWay(t *t
 			t.Fatal(err)
 		}
 		g.wantQueued(t, "staged:true")
+	})
+}
+
+func TestEachGatewayIsTriedBeforeTheGridCountsAsSilent(t *testing.T) {
+	for silent := range 4 {
+		synctest.Test(t, func(t *testing.T) {
+			r, tried := new(Rollout), 0
+			r.Client.Gateways = []string{"a", "b", "c"}
+			inTurn := func(ctx context.Context, _ *connect.Request[apiv1.RolloutRequest]) (*connect.Response[apiv1.RolloutResponse], error) {
+				if tried++; tried > silent {
+					return connect.NewResponse(new(apiv1.RolloutResponse)), nil
+				}
+				<-ctx.Done()
+				time.Sleep(time.Millisecond) // as on a real clock
+				return nil, connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
+			}
+			if _, err := retry(t.Context(), r, inTurn, new(apiv1.RolloutRequest)); (err == nil) != (silent < 3) {
+				t.Errorf("with %d of 3 gateways silent, the error is %v", silent, err)
+			}
+		})
+	}
+}
+
+// commitMoveToDeadGroup adds group 1, which is down, a committed move to it, and a move that is still copying.
+func (g *fakeGrid) commitMoveToDeadGroup() {
+	g.nodes, g.listed.Groups = append(g.nodes, &apiv1.NodeRollout{Node: "1/0"}), append(g.listed.Groups, &apiv1.Group{Group: 1})
+	g.moves = []*apiv1.Move{
+		{Id: 1, Address: "stuck", Destination: 1, Phase: apiv1.Phase_PHASE_COMMITTED},
+		{Id: 2, Address: "slow", Phase: apiv1.Phase_PHASE_COPYING},
+	}
+}
+
+func TestARolloutNamesACommittedMoveToADeadGroupAndGivesUp(t *testing.T) {
+	inFakeGrid(t, func(t *testing.T, g *fakeGrid) {
+		g.commitMoveToDeadGroup()
+		began := time.Now()
+		g.wantRefusal(t, MinoritiesAndDeadGroups, "move 1 of stuck is committed, and can't end while group 1 is down")
+		if took := time.Since(began); took > 2*movesTimeout || g.registry.HoldsMoves || g.moves[1].Phase.Ended() {
+			t.Errorf("it took %v. Moves are held: %v. The other move is %v", took, g.registry.HoldsMoves, g.moves[1].Phase)
+		}
+	})
+}
+
+func TestARolloutWaitsForACommittedMoveWhoseGroupHasComeBack(t *testing.T) {
+	inFakeGrid(t, func(t *testing.T, g *fakeGrid) {
+		g.commitMoveToDeadGroup()
+		began := time.Now()
+		g.before = func(*apiv1.RolloutRequest) error {
+			if g.registry.HoldsMoves {
+				g.node("1/0").State = apiv1.NodeRollout_STATE_IDLE
+			}
+			if time.Since(began) > 5*movesTimeout {
+				g.moves[0].Phase = apiv1.Phase_PHASE_DONE
+			}
+			return nil
+		}
+		g.wantSwitch(t, MinoritiesAndDeadGroups, 0)
+	})
+}
+
+func TestARolloutPassesOverADeadGroupThatAMoveIsCommittedTo(t *testing.T) {
+	if knownbug.Open(t, "S1849", `can't end while group 1 is down`) {
+		return
+	}
+	inFakeGrid(t, func(t *testing.T, g *fakeGrid) {
+		g.commitMoveToDeadGroup()
+		g.wantSwitch(t, MinoritiesAndDeadGroups, 1)
 	})
 }

@@ -23,9 +23,9 @@ func retry[Q, A any](ctx context.Context, r *Rollout, call procedure[Q, A], requ
 			r.Tend()
 		}
 		answer, err := askOnce(ctx, call, request)
-		waitLimit := requestTimeout
+		waitLimit := requestTimeout * time.Duration(max(len(r.Client.Gateways), 1)) // a silent gateway uses up an attempt, and the client then leaves it
 		if r.reached = r.reached || err == nil; r.reached {
-			waitLimit = outageTimeout
+			waitLimit = max(waitLimit, outageTimeout)
 		}
 		if !mayHaveHappened(err) || ctx.Err() != nil {
 			return answer, err
