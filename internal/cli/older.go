@@ -44,9 +44,15 @@ func (r *remote) checkBuild(ctx context.Context) error {
 		return err
 	}
 	if slices.Compare(versions.Parse(refusal.Meta().Get(apiv1.FormatsHeader)), formats.Current) < 0 {
-		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the grid is older than this program (formats %v), and might ignore part of the request, "+
-			`which was not sent. Use the grid's own program, or first run "meridian rollout"`, formats.Current))
+		return connect.NewError(connect.CodeFailedPrecondition, errOlderGrid())
 	}
 	r.upToDate.Store(true)
 	return nil
+}
+
+func (c hold) checkBuild(ctx context.Context) error { return (&remote{api: c.api}).checkBuild(ctx) }
+
+func errOlderGrid() error {
+	return fmt.Errorf("the grid is older than this program (formats %v), and might ignore part of the request, "+
+		`which was not sent. Use the grid's own program, or first run "meridian rollout"`, formats.Current)
 }

@@ -25,6 +25,7 @@ import (
 	"meridian/internal/node/provision"
 	"meridian/internal/node/rollout"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/formats"
 )
 
 const announceTimeout = 30 * time.Second
@@ -248,6 +249,9 @@ If it times out or is interrupted, run it again within a day: it goes on with th
 				return misuse(cmd, err)
 			}
 			return changeGrid(cmd, func(ctx context.Context, c hold) error {
+				if err := c.checkBuild(ctx); err != nil { // the new disks get this program's formats
+					return apiError{err}
+				}
 				if err := c.plan.Add(given); err != nil {
 					return err
 				}
@@ -295,6 +299,9 @@ func addLocalGroup(cmd *cobra.Command, plan *provision.Plan) error {
 	if err != nil {
 		return err
 	}
+	if slices.Compare(g.Formats(), formats.Current) < 0 {
+		return errOlderGrid()
+	}
 	ctx, cancel := readiness(cmd)
 	defer cancel()
 	begun := intentIn(gridDir(cmd), "add-group")
@@ -322,7 +329,12 @@ func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
 	if plan.Local() {
 		return advise(errors.New("a local grid's groups join by themselves"), `Run "meridian up" to start any that were interrupted.`)
 	}
-	err = changeGrid(cmd, func(ctx context.Context, c hold) error { return c.plan.AnnounceGroup(ctx, c.api, group) })
+	err = changeGrid(cmd, func(ctx context.Context, c hold) error {
+		if err := c.checkBuild(ctx); err != nil {
+			return err
+		}
+		return c.plan.AnnounceGroup(ctx, c.api, group)
+	})
 	if err != nil {
 		return apiError{err}
 	}
@@ -369,6 +381,12 @@ If it times out or is interrupted, run it again within a day: it goes on with th
 				if err := c.plan.Add(given); err != nil {
 					return err
 				}
+				var build rollout.Build
+				if c.api != nil && id.Group == grid.Gateways { // afterwards there may be no gateway to ask
+					if build, err = rollout.BuildFor(ctx, c.api, id); err != nil {
+						return fmt.Errorf("the grid can't be asked for its build, so nothing was changed: %w", apiError{err})
+					}
+				}
 				begun := intentIn(gridDir(cmd), "replace", id)
 				m, _ := c.plan.Grid.Find(id)
 				if begun.recall() == string(m.Statement()) && c.plan.HasFolder(m) && cmp.Or(host, provision.Host(m)) == provision.Host(m) {
@@ -376,10 +394,14 @@ If it times out or is interrupted, run it again within a day: it goes on with th
 				} else if m, err = c.replace(ctx, id, host, begun); err != nil {
 					return adviseOnZones(err)
 				}
-				if c.api != nil {
-					if err := rollout.MarkReplacement(ctx, c.api, id, c.plan.Folder(id)); err != nil {
-						return advise(fmt.Errorf("the old machine has been ended, and the new folder is not whole: %w", apiError{err}), "Run the command again.")
-					}
+				if c.api != nil && id.Group != grid.Gateways { // the rest of the group has just been found ready
+					build, err = rollout.BuildFor(ctx, c.api, id)
+				}
+				if err == nil {
+					err = build.Mark(c.plan.Folder(id))
+				}
+				if err != nil {
+					return advise(fmt.Errorf("the old machine has been ended, and the new folder is not whole: %w", apiError{err}), "Run the command again.")
 				}
 				return begun.endUnless(handOut(cmd, c.plan, []topology.Member{m}, "It needs no --init: it catches up from its group."))
 			}, id)

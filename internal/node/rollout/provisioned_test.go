@@ -70,9 +70,11 @@ func (s *site) install(binary, path string) {
 	s.must(os.Chmod(filepath.Dir(path), 0o500))
 }
 
-func (s *site) start(id grid.NodeID) {
+func (s *site) start(id grid.NodeID) { s.startIn(id, string(s.plan.Folder(id))) }
+
+func (s *site) startIn(id grid.NodeID, folder string) {
 	var log strings.Builder
-	node := exec.Command(s.launcher, "node", string(s.plan.Folder(id)))
+	node := exec.Command(s.launcher, "node", folder)
 	node.Dir, node.Stderr, s.processes[id] = "/", &log, node
 	s.must(node.Start())
 	s.Cleanup(func() {
@@ -203,4 +205,37 @@ func TestEmptyDisksCatchUpInAGroupThatWasAddedAfterARollout(t *testing.T) {
 	s.run("", s.next, "replace", replaced.String())
 	s.start(replaced)
 	s.allRunNext()
+}
+
+func TestANewerProgramAddsNoGroupToAProvisionedGrid(t *testing.T) {
+	slow.Only(t)
+	s := startSite(t)
+	host := provision.Host(s.plan.Grid.Members[0])
+	s.fails("the grid is older than this program", s.next, "add-group", "--hosts", host)
+	s.run("--join 1", s.launcher, "add-group", "--hosts", host)
+	s.fails("the grid is older than this program", s.next, "add-group", "--join", "1")
+}
+
+func TestANewerProgramAddsNoGroupToALocalGrid(t *testing.T) {
+	slow.Only(t)
+	l := startLocal(t, 1)
+	defer l.run("", l.next, "down") // l.grid does not know the nodes that are added
+	l.fails("the grid is older than this program", l.next, "add-group")
+}
+
+func TestTheOnlyGatewayIsReplacedWhileItRuns(t *testing.T) {
+	slow.Only(t)
+	s, gateway := startSite(t), grid.NodeID{Group: grid.Gateways}
+	// The old one runs from a copy of its folder, as on a machine of its own.
+	s.kill(gateway)
+	elsewhere := t.TempDir()
+	s.must(exec.Command("cp", "-a", string(s.plan.Folder(gateway))+"/.", elsewhere).Run())
+	s.startIn(gateway, elsewhere)
+	s.awaitHealthy()
+
+	s.run("Copy each folder", s.launcher, "replace", gateway.String())
+	s.kill(gateway)
+	s.start(gateway)
+	s.flags = nil // the new folder has no certificate for clients
+	s.awaitHealthy()
 }
