@@ -622,8 +622,9 @@ type ReplicaStatus struct {
 	Checkpoint    uint64                 `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	LogBytes      int64                  `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	FreeBytes     int64                  `protobuf:"varint,10,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"` // why its state was last rebuilt, if it ever was
-	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`                              // empty if it has none, or has not answered
+	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"`  // why its state was last rebuilt, if it ever was
+	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`                               // empty if it has none, or has not answered
+	LeaderZone    string                 `protobuf:"bytes,361,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"` // the zone that leaders prefer, by its configuration; empty likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +739,13 @@ func (x *ReplicaStatus) GetLastRepair() string {
 func (x *ReplicaStatus) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *ReplicaStatus) GetLeaderZone() string {
+	if x != nil {
+		return x.LeaderZone
 	}
 	return ""
 }
@@ -2311,7 +2319,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x120\n" +
 	"\bproblems\x18( \x03(\x0e2\x14.meridian.v1.ProblemR\bproblems\x12\x1a\n" +
 	"\brefusing\x18) \x03(\tR\brefusingB\t\n" +
-	"\a_leader\"\xc8\x02\n" +
+	"\a_leader\"\xea\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -2330,7 +2338,9 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	" \x01(\x03R\tfreeBytes\x12\x1f\n" +
 	"\vlast_repair\x18\v \x01(\tR\n" +
 	"lastRepair\x12\x13\n" +
-	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\"\xee\x05\n" +
+	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12 \n" +
+	"\vleader_zone\x18\xe9\x02 \x01(\tR\n" +
+	"leaderZone\"\xee\x05\n" +
 	"\tGroupLoad\x12\x12\n" +
 	"\x04busy\x18\x01 \x01(\x01R\x04busy\x12(\n" +
 	"\x10calls_per_second\x18\x02 \x01(\x01R\x0ecallsPerSecond\x12\x1a\n" +

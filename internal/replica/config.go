@@ -30,6 +30,8 @@ type Config struct {
 	// Zone names the machines that can fail together with this one. Preferred says that leaders should be in it.
 	Zone      string
 	Preferred bool
+	// LeaderZone is only reported, so that new nodes can be given it.
+	LeaderZone string
 
 	// Secret, if set, is logged by each term's first entry. It keys the services' random bytes.
 	Secret []byte

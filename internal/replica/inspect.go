@@ -22,7 +22,7 @@ func (r *Replica) publishHealth() {
 	h := &control.Health{
 		Role: "follower", WaitingFor: r.node.WaitingFor(), Term: r.node.Term(), Commit: r.node.Commit(),
 		Applied: r.state.applied, Checkpoint: r.state.checkpoint, LogBytes: r.log.Bytes(base),
-		FreeBytes: r.space.FreeBytes(), LastRepair: r.recovery.lastRepair, StalledNanos: int64(r.stalledFor()), Life: r.node.Life(), Zone: r.cfg.Zone,
+		FreeBytes: r.space.FreeBytes(), LastRepair: r.recovery.lastRepair, StalledNanos: int64(r.stalledFor()), Life: r.node.Life(), Zone: r.cfg.Zone, LeaderZone: r.cfg.LeaderZone,
 	}
 	h.CatchUpBytes, h.CatchUpSender = r.puller.CatchUpProgress()
 	switch {

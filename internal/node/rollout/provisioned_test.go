@@ -239,3 +239,23 @@ func TestTheOnlyGatewayIsReplacedWhileItRuns(t *testing.T) {
 	s.flags = nil // the new folder has no certificate for clients
 	s.awaitHealthy()
 }
+
+func TestAReplacementGetsTheLeaderZoneThatWasSetInTheNodes(t *testing.T) {
+	slow.Only(t)
+	s, dead := startSite(t), grid.NodeID{Index: 2}
+	for id := range s.processes {
+		config := must(s.plan.Folder(id).Config())
+		config.Zone, config.LeaderZone = "a", "a"
+		s.must(topology.WriteJSON(s.plan.Folder(id).Path(topology.ConfigFile), config))
+		s.kill(id)
+	}
+	for id := range s.processes {
+		s.start(id)
+	}
+	s.awaitHealthy()
+	s.kill(dead)
+	s.eventually("the group can spare it", func() bool { return s.command(s.launcher, "replace", dead.String()).Run() == nil })
+	if config := must(s.plan.Folder(dead).Config()); config.Zone != "a" || config.LeaderZone != "a" {
+		t.Errorf("its zone is %q, and its leader zone %q", config.Zone, config.LeaderZone)
+	}
+}

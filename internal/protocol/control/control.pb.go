@@ -6031,6 +6031,7 @@ func (x *Report) GetFates() []Fate {
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
+	LeaderZone    string                 `protobuf:"bytes,361,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
 	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`                               // leader, follower, candidate or recovering
 	WaitingFor    string                 `protobuf:"bytes,2,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // empty if all is well
 	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`                            // caught up, voting, and in touch with a leader
@@ -6090,6 +6091,13 @@ func (*Health) Descriptor() ([]byte, []int) {
 func (x *Health) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *Health) GetLeaderZone() string {
+	if x != nil {
+		return x.LeaderZone
 	}
 	return ""
 }
@@ -8047,9 +8055,11 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"inspection\x18\xa5\x03 \x01(\v2\x1c.meridian.v1.InspectResponseR\n" +
 	"inspection\x12-\n" +
-	"\x05fates\x18\xae\x03 \x03(\x0e2\x16.meridian.control.FateR\x05fates\"\xbe\x06\n" +
+	"\x05fates\x18\xae\x03 \x03(\x0e2\x16.meridian.control.FateR\x05fates\"\xe0\x06\n" +
 	"\x06Health\x12\x13\n" +
-	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x12\n" +
+	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12 \n" +
+	"\vleader_zone\x18\xe9\x02 \x01(\tR\n" +
+	"leaderZone\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
 	"waitingFor\x12\x14\n" +
