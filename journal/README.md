@@ -383,6 +383,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P120](P120-an-export-failed-when-its-service-moved.md): an export failed when its service moved.
 - [P162](P162-status-listed-the-first-groups.md): without the registry, a restarted gateway's `status` listed the groups that the grid began with.
 - [P163](P163-status-guessed-without-the-registry.md): `status` said "0 moves running, 0 queued; autopilot off" when the registry hadn't answered.
+- [P1840](P1840-replace-forgot-a-dead-hosts-zone.md): `replace` forgot a dead host's zone, and the leader zone.
 
 ### A move, an election or a restore forgot what had been counted
 
@@ -522,6 +523,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L1543](L1543-two-grids-in-a-new-place.md): a second grid pruned the first one's only backup.
 - [S1610](S1610-an-import-read-two-files.md): an import could check one file and send another.
 - [P1632](P1632-a-leftover-blocked-exports.md): another user's leftover blocked exports to a path.
+- [P1845](P1845-add-group-changed-an-older-grid.md): `add-group` on an older grid made a group that couldn't start.
+- [P1841](P1841-replacing-the-only-gateway-failed-halfway.md): replacing the only gateway failed halfway.
 
 ### Work was not charged at its real cost
 
@@ -644,6 +647,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P974](P974-canceled-at-a-handover.md): a gateway that handed over answered `CANCELED`.
 - [P975](P975-a-go-proxys-404-passed-for-a-gateways.md): the 404 of a proxy that is written in Go passed for a gateway's.
 - [console-showed-the-unknown-as-nothing](console-showed-the-unknown-as-nothing.md): the console showed what it didn't know as nothing.
+- [P1844](P1844-up-said-ready-while-a-group-was-down.md): `up` said that the grid was ready while a group was down.
 
 ### A session's gaps or last replies were left unsettled
 
@@ -763,6 +767,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1636](S1636-staging-repeated-a-failing-copy.md): the autopilot staged the same failing copy again and again.
 - [S1661](S1661-a-committed-move-stopped-the-autopilot.md): a move to a group that went down after the commit stopped the autopilot.
 - [S1662](S1662-the-autopilot-staged-on-low-disks.md): the autopilot spent its bytes on copies that low disks refused.
+- [S1842](S1842-one-silent-gateway-stopped-every-rollout.md): one silent gateway stopped every rollout.
+- [S1849](S1849-a-committed-move-to-a-dead-group-blocks-a-rollout.md): a committed move to a dead group blocks `rollout --majority` (open).
 
 ### Load was misjudged, or outran a machine
 
@@ -851,6 +857,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1126](P1126-a-request-lost-part-of-its-body.md): a large request that went on to the next gateway lost part of its body.
 - [P1302](P1302-a-refused-preface-was-not-read.md): a first request to a server of HTTP/1 could fail.
 - [P1501](P1501-the-autopilot-dropped-a-staged-copy.md): the autopilot dropped an operator's staged copy.
+- [P1848](P1848-two-spellings-of-a-host-got-one-port.md): two spellings of a host got the same port.
 
 ### A test or its tools rested on timing
 
