@@ -699,6 +699,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L1891](L1891-an-earlier-revival-loaded-a-later-one.md): a stalled `revive` loaded a service that had been revived again.
 - [S1846](S1846-deletions-kept-a-revival-from-ending.md): deletions on an heir kept a revival from ending.
 - [P1847](P1847-an-empty-address-resumed-every-service.md): an empty `--address` resumed every revived service.
+- [P1951](P1951-an-empty-save-made-a-dry-run-real.md): an empty `--save` made a dry run real.
 - [L1892](L1892-a-revival-kept-an-earlier-ones-pages.md): a revival kept the pages of an earlier one.
 - [S1540](S1540-an-import-spoiled-a-revival.md): an operator's import spoiled a revival for good.
 

@@ -180,6 +180,8 @@ func TestAnEmptyChoiceIsNotTakenForNone(t *testing.T) {
 		"revive 1 --resume --address=", "revive 1 place --yes --id=", "restore place --id=",
 		"deploy module --address=", "upgrade module --address=", "import file --address=",
 		"token create shop --service=", "token create shop --tenant=",
+		"drain 1 --save=", "move a --to 1 --save=", "move a --to 1 --key=", "import file --owner=",
+		"add-group --join=", "restart --binary=",
 	} {
 		var stdout, stderr bytes.Buffer
 		args := append(strings.Fields(line), "--dir", t.TempDir())

@@ -110,9 +110,10 @@ Commands find a local grid through --dir, and any other through --endpoint and -
 	return root
 }
 
-// refuseEmptyChoices keeps a script's empty variable from standing for all services, or for the newest backup.
+// refuseEmptyChoices keeps a script's empty variable from standing for all services or the newest backup, and from
+// making a command do something else, such as a real move in place of a dry run.
 func refuseEmptyChoices(cmd *cobra.Command, _ []string) error {
-	for _, name := range []string{"address", "id", "service", "tenant"} {
+	for _, name := range []string{"address", "id", "service", "tenant", "save", "key", "owner", "join", "binary"} {
 		f := cmd.Flags().Lookup(name)
 		if f != nil && f.Changed && (f.Value.String() == "" || f.Value.Type() == "stringSlice" && f.Value.String() == "[]") {
 			return misuse(cmd, fmt.Errorf("--%s is empty", name))
