@@ -117,8 +117,9 @@ func (p *Puller) pacedUntil(l *pull) (at time.Duration) {
 
 // noteWait is told until when, at least, this replica makes a copy wait, and reports whether that changes Status.HeldBack.
 // A short wait doesn't count. Nor does that of a copy that every sender has refused since its last page, which may be stuck.
-func (p *Puller) noteWait(l *pull, until time.Duration) (changed bool) {
-	now, was := p.World.Elapsed(), l.HeldBack
+// It takes its caller's reading of the clock, since by a later one a wait until now would be over.
+func (p *Puller) noteWait(l *pull, now, until time.Duration) (changed bool) {
+	was := l.HeldBack
 	waits := until >= now && l.inFlight == 0 && l.turns < p.Replicas && l.active() && !l.KeptFresh
 	if !waits {
 		l.freeAt = now

@@ -91,8 +91,16 @@ func (l *pull) oldestUseful() uint64 {
 func (l *pull) left() int64 { return max(0, l.Copy.Bytes-l.at.Bytes) }
 
 // inTurn orders copies. The staged ones come last: they have little left, and would otherwise always go first.
-func inTurn(a, b *pull) int {
+// Among those, refreshes and the others take turns, and the refresh that has waited longest is the next.
+func (p *Puller) inTurn(a, b *pull) int {
 	switch {
+	case a.refreshing() && b.refreshing():
+		return cmp.Compare(a.matchedAt, b.matchedAt)
+	case a.Copy.Staged && b.Copy.Staged && a.refreshing() != b.refreshing():
+		if a.refreshing() == (p.refreshLead < 0) {
+			return -1
+		}
+		return 1
 	case a.Copy.Staged == b.Copy.Staged:
 		return cmp.Compare(b.priority(), a.priority())
 	case a.Copy.Staged:

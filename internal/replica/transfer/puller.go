@@ -63,7 +63,11 @@ type Puller struct {
 	ends       map[grid.GroupID]*end
 	held       []*pull // those that wait to land together
 	reportedAt time.Duration
+	unreported bool // a staged copy has become fresh since
 	timerAt    time.Duration
+	runQueued  bool
+	// refreshLead is how many more bytes refreshes have lately had than other staged copies.
+	refreshLead int
 }
 
 func (p *Puller) newPull(c host.Copy) *pull {
@@ -102,7 +106,9 @@ func (p *Puller) Want(copies []host.Copy) {
 				p.finishStaged(old[i])
 			}
 			old[i].Copy, old[i].Done = c, old[i].at.Covers(c.Until)
-			p.pulls, old = append(p.pulls, old[i]), slices.Delete(old, i, i+1)
+			p.pulls = append(p.pulls, old[i])
+			copy(old[1:], old[:i]) // both lists are in order, so few are before it, and thousands may be behind
+			old = old[1:]
 			continue
 		}
 		l := p.newPull(c)
@@ -152,45 +158,62 @@ func (p *Puller) Close() {
 	for _, l := range p.pulls {
 		l.close()
 	}
-	p.pulls, p.held = nil, nil
+	p.pulls, p.held, p.unreported = nil, nil, false
 }
 
 // run sends the fetches that are due, and sets a timer for the next.
 func (p *Puller) run() {
 	now := p.World.Elapsed()
 	active := slices.DeleteFunc(slices.Clone(p.pulls), func(l *pull) bool { return !l.active() })
-	slices.SortStableFunc(active, inTurn)
+	slices.SortStableFunc(active, p.inTurn)
 	var next time.Duration
 	wakeAt := func(at time.Duration) {
 		if next == 0 || at < next {
 			next = max(at, now+1)
 		}
 	}
-	running, pages, news := 0, 0, false
+	// Refreshes never end, so they take no place from a copy that has yet to be made, and beside one only a few of them run.
+	copying := slices.ContainsFunc(active, func(l *pull) bool { return !l.refreshing() && p.takesPlace(l, now) })
+	var copies, refreshes places // the copies that aren't staged count in both
+	refreshing, news := 0, false
 	for _, l := range active {
 		if l.inFlight > 0 && now >= p.timeoutAt(l) {
 			p.Limits.FetchTimeout.Use()
 			p.refused(l, busy)
 		}
-		if p.Limits.MaxPulls.Reached(running) && pages >= 4*p.Limits.PagesAhead.Get() { // in first pages, which are a quarter of the others
+		waits := p.full(copies)
+		if l.refreshing() {
+			waits = p.full(refreshes) || copying && p.Limits.MaxPulls.Reached(refreshing)
+		}
+		if waits {
 			l.heardAt = now // its silence is our doing
-			news = p.noteWait(l, now) || news
+			news = p.noteWait(l, now, now) || news
 			continue
 		}
 		if l.active() {
 			p.fetch(l)
 		}
-		if news = p.noteWait(l, p.pacedUntil(l)) || news; l.inFlight > 0 {
+		if news = p.noteWait(l, now, p.pacedUntil(l)) || news; l.inFlight > 0 {
 			wakeAt(p.timeoutAt(l))
 		}
 		if l.active() && (p.hasRoom(l) || p.mayAskAhead(l)) {
 			wakeAt(p.nextFetchAt(l))
 		}
-		if l.refusals < p.Replicas && l.BytesPerSecond == 0 && (!l.Copy.Staged || l.dueAt <= now) { // one that is stuck, held back or resting keeps no other waiting
-			running, pages = running+1, pages+1+int(l.Copy.Bytes)/p.PageBytes
+		if !p.takesPlace(l, now) {
+			continue
+		}
+		switch {
+		case l.refreshing():
+			p.occupy(&refreshes, l)
+			refreshing++
+		case l.Copy.Staged:
+			p.occupy(&copies, l)
+		default:
+			p.occupy(&copies, l)
+			p.occupy(&refreshes, l)
 		}
 	}
-	if news {
+	if news || p.unreported {
 		p.report()
 	}
 	if next != 0 && (p.timerAt <= now || next < p.timerAt) {
@@ -202,6 +225,33 @@ func (p *Puller) run() {
 			}
 		})
 	}
+}
+
+// runSoon lets the pages that have come share a run and a report. Those take time for each copy, and thousands may be staged.
+func (p *Puller) runSoon() {
+	if !p.runQueued {
+		p.runQueued = true
+		p.Lane.Do(func() {
+			p.runQueued = false
+			p.run()
+		})
+	}
+}
+
+// places counts the copies that are running, and their size in first pages, which are a quarter of the others.
+type places struct{ pulls, pages int }
+
+func (p *Puller) occupy(taken *places, l *pull) {
+	taken.pulls, taken.pages = taken.pulls+1, taken.pages+1+int(l.Copy.Bytes)/p.PageBytes
+}
+
+func (p *Puller) full(taken places) bool {
+	return p.Limits.MaxPulls.Reached(taken.pulls) && taken.pages >= 4*p.Limits.PagesAhead.Get()
+}
+
+// takesPlace reports whether a copy may keep others waiting. One that is stuck, held back or resting doesn't.
+func (p *Puller) takesPlace(l *pull, now time.Duration) bool {
+	return l.refusals < p.Replicas && l.BytesPerSecond == 0 && (!l.Copy.Staged || l.dueAt <= now)
 }
 
 // fetch asks for as many more pages as a copy may have now, if any.
@@ -390,7 +440,8 @@ func (p *Puller) Receive(from grid.NodeID, frame []byte) {
 	if i < 0 {
 		return
 	}
-	switch l := p.pulls[i]; {
+	l := p.pulls[i]
+	switch {
 	case !l.expects(got):
 		p.receiveAhead(l, got)
 	case got.number < l.taken: // a repeat
@@ -404,7 +455,11 @@ func (p *Puller) Receive(from grid.NodeID, frame []byte) {
 	default:
 		p.refused(l, got.verdict)
 	}
-	p.run()
+	if l.Copy.Staged && l.inFlight == 0 {
+		p.runSoon()
+	} else {
+		p.run()
+	}
 }
 
 func (p *Puller) take(l *pull, got page) {
@@ -462,8 +517,11 @@ func (p *Puller) write(l *pull, got page) {
 		if l.held, p.held = true, append(p.held, l); len(p.held) == 1 {
 			p.Lane.Do(p.land) // behind the pages that have come, which may end other copies
 		}
-	case l.Near != before.Near || l.Fresh != before.Fresh || before.Unavailable || p.Limits.StatusInterval.Exceeded(now-p.reportedAt):
+	case l.Near != before.Near || before.Unavailable || p.Limits.StatusInterval.Exceeded(now-p.reportedAt):
 		p.report()
+	case l.Fresh != before.Fresh:
+		p.unreported = true
+		p.runSoon()
 	}
 	if l.end != nil && l.endsAt(got.Next) {
 		p.endStripe(l)
@@ -550,7 +608,7 @@ func (p *Puller) awaitSpace(l *pull) {
 }
 
 func (p *Puller) report() {
-	p.reportedAt = p.World.Elapsed()
+	p.reportedAt, p.unreported = p.World.Elapsed(), false
 	statuses := make([]Status, len(p.pulls))
 	for i, l := range p.pulls {
 		l.HeldBack = l.HeldBack && l.active()

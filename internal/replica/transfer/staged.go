@@ -21,6 +21,22 @@ const (
 	stagedRest = 60
 )
 
+// refreshing reports whether a copy is staged and has been made, so that its rounds only keep it up to date.
+func (l *pull) refreshing() bool { return l.Copy.Staged && l.Fresh }
+
+// shareRate counts a page toward Puller.refreshLead, so that neither refreshes nor the other staged copies can take all of a rate.
+// An empty page counts too, since it was charged for while it was in flight.
+func (p *Puller) shareRate(l *pull, bytes int) {
+	if !l.Copy.Staged || l.BytesPerSecond != 0 {
+		return
+	}
+	full := p.fullPageBytes(l)
+	if bytes = max(bytes, full/16+1); !l.refreshing() {
+		bytes = -bytes
+	}
+	p.refreshLead = min(max(p.refreshLead+bytes, -full), full)
+}
+
 // endStagedRound compares a staged copy with its source, if it can.
 func (p *Puller) endStagedRound(l *pull) {
 	now := p.World.Elapsed()

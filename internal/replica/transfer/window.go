@@ -97,6 +97,7 @@ func (w *window) isNext(got page, from []byte) bool {
 func (p *Puller) count(l *pull, w *window, got page) {
 	if l.Copy.Move != 0 {
 		p.adjustRates(l, got)
+		p.shareRate(l, len(got.Pairs))
 	}
 	expected := w.charged / int64(w.inFlight)
 	p.charge(l, int64(len(got.Pairs))-expected)

@@ -1,0 +1,88 @@
+package transfer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host"
+	"meridian/internal/storage/store"
+)
+
+// A tickingWorld has a clock that is later at each reading, as a real one is and the simulation's is not.
+type tickingWorld struct {
+	stillWorld
+	now time.Duration
+}
+
+func (w *tickingWorld) Elapsed() time.Duration {
+	w.now++
+	return w.now
+}
+
+// pullerOf returns a puller that has been given n copies like one.
+func pullerOf(t *testing.T, n int, like host.Copy) (*Puller, *tickingWorld) {
+	s, err := store.Open(vfs.NewMem(), "store", store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := &tickingWorld{now: time.Second}
+	p := &Puller{
+		Replicas: 3, Store: s, World: w, Lane: w, PageBytes: 1 << 18, Limits: defaultLimits(), NearBytes: new(limits.DiskBytes),
+		Strain: new(Gauge), Progressed: func([]Status) {}, Event: func(string) {}, Failed: func(err error) { t.Fatal(err) },
+	}
+	t.Cleanup(func() { p.Close(); s.Close() })
+	var copies []host.Copy
+	for i := 1; i <= n; i++ {
+		like.Move, like.Space, like.Source = grid.MoveID(i), store.SpaceID(i), 1
+		copies = append(copies, like)
+	}
+	p.Want(copies)
+	return p, w
+}
+
+// P1843: the registry aborts a move whose copy neither gets on nor is held back.
+func TestACopyBehindOthersIsHeldBackOnAClockThatRuns(t *testing.T) {
+	for _, staged := range []bool{false, true} {
+		p, w := pullerOf(t, 100, host.Copy{Staged: staged})
+		var first, last Status
+		p.Progressed = func(all []Status) { first, last = all[0], all[len(all)-1] }
+		w.now += p.Limits.FetchTimeout.Get()
+		if p.run(); first.HeldBack || !last.HeldBack {
+			t.Errorf("staged: %v. The first copy is reported as %+v, and the last as %+v", staged, first, last)
+		}
+	}
+}
+
+// P1843. Small copies compete for places, and large ones for the rate.
+func TestEveryStagedCopyHasItsTurnThoughRefreshesAreAlwaysDue(t *testing.T) {
+	const copies = 200
+	for _, bytes := range []int64{0, 100 << 20} {
+		p, w := pullerOf(t, copies, host.Copy{Staged: true, Bytes: bytes})
+		rounds, refreshedMeanwhile := map[*pull]int{}, false
+		for range 4 * copies {
+			for _, l := range p.pulls {
+				if l.inFlight > 0 {
+					refreshedMeanwhile = refreshedMeanwhile || l.Fresh && len(rounds) < copies/2
+					p.count(l, &l.window, page{})
+					p.closeWindow(l)
+					l.Fresh, l.matchedAt = true, w.Elapsed()
+					rounds[l]++
+				}
+			}
+			w.now += time.Second
+			p.run()
+		}
+		if !refreshedMeanwhile {
+			t.Errorf("copies of %d bytes: none was refreshed while others were being made", bytes)
+		}
+		for _, l := range p.pulls {
+			if rounds[l] < 2 {
+				t.Fatalf("copies of %d bytes: that of move %d has had %d rounds", bytes, l.Copy.Move, rounds[l])
+			}
+		}
+	}
+}
