@@ -159,8 +159,12 @@ func (l *link) cancel(c *call, cause error) {
 }
 
 func (l *link) write(c *pipeline.Call) {
-	l.enqueue(c)
-	l.countUnread(1)
+	if l.enqueue(c); c.IsAck() {
+		l.pacer.newAcks = true
+		l.countUnread(0)
+	} else {
+		l.countUnread(1)
+	}
 }
 
 func (l *link) enqueue(c *pipeline.Call) {
@@ -335,13 +339,13 @@ func (l *link) connected(conn *connection) {
 	if l.conn, l.fruitful = conn, l.now; l.now-l.heardAt >= flowTTL {
 		l.backAt = l.now
 	}
-	if l.pacer = (pacer{rate: conn.rate, window: conn.rate, readAt: l.now}); l.lastError == errBarren {
-		l.pacer.window *= barrenHeadStart
+	if l.pacer = (pacer{rate: conn.rate, window: conn.window(), readAt: l.now}); l.lastError == errBarren {
+		l.pacer.window = barrenHeadStart * conn.rate
 	}
 	for _, f := range l.busy {
 		l.resend(f)
 	}
-	l.pacer.window = conn.rate
+	l.pacer.window = conn.window()
 }
 
 // serve uses a connection until it fails.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"time"
 
 	"meridian/internal/protocol/pipeline"
@@ -10,7 +11,7 @@ import (
 // numbers and stamps only while the gateway has under a second of that rate left to read. It learns how far the gateway has read from
 // the answers to pings. Other pipelines may share the rate, so the time that has passed would not tell.
 //
-// Resends and acknowledgements count as unread too, but are never held: their stamps are fixed.
+// Resends count as unread too, but are never held: their stamps are fixed. Acknowledgements have a rate of their own, and don't count.
 
 // barrenHeadStart is how many seconds of the rate new calls may take on leaving a barren gateway. The resends to a group that is down come
 // next, and may keep all further calls waiting until that gateway is left too.
@@ -24,11 +25,22 @@ type pacer struct {
 
 	ping     uint64 // the tag of the one that is under way, or 0
 	pinged   int    // the unread records before it
+	newAcks  bool   // have been written since the last ping, so mayHold needs another
 	pingedAt time.Duration
 	readAt   time.Duration // nothing that was written before this is unread
 
 	waiting []*flow // which take turns, with one call each
 	turn    *flow
+}
+
+// window is a second of the rate, and what the gateway may have read unknown to the link. A call waits up to one round trip for the
+// next ping to be sent, and another for its answer.
+func (c *connection) window() int {
+	roundTrip := c.handshake
+	if c.watch != nil {
+		roundTrip = max(roundTrip, c.uplinkState().roundTrip)
+	}
+	return int(math.Ceil(float64(c.rate) * (time.Second + 2*min(roundTrip, longestSilence)).Seconds()))
 }
 
 // admits reports whether a flow may send one new call. If not, the flow is advanced when its turn comes.
@@ -60,8 +72,8 @@ func (l *link) countUnread(more int) {
 	if p.rate == 0 {
 		return
 	}
-	if p.unread += more; p.ping == 0 && p.unread > p.rate/2 {
-		p.ping, p.pinged, p.pingedAt = l.nextTag(), p.unread, l.now
+	if p.unread += more; p.ping == 0 && (p.unread > p.rate/2 || p.newAcks) {
+		p.ping, p.pinged, p.pingedAt, p.newAcks = l.nextTag(), p.unread, l.now, false
 		l.enqueue(&pipeline.Call{Tag: p.ping})
 	}
 }
@@ -69,7 +81,7 @@ func (l *link) countUnread(more int) {
 // settlePing takes the gateway's answer.
 func (l *link) settlePing() {
 	p := &l.pacer
-	p.ping, p.readAt = 0, p.pingedAt
+	p.ping, p.readAt, p.window = 0, p.pingedAt, l.conn.window()
 	for l.countUnread(-p.pinged); p.unread < p.window && len(p.waiting) > 0; p.turn = nil {
 		f := p.waiting[0]
 		p.waiting[0] = nil

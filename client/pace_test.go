@@ -20,6 +20,8 @@ type slowReader struct {
 	unread []writtenRecord
 	reply  []byte
 	acks   int
+
+	roundTrip time.Duration
 }
 
 type writtenRecord struct {
@@ -39,7 +41,7 @@ func (g *slowReader) reconnect(why error) {
 	far.Close()
 	g.link.disconnected(why)
 	g.unread = nil
-	g.link.connected(&connection{Conn: socket, socket: socket, rate: 10})
+	g.link.connected(&connection{Conn: socket, socket: socket, rate: 10, handshake: g.roundTrip})
 }
 
 // second reads and answers so many records, and lets a second pass.
@@ -55,7 +57,7 @@ func (g *slowReader) second(records int) {
 				g.unread = append(g.unread, c)
 			}
 		}
-		if len(g.unread) == 0 || records == 0 && !g.unread[0].IsPing() {
+		if len(g.unread) == 0 || l.now-g.unread[0].at < g.roundTrip || records == 0 && !g.unread[0].IsPing() {
 			break
 		}
 		c := g.unread[0]
@@ -149,5 +151,18 @@ func TestHeldCallsGetAHeadStartOnLeavingABarrenGateway(t *testing.T) {
 	g.start(1000)
 	if g.reconnect(errBarren); len(g.link.attempts) != 10*barrenHeadStart {
 		t.Errorf("%d calls were sent", len(g.link.attempts))
+	}
+}
+
+// P1940.
+func TestCallsWithinTheirTokensRateAreNotHeldOverALongRoundTrip(t *testing.T) {
+	g := newSlowReader(t)
+	g.roundTrip = 3 * time.Second
+	g.reconnect(nil)
+	for second := range 60 {
+		if g.start(9); len(g.link.pacer.waiting) > 0 {
+			t.Fatalf("a call is held after %d s", second)
+		}
+		g.second(10)
 	}
 }

@@ -795,6 +795,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1825](S1825-no-connection-over-a-slow-round-trip.md): over a round trip of 1.6 s, the Go client never connected with TLS.
 - [P1826](P1826-a-neighbours-failures-hid-a-tenants-own.md): a neighbour's failing timers hid a tenant's own from `status`.
 - [P1827](P1827-a-reason-was-lost-over-grpc.md): over gRPC, a reject's reason was lost if it ended in a space.
+- [P1940](P1940-a-long-round-trip-lowered-a-rate.md): over a long round trip, the Go client refused calls within their token's rate.
+- [P1941](P1941-acknowledgements-took-half-of-a-rate.md): acknowledgements took half of a token's rate.
 - [S1828](S1828-only-its-owner-knows-a-service.md): without the registry, a service that only its owner knows is not found (open).
 - [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.
 - [P1584](P1584-dearer-calls-are-refused-late.md): if calls grow dearer, refusals begin only after 5 s.

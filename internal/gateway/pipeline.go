@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/grid"
@@ -144,7 +146,7 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 				continue
 			} else if p.mustWait(&c) {
 				p.dispatch(&scratch, done)
-				err = p.bearer.rate.Wait(p.ctx)
+				err = p.rateFor(&c).Wait(p.ctx)
 			} else if len(scratch) == maxQueuedCalls/4 {
 				p.dispatch(&scratch, done)
 				err = p.ctx.Err()
@@ -163,7 +165,15 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 // mustWait charges a call to the token's rate, if it can. A pipeline over its rate is slowed, not refused:
 // a refusal would open a gap before the calls that follow.
 func (p *pipe) mustWait(c *pipeline.Call) bool {
-	return p.bearer.rate != nil && !p.resends.take(c) && !p.bearer.rate.Allow()
+	return p.bearer.rate != nil && !p.resends.take(c) && !p.rateFor(c).Allow()
+}
+
+// rateFor gives acknowledgements a limiter of their own, as bearer.rateFor does.
+func (p *pipe) rateFor(c *pipeline.Call) *rate.Limiter {
+	if c.IsAck() {
+		return p.bearer.upkeep
+	}
+	return p.bearer.rate
 }
 
 // spareCalls holds empty slices of router.Call, with which the router has finished.
