@@ -700,6 +700,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1846](S1846-deletions-kept-a-revival-from-ending.md): deletions on an heir kept a revival from ending.
 - [P1847](P1847-an-empty-address-resumed-every-service.md): an empty `--address` resumed every revived service.
 - [P1951](P1951-an-empty-save-made-a-dry-run-real.md): an empty `--save` made a dry run real.
+- [P1950](P1950-an-earlier-resume-opened-a-later-revival.md): a waiting `revive --resume` opened the services of a later revival.
 - [L1892](L1892-a-revival-kept-an-earlier-ones-pages.md): a revival kept the pages of an earlier one.
 - [S1540](S1540-an-import-spoiled-a-revival.md): an operator's import spoiled a revival for good.
 

@@ -20,6 +20,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/versions"
 	"meridian/internal/replica/formats"
+	"meridian/internal/statemachine/host"
 )
 
 // A revival is one run of the revive command. Any run may be repeated, and goes on where the last has stopped.
@@ -305,7 +306,7 @@ func (v *revival) step(ctx context.Context, s *apiv1.Service, method string) (st
 		return state, nil
 	}
 	for tries := 1; ; tries++ {
-		reply, err := v.client.Call(ctx, s.Address, method, nil)
+		reply, err := v.client.Call(ctx, s.Address, method, host.PageFor(s.Revivals, nil))
 		if !errors.Is(err, client.ErrOutcomeUnknown) || tries == 3 {
 			return string(reply.Body), err
 		}

@@ -105,7 +105,7 @@ func (h *Host) reincarnate(s *service) {
 func (w *shard) stepsRevival(t *handler) bool {
 	s, method := t.service, t.message.Method
 	var err error
-	if string(method) == grid.MethodRevive {
+	if grid.StepsRevival(method) {
 		t.message.Body, err = s.ownPage(t.message.Body)
 	}
 	switch {
@@ -136,7 +136,7 @@ func (w *shard) stepsRevival(t *handler) bool {
 	return true
 }
 
-// PageFor marks a page for grid.MethodRevive as meant for a service that has had so many revivals. The mark is a pair with no key.
+// PageFor marks the body of a step, which may be empty, as meant for a service that has had so many revivals. The mark is a pair with no key.
 func PageFor(revivals uint32, page []byte) []byte {
 	return append(store.AppendPair(nil, nil, wire.Uint(nil, revivals)), page...)
 }

@@ -137,3 +137,21 @@ func TestTwoImportsAtOnceDoNotMix(t *testing.T) {
 	}
 	u.prints("call copy total", "112")
 }
+
+// P1950.
+func TestTheResumeOfAnEarlierRevivalDoesNotOpenALaterOne(t *testing.T) {
+	t.Parallel()
+	u := withTwoBackups(t)
+	u.fault("kill", "1")
+	u.run("revive 1 backups --yes")
+	earlier := u.heldAt("Inspect", "revive 1 --resume")
+	heir := fmt.Sprint(decoded[struct{ Group int }](u, "inspect bank").Group)
+	u.fault("kill", heir)
+	u.run("revive %s backups --yes", heir)
+	if err := earlier(); err == nil || !strings.Contains(err.Error(), "revived again") {
+		t.Errorf("the earlier run ended with: %v", err)
+	}
+	u.fails("call bank total", "not been resumed")
+	u.run("revive %s --resume", heir)
+	u.prints("call bank total", "12")
+}
