@@ -205,7 +205,11 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 		if slices.Contains(v.loss.WithSource, s.Id) && !slices.Contains(retirement.BackedUpMoves, s.Move) {
 			mu.Lock()
 			defer mu.Unlock()
-			moving = append(moving, s.Address)
+			name := s.Address
+			if s.Revivals > 0 { // only its source knows which
+				name += " (or to the backup, if its last revival had yet to load it)"
+			}
+			moving = append(moving, name)
 			return nil
 		}
 		saved, found := v.find(catalog, s)
