@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,21 +93,44 @@ func TestAProxysAnswerIsNotTakenForTheGrids(t *testing.T) {
 	}
 }
 
-// S1825. Each line of the answer stands for a round trip.
+// S1825.
 func TestHandshakesMayTakeLongerAsSilencesMay(t *testing.T) {
 	t.Parallel()
+	for {
+		longest, err := dialOverASlowLink(t)
+		if err == nil {
+			return
+		}
+		if longest < 2*time.Second {
+			t.Fatal(err)
+		}
+		t.Logf("the machine has stretched a round trip to %v, so the client may have been right to give up: %v", longest, err)
+	}
+}
+
+// dialOverASlowLink returns the longest round trip. Each line of the answer stands for one, of a second.
+func dialOverASlowLink(t *testing.T) (longest time.Duration, _ error) {
+	var answering sync.WaitGroup
+	var mu sync.Mutex
 	far := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		answering.Add(1)
+		defer answering.Done()
 		conn, _, _ := http.NewResponseController(w).Hijack()
 		defer conn.Close()
+		last := time.Now()
 		for _, line := range []string{"HTTP/1.1 101 Switching Protocols", "Connection: Upgrade", "Upgrade: " + pipeline.Protocol, ""} {
 			time.Sleep(time.Second)
 			io.WriteString(conn, line+"\r\n")
+			mu.Lock()
+			longest, last = max(longest, time.Since(last)), time.Now()
+			mu.Unlock()
 		}
 	}))
-	defer far.Close()
 	c, err := Dial(t.Context(), Config{Gateways: []string{far.URL}})
-	if err != nil {
-		t.Fatal(err)
+	if err == nil {
+		c.Close()
 	}
-	c.Close()
+	far.Close() // which doesn't wait for a hijacked connection
+	answering.Wait()
+	return longest, err
 }

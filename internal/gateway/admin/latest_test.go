@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +16,7 @@ import (
 	"meridian/internal/gateway/router"
 	"meridian/internal/identity/token"
 	"meridian/internal/platform/process"
+	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/request"
@@ -35,6 +37,22 @@ type steadyService struct {
 	isNew   bool // so averages don't show it
 }
 
+// A bubbleWorld asks the kernel for no time and no timer, so it can run under synctest.
+type bubbleWorld struct {
+	world.World
+	born time.Time
+}
+
+type bubbleLane struct{ world.Lane }
+
+func (w bubbleWorld) Elapsed() time.Duration { return time.Since(w.born) }
+
+func (w bubbleWorld) NewLane(name string, work world.Work) world.Lane {
+	return bubbleLane{w.World.NewLane(name, work)}
+}
+
+func (l bubbleLane) After(d time.Duration, f func()) { time.AfterFunc(d, func() { l.Do(f) }) }
+
 func serverAfterAMove(t *testing.T, services ...steadyService) (*Server, <-chan *request.Order) {
 	return serverBeforeAMove(t, 0, services)
 }
@@ -44,7 +62,7 @@ func serverBeforeAMove(t *testing.T, lateBy int32, services []steadyService) (*S
 	g.lateBy.Store(lateBy)
 	w := process.New(g, new(process.Clock))
 	t.Cleanup(w.Stop)
-	r := router.New(router.Config{Replicas: 1}, w)
+	r := router.New(router.Config{Replicas: 1}, bubbleWorld{w, time.Now()})
 	g.asker <- r
 	s := New(Config{Router: r, Replicas: 1, Groups: []grid.GroupID{0, 1, 2}})
 	s.founded.Store(true)
@@ -131,29 +149,37 @@ func rebalanceAs(t *testing.T, s *Server, role token.Role) *apiv1.PlanResponse {
 
 // P1506.
 func TestARebalancingDoesNotOverfillAGroupThatHasJustTakenAService(t *testing.T) {
-	s, _ := serverAfterAMove(t, filledJustNow...)
-	expectOneMoveToGroup2(t, rebalanceAs(t, s, token.Operate).Moves)
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := serverAfterAMove(t, filledJustNow...)
+		expectOneMoveToGroup2(t, rebalanceAs(t, s, token.Operate).Moves)
+	})
 }
 
 // P1862.
 func TestARebalancingDoesNotOverfillAGroupThatTakesAServiceWhileItMeasures(t *testing.T) {
-	s, _ := serverBeforeAMove(t, 2, filledJustNow)
-	expectOneMoveToGroup2(t, rebalanceAs(t, s, token.Operate).Moves)
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := serverBeforeAMove(t, 2, filledJustNow)
+		expectOneMoveToGroup2(t, rebalanceAs(t, s, token.Operate).Moves)
+	})
 }
 
 // P1633. It has had no look since the arrival.
 func TestTheAutopilotDoesNotOverfillAGroupThatHasJustTakenAService(t *testing.T) {
-	s, orders := serverAfterAMove(t, filledJustNow...)
-	if err := (&autopilot{Server: s}).relieve(WithCaller(t.Context(), token.Claims{Subject: "autopilot"}), []uint32{0}, 0); err != nil {
-		t.Fatal(err)
-	}
-	expectOneMoveToGroup2(t, (<-orders).Request.Moves)
+	synctest.Test(t, func(t *testing.T) {
+		s, orders := serverAfterAMove(t, filledJustNow...)
+		if err := (&autopilot{Server: s}).relieve(WithCaller(t.Context(), token.Claims{Subject: "autopilot"}), []uint32{0}, 0); err != nil {
+			t.Fatal(err)
+		}
+		expectOneMoveToGroup2(t, (<-orders).Request.Moves)
+	})
 }
 
 // P1631.
 func TestAViewersPlanDoesNotBlameItsServicesForATenantsLoad(t *testing.T) {
-	s, _ := serverAfterAMove(t, []steadyService{{"acme:busy", 1, 0.8, false}, {"a", 1, 1e-6, false}, {"b", 1, 1e-6, false}, {"arrived", 1, 1e-6, true}}...)
-	if plan := rebalanceAs(t, s, token.View); len(plan.Moves) > 0 || !strings.Contains(fmt.Sprint(plan.Notes), "group 1 stays at 80%: it has other tenants' services") {
-		t.Errorf("it plans %v, and says %q", plan.Moves, plan.Notes)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := serverAfterAMove(t, []steadyService{{"acme:busy", 1, 0.8, false}, {"a", 1, 1e-6, false}, {"b", 1, 1e-6, false}, {"arrived", 1, 1e-6, true}}...)
+		if plan := rebalanceAs(t, s, token.View); len(plan.Moves) > 0 || !strings.Contains(fmt.Sprint(plan.Notes), "group 1 stays at 80%: it has other tenants' services") {
+			t.Errorf("it plans %v, and says %q", plan.Moves, plan.Notes)
+		}
+	})
 }

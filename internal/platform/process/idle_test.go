@@ -10,28 +10,56 @@ import (
 	"time"
 )
 
-// Several threads are at work around the pause, so the whole has more CPU time than time.
+// Several threads are at work before the pause, so the whole has more CPU time than time. Only one works on after the last sample
+// before it: a crowded machine may delay the next for any time.
 func TestAPauseWithinWorkIsIdle(t *testing.T) {
-	const pause = 600 * time.Millisecond
-	var ended atomic.Bool
-	var threads sync.WaitGroup
-	idle := new(World).IdleIn(func() {
-		for range 4 {
-			threads.Go(func() {
-				for !ended.Load() {
-				}
-			})
-		}
-		script := fmt.Sprintf("sleep 0.5; kill -STOP %d; sleep %f; kill -CONT %[1]d", os.Getpid(), pause.Seconds())
+	const pause, others = 600 * time.Millisecond, 3
+	if others*idleSample > pause/2 {
+		t.Errorf("between two samples, %d more threads could hide half of the pause", others)
+	}
+	w := new(World)
+	idle := w.IdleIn(func() {
+		defer spin(1)()
+		stopOthers := spin(others)
+		time.Sleep(500 * time.Millisecond)
+		stopOthers()
+		awaitSample(t, &w.idleMeter)
+		// The pause counts from when every thread has stopped.
+		script := fmt.Sprintf("kill -STOP %d; while grep -qs '^State:.R' /proc/%[1]d/task/*/status; do :; done; sleep %f; kill -CONT %[1]d", os.Getpid(), pause.Seconds())
 		if err := exec.Command("sh", "-c", script).Run(); err != nil {
 			t.Error(err)
 		}
-		ended.Store(true)
-		threads.Wait()
 	})
 	if idle < pause/2 {
 		t.Errorf("it was idle for %v", idle)
 	}
+}
+
+func spin(threads int) (stop func()) {
+	var ended atomic.Bool
+	var running sync.WaitGroup
+	for range threads {
+		running.Go(func() {
+			for !ended.Load() {
+			}
+		})
+	}
+	return func() {
+		ended.Store(true)
+		running.Wait()
+	}
+}
+
+func awaitSample(t *testing.T, m *idleMeter) {
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+		m.mu.Lock()
+		sampled := m.readAt.After(began)
+		m.mu.Unlock()
+		if sampled {
+			return
+		}
+	}
+	t.Error("no sample is taken while the work goes on")
 }
 
 // A crowded machine may keep the process from running, so only the time that it got must not be idle.
