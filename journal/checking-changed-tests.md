@@ -487,3 +487,26 @@ Four tests were weaker than their bugs. Each new form was seen to fail with a fa
 | P1506's | It checked only that the plan waits | The plan waits, and doesn't use what it has measured |
 | P1631's | It had no viewer | A fresh reading is shared among the listed services |
 | P1633's | It left out the autopilot | The autopilot as it was before `74e9c836` |
+
+## The changes after `74e9c836`
+
+A model that had written none of them read every changed test and check.
+
+| change | as strict? | now |
+|---|---|---|
+| Shared setups in `e2e`, `node`, `sim`, `host` and `registry`; new arguments; two stories that print a new field | Yes. The steps and demands are the same | |
+| The consensus model, `age_test.go`, the Go client's model, `TestALongLinkIsNoHitch`, S1504's control, CI's part `waits` | Stricter. They only add cases, and the default slack is as it was | |
+| P1526, P1654, P1527: marks are removed, or a passing twin is added | Yes. The modelled service's new rules are the `Judge`'s, and a test shows that a real gateway sends `Meridian-Held` | |
+| L1320: `--no-wait` waits 60 s where it waited 40, and the drill of restores no longer gives it | Yes, for the new rule. A fresh call needs an era only after a restore that didn't wait. No test has such a restore amid faults | |
+| L1642: a paused leader logs idle time, and callers are no longer told of a pulse that work made late | Yes, with the test on real processes. The deleted demand was of the deleted rule | |
+| P1529: the marked test is replaced | For the Go client, yes. **Narrower** otherwise: a gateway still holds a call until it expires if a client writes it at once, and no test says so | |
+| H1823: one expectation is reversed | The old one was the bug. But no case showed that another tenant's failing handlers stay hidden | There is one |
+| P1901: `TestAStragglerIsGivenTheGraceForACopy` is unchanged | **No.** It passed with no wait for stragglers | Its follower can't carry the moves, and must catch up. It falls 7 moves behind, of 8 allowed: 10 with `ApplyGrace`, and 13 with `ShortGrace` or no wait. The old case stays under another name |
+
+Three kinds of new test could have failed when the machine stalled. None had been seen to.
+
+| test | the risk | now |
+|---|---|---|
+| `admin`: plans and the autopilot after a move | A question times out after 700 ms | They run under `synctest`, and the waits must be exact |
+| `TestAPauseWithinWorkIsIdle` | Four busy threads hide half of the pause if a sample is 100 ms late | Three of them stop before the last sample. It also bounds the time between samples, and fails if there are none |
+| `TestHandshakesMayTakeLongerAsSilencesMay` | A stall of 2 s makes a silence that the client should not bear | It begins again only if its server has measured a round trip of 2 s, not 1 |

@@ -22,12 +22,12 @@ func TestANewProcedureIsForOperatorsUntilItHasBeenMadeSafe(t *testing.T) {
 func TestTextNamesNoOtherTenantsService(t *testing.T) {
 	lines := func() []string {
 		return []string{
-			"group 1: acme:a has been blocked for 6s", "move 7 of acme:a is copying", "the time that service zeta:z sees is 1h ahead",
+			`acme:a has handlers that fail: "no stock"`, "group 1: acme:a has been blocked for 6s", "move 7 of acme:a is copying", "the time that service zeta:z sees is 1h ahead",
 			`cart:1 has handlers that fail: "no stock"`, `visits has handlers that fail: "acme:a said no"`, "replica 2 doesn't answer",
 		}
 	}
 	looked := map[string]bool{"acme:a": true, "zeta:z": true, "cart:1": false}
-	for tenant, want := range map[string][]string{"acme": lines()[:2], "zeta": {}, "": lines()[3:]} { // H1823: whatever a handler says
+	for tenant, want := range map[string][]string{"acme": lines()[:3], "zeta": {}, "": lines()[4:]} { // H1823: whatever a handler says
 		if got := (censor{tenant: &tenant, hidden: looked}).lines(lines()); fmt.Sprint(got) != fmt.Sprint(want) {
 			t.Errorf("%q reads %q", tenant, got)
 		}
