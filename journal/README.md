@@ -246,6 +246,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S970](S970-a-linked-program-was-not-flushed.md): a local grid's program could be empty after a power cut.
 - [L1700](L1700-a-late-mount-beside-an-old-disk.md): a late mount beside an old disk lost calls.
 - [L1863](L1863-calls-to-many-services-expired-behind-a-quota.md): calls to many services expired behind a quota of CPU.
+- [L1971](L1971-a-part-of-every-pause-counts.md): a part of every short pause counts against a deferred reply (open).
 - [L1701](L1701-a-mended-folder-stayed-unwritten.md): a node's mended folder stayed unwritten.
 - [L1860](L1860-an-empty-mount-point-beside-an-old-disk.md): an empty mount point beside an old disk lost calls.
 
@@ -767,6 +768,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1862](P1862-a-plan-missed-a-move-that-ended-meanwhile.md): a plan missed a move that ended while it measured.
 - [S1920](S1920-a-returning-holder-was-asked-late.md): a group waited for a minute after the only holder of a copy was back.
 - [S1921](S1921-a-slowed-service-was-never-frozen.md): a slowed service was never frozen, and never ran again.
+- [S1970](S1970-withdrawals-kept-a-call-from-ending.md): others' withdrawals kept an accepted call from ending.
 - [S1636](S1636-staging-repeated-a-failing-copy.md): the autopilot staged the same failing copy again and again.
 - [S1661](S1661-a-committed-move-stopped-the-autopilot.md): a move to a group that went down after the commit stopped the autopilot.
 - [S1662](S1662-the-autopilot-staged-on-low-disks.md): the autopilot spent its bytes on copies that low disks refused.

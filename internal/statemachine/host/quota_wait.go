@@ -60,7 +60,7 @@ func (h *Host) hastenUnrun() grid.Time {
 	for _, w := range h.shards {
 		for s := range w.turns.all {
 			if s.mail.Clients.Len() > 1 && s.overCPU() && s.hastenUnrun() {
-				wake, s.lookup = h.env.Now, lookup{} // which spoke for the calls that were first
+				wake = h.env.Now
 			}
 		}
 	}
@@ -68,12 +68,14 @@ func (h *Host) hastenUnrun() grid.Time {
 }
 
 // hastenUnrun puts those calls first, and reports whether it has moved any. None passes one of its own session.
+// A lookup speaks for the calls at the front by their number, so no other may join those.
 func (s *service) hastenUnrun() (moved bool) {
 	q, passed := &s.mail.Clients, map[grid.SessionID]bool{}
 	var first, rest [][]byte
 	for i := range q.Len() {
 		var c grid.ClientCall
-		if c.Decode(q.At(i)) != nil || passed[c.Session] || !s.endsUnrun(&c) {
+		afterLookup := s.lookup.question != 0 && s.lookup.first[fromClients] > 0 && i >= s.lookup.first[fromClients]
+		if afterLookup || c.Decode(q.At(i)) != nil || passed[c.Session] || !s.endsUnrun(&c) {
 			rest, passed[c.Session] = append(rest, q.At(i)), true
 			continue
 		}

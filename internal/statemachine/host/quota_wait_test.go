@@ -118,22 +118,39 @@ func TestACallThatNeedsNoHandlerEndsThoughItsTenantIsOverItsQuota(t *testing.T) 
 	g.expect(g.ran, "[]")
 }
 
+// callTenant sends the first call of a session to service 10.
+func (g *bench) callTenant(session uint64, method string, deadline grid.Time) {
+	c := grid.ClientCall{To: 10, Epoch: 1, Caller: ann, Session: grid.SessionID{session}, Number: 1, FirstSent: g.now, Deadline: deadline, Method: []byte(method)}
+	g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+}
+
 func TestARejectThatGoesFirstLetsNoMigrationPassACall(t *testing.T) {
 	g, hash := newBench(t), sha256.Sum256([]byte("code"))
 	g.deployFor("acme", 10, 1)
 	g.setQuota(&control.Quota{Millicores: 50})
 	s := g.host.rows[10].service
 	s.restUntil = g.now.Add(time.Second)
-	send := func(session uint64, deadline grid.Time) {
-		c := grid.ClientCall{To: 10, Epoch: 1, Caller: ann, Session: grid.SessionID{session}, Number: 1, FirstSent: g.now, Deadline: deadline, Method: []byte("set")}
-		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
-	}
-	send(1, 0)
+	g.callTenant(1, "set", 0)
 	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(time.Hour)})
 	g.orderMigration(10, hash, 0)
-	send(2, grid.Withdrawn)
+	g.callTenant(2, "set", grid.Withdrawn)
 	g.passSeconds(4 * time.Second)
 	if len(g.answers) != 1 || s.mail.Clients.Len() != 1 || len(g.host.migrations) != 1 {
 		t.Errorf("%d calls are answered, %d wait, and %d migrations are behind them", len(g.answers), s.mail.Clients.Len(), len(g.host.migrations))
+	}
+}
+
+// S1970.
+func TestAWithdrawalDoesNotMakeAWaitingCallLookItsAddressUpAgain(t *testing.T) {
+	g := newBench(t)
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 50})
+	g.callTenant(1, "stray", 0)
+	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(6 * time.Second)})
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_LookUp{LookUp: 1}}).Encode())
+	g.callTenant(2, "set", grid.Withdrawn)
+	g.passSeconds(10 * time.Second)
+	if g.host.lookups.asked != 1 || len(g.answers) != 2 {
+		t.Errorf("the group has asked %d times, and answered %d calls", g.host.lookups.asked, len(g.answers))
 	}
 }
