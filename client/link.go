@@ -59,6 +59,7 @@ type link struct {
 	tag       uint64
 	batch     pipeline.Batch
 	pacer     pacer
+	share     share
 	retrying  []*flow
 	endings   []ending // for callers, who are told once the lock is released
 }
@@ -340,8 +341,9 @@ func (l *link) connected(conn *connection) {
 		l.backAt = l.now
 	}
 	if l.pacer = (pacer{rate: conn.rate, window: conn.window(), readAt: l.now}); l.lastError == errBarren {
-		l.pacer.window = barrenHeadStart * conn.rate
+		l.pacer.window = max(l.pacer.window, min(l.share.headStart(l.now), barrenHeadStart*conn.rate))
 	}
+	l.share = share{since: l.now}
 	for _, f := range l.busy {
 		l.resend(f)
 	}
@@ -414,6 +416,7 @@ func (l *link) takeFrame(frame []byte) error {
 		}
 		if o.Code.Ran() {
 			l.fruitful = l.now
+			l.share.ran++
 		}
 		// A timeout with a route is that of a call which its service has taken, such as one whose reply is deferred.
 		gaveUp = gaveUp || o.Code == outcome.Timeout && o.Route.Epoch == 0 || o.Code == outcome.Unavailable

@@ -13,9 +13,19 @@ import (
 //
 // Resends count as unread too, but are never held: their stamps are fixed. Acknowledgements have a rate of their own, and don't count.
 
-// barrenHeadStart is how many seconds of the rate new calls may take on leaving a barren gateway. The resends to a group that is down come
+// barrenHeadStart is how many seconds of its share of the rate a link's new calls may take on leaving a barren gateway. The resends to a group that is down come
 // next, and may keep all further calls waiting until that gateway is left too.
 const barrenHeadStart = 30
+
+// A share is what a link has had of its token's rate since it last connected. All links' shares together are within that rate.
+type share struct {
+	ran   int // calls
+	since time.Duration
+}
+
+func (s share) headStart(now time.Duration) int {
+	return int(math.Ceil(float64(barrenHeadStart*s.ran) / max(now-s.since, barrenLimit).Seconds()))
+}
 
 // A pacer belongs to one connection. Its zero value holds no call back.
 type pacer struct {

@@ -147,10 +147,16 @@ func TestAnAcknowledgementThatWaitsForTheRateIsNotSentAgain(t *testing.T) {
 }
 
 func TestHeldCallsGetAHeadStartOnLeavingABarrenGateway(t *testing.T) {
-	g := newSlowReader(t)
-	g.start(1000)
-	if g.reconnect(errBarren); len(g.link.attempts) != 10*barrenHeadStart {
-		t.Errorf("%d calls were sent", len(g.link.attempts))
+	for _, share := range []int{10, 1} { // P1942: other links may have most of the rate, and their head starts too
+		g := newSlowReader(t)
+		g.start(3000)
+		for range 200 {
+			g.second(share)
+		}
+		g.reconnect(errBarren)
+		if sent, most := len(g.link.attempts), share*barrenHeadStart; sent > most || sent < most*3/4 {
+			t.Errorf("at %d a second, %d calls were sent", share, sent)
+		}
 	}
 }
 

@@ -800,6 +800,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1827](P1827-a-reason-was-lost-over-grpc.md): over gRPC, a reject's reason was lost if it ended in a space.
 - [P1940](P1940-a-long-round-trip-lowered-a-rate.md): over a long round trip, the Go client refused calls within their token's rate.
 - [P1941](P1941-acknowledgements-took-half-of-a-rate.md): acknowledgements took half of a token's rate.
+- [P1942](P1942-head-starts-added-up.md): after a short outage, paced calls still grew too old.
 - [S1828](S1828-only-its-owner-knows-a-service.md): without the registry, a service that only its owner knows is not found (open).
 - [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.
 - [P1584](P1584-dearer-calls-are-refused-late.md): if calls grow dearer, refusals begin only after 5 s.
