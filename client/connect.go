@@ -42,6 +42,7 @@ type connection struct {
 	unready                bool          // it failed /readyz as the connection was made
 	rate                   int           // the token's, if it has one and the gateway says so
 	handshake              time.Duration // how long it took: at least a round trip, also through a proxy
+	quickestPing           time.Duration // or 0
 	*watch
 }
 

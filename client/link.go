@@ -60,6 +60,7 @@ type link struct {
 	batch     pipeline.Batch
 	pacer     pacer
 	share     share
+	roundTrip time.Duration // the quickest ping of the last connection that had one
 	retrying  []*flow
 	endings   []ending // for callers, who are told once the lock is released
 }
@@ -161,7 +162,7 @@ func (l *link) cancel(c *call, cause error) {
 
 func (l *link) write(c *pipeline.Call) {
 	if l.enqueue(c); c.IsAck() {
-		l.pacer.newAcks = true
+		l.pacer.pingDue = true
 		l.countUnread(0)
 	} else {
 		l.countUnread(1)
@@ -340,10 +341,12 @@ func (l *link) connected(conn *connection) {
 	if l.conn, l.fruitful = conn, l.now; l.now-l.heardAt >= flowTTL {
 		l.backAt = l.now
 	}
-	if l.pacer = (pacer{rate: conn.rate, window: conn.window(), readAt: l.now}); l.lastError == errBarren {
+	conn.handshake = min(conn.handshake, cmp.Or(l.roundTrip, conn.handshake)) // it may have met a pause
+	if l.pacer = (pacer{rate: conn.rate, window: conn.window(), readAt: l.now, pingDue: true}); l.lastError == errBarren {
 		l.pacer.window = max(l.pacer.window, min(l.share.headStart(l.now), barrenHeadStart*conn.rate))
 	}
 	l.share = share{since: l.now}
+	l.countUnread(0) // the first ping waits behind nothing
 	for _, f := range l.busy {
 		l.resend(f)
 	}

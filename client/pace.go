@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -35,7 +36,7 @@ type pacer struct {
 
 	ping     uint64 // the tag of the one that is under way, or 0
 	pinged   int    // the unread records before it
-	newAcks  bool   // have been written since the last ping, so mayHold needs another
+	pingDue  bool   // the round trip has yet to be measured, or mayHold needs a ping behind new acknowledgements
 	pingedAt time.Duration
 	readAt   time.Duration // nothing that was written before this is unread
 
@@ -46,7 +47,7 @@ type pacer struct {
 // window is a second of the rate, and what the gateway may have read unknown to the link. A call waits up to one round trip for the
 // next ping to be sent, and another for its answer.
 func (c *connection) window() int {
-	roundTrip := c.handshake
+	roundTrip := cmp.Or(c.quickestPing, c.handshake)
 	if c.watch != nil {
 		roundTrip = max(roundTrip, c.uplinkState().roundTrip)
 	}
@@ -82,8 +83,8 @@ func (l *link) countUnread(more int) {
 	if p.rate == 0 {
 		return
 	}
-	if p.unread += more; p.ping == 0 && (p.unread > p.rate/2 || p.newAcks) {
-		p.ping, p.pinged, p.pingedAt, p.newAcks = l.nextTag(), p.unread, l.now, false
+	if p.unread += more; p.ping == 0 && (p.unread > p.rate/2 || p.pingDue) {
+		p.ping, p.pinged, p.pingedAt, p.pingDue = l.nextTag(), p.unread, l.now, false
 		l.enqueue(&pipeline.Call{Tag: p.ping})
 	}
 }
@@ -91,6 +92,9 @@ func (l *link) countUnread(more int) {
 // settlePing takes the gateway's answer.
 func (l *link) settlePing() {
 	p := &l.pacer
+	if took := max(l.now-p.pingedAt, 1); l.conn.quickestPing == 0 || took < l.conn.quickestPing {
+		l.conn.quickestPing, l.roundTrip = took, took
+	}
 	p.ping, p.readAt, p.window = 0, p.pingedAt, l.conn.window()
 	for l.countUnread(-p.pinged); p.unread < p.window && len(p.waiting) > 0; p.turn = nil {
 		f := p.waiting[0]

@@ -172,3 +172,22 @@ func TestCallsWithinTheirTokensRateAreNotHeldOverALongRoundTrip(t *testing.T) {
 		g.second(10)
 	}
 }
+
+// P1980.
+func TestAHandshakeThatMetAPauseIsNoLongRoundTrip(t *testing.T) {
+	began, g := time.Now(), newSlowReader(t)
+	connectInAPause := func() {
+		g.roundTrip = 3 * time.Second
+		g.reconnect(nil)
+		g.roundTrip = 0
+	}
+	connectInAPause()
+	g.second(10)
+	most := 11 + int(20*time.Since(began).Seconds()) + 1 // the ping's time is real
+	if window := g.link.pacer.window; window > most {
+		t.Errorf("after a ping the window is %d", window)
+	}
+	if connectInAPause(); g.link.pacer.window > most {
+		t.Errorf("the next connection begins with a window of %d", g.link.pacer.window)
+	}
+}

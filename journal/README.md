@@ -764,6 +764,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1800](P1800-a-staged-copy-let-a-migration-overtake.md): a staged copy let a migration overtake the calls that were waiting.
 - [P1824](P1824-a-withdrawal-was-refused-for-the-quota.md): a withdrawal was refused for the quota of CPU.
 - [P1843](P1843-refreshes-starved-staging.md): staging thousands of small services crawled, and was aborted.
+- [P1980](P1980-a-slow-handshake-widened-a-window.md): after one pause of a gateway, paced calls expired again.
 - [P1861](P1861-any-move-delayed-the-autopilot.md): any move in the grid delayed the autopilot by a second.
 - [P1862](P1862-a-plan-missed-a-move-that-ended-meanwhile.md): a plan missed a move that ended while it measured.
 - [S1920](S1920-a-returning-holder-was-asked-late.md): a group waited for a minute after the only holder of a copy was back.
