@@ -905,6 +905,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [where the time goes on separate machines](where-time-goes-on-separate-machines.md): the questions that were put to a cluster, and its answers.
 - [the full grid](the-full-grid.md): 343 replicas on machines of two cores, and what filled their leaders.
 - [the main job's targets](the-main-jobs-targets.md): each target for moves, its latest figure, and where the time of each miss goes.
+- [the last check of format 26](the-last-check-of-format-26.md): seeds, mutants and a soak, and what failed.
 - [the last check](the-last-check.md): seeds, mutants, a soak and the check from outside before the release, and what failed.
 - [replays](replays.md): how real time reached a seed, and the search for other ways.
 - [earlier-figures](earlier-figures.md): all benchmarks of the builds up to the first release.

@@ -11,6 +11,12 @@ Which fix costs what was not traced, and nothing was tuned.
 
 By the medians, a call takes 7% more CPU, and waits a quarter longer. At e0c8711e, with seed 9101, that was 5% and a third.
 
+| the same, seed 9401 | a3ed2929 | 7ef3217d |
+|---|---|---|
+| CPU a call, µs | 140.4, 138.5, 139.1 | 148.5, 148.2, 149.1 |
+| wait at p50, ms | 31.6, 22.5, 17.5 | 29.8, 28.0, 20.9 |
+| wait at p99, ms | 106, 49.2, 38.7 | 81.4, 50.4, 38.1 |
+
 | `hot-group`, seed 9301 | a3ed2929 | 37e82d13 |
 |---|---|---|
 | CPU a call, µs | 747.4, 736.1, 719.4 | 752.0, 743.7, 742.1 |
@@ -18,6 +24,13 @@ By the medians, a call takes 7% more CPU, and waits a quarter longer. At e0c8711
 | until the group is cooled, s | 2, 1, 1 | 2, 2, 2 |
 | longest stall, ms | 483, 354, 353 | 381, 447, 411 |
 | calls rejected, of 1,480,000 | 65,936, 65,336, 58,960 | 67,784, 62,760, 65,688 |
+
+| `hot-group`, seed 9402 | a3ed2929 | 20320e34 |
+|---|---|---|
+| CPU a call, µs | 739.0, 721.3, 728.2 | 727.9, 729.6, 742.6 |
+| until all moves are done, s | 1.7, 1.0, 1.0 | 0.9, 1.0, 0.9 |
+| longest stall, ms | 784, 335, 399 | 365, 287, 332 |
+| calls rejected, of 1,480,000 | 66,104, 59,048, 62,080 | 60,000, 58,424, 61,480 |
 
 | `storm`, seed 9302 | a3ed2929 | b1d9672e |
 |---|---|---|
