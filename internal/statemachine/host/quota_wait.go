@@ -21,12 +21,11 @@ func (s *service) endsUnrun(c *grid.ClientCall) bool {
 }
 
 // sitsOutForQuota is waitsForQuota, unless the next client's call is to be rejected. That runs no handler, so it needn't wait.
-func (s *service) sitsOutForQuota() bool {
-	if !s.waitsForQuota() {
-		return false
-	}
+func (s *service) sitsOutForQuota() bool { return s.waitsForQuota() && !s.nextClientEndsUnrun() }
+
+func (s *service) nextClientEndsUnrun() bool {
 	var c grid.ClientCall
-	return s.mail.Clients.Len() == 0 || c.Decode(s.mail.Clients.At(0)) != nil || !s.endsUnrun(&c)
+	return s.mail.Clients.Len() > 0 && c.Decode(s.mail.Clients.At(0)) == nil && s.endsUnrun(&c)
 }
 
 // waitsForQuota reports whether the work that a tenant has had accepted, such as timers, is by itself more than its quota of CPU.

@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/machine"
 )
 
@@ -140,17 +141,31 @@ func TestARejectThatGoesFirstLetsNoMigrationPassACall(t *testing.T) {
 	}
 }
 
-// S1970.
+// S1970 and S1990.
 func TestAWithdrawalDoesNotMakeAWaitingCallLookItsAddressUpAgain(t *testing.T) {
-	g := newBench(t)
-	g.deployFor("acme", 10, 1)
-	g.setQuota(&control.Quota{Millicores: 50})
-	g.callTenant(1, "stray", 0)
-	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(6 * time.Second)})
-	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_LookUp{LookUp: 1}}).Encode())
-	g.callTenant(2, "set", grid.Withdrawn)
-	g.passSeconds(10 * time.Second)
-	if g.host.lookups.asked != 1 || len(g.answers) != 2 {
-		t.Errorf("the group has asked %d times, and answered %d calls", g.host.lookups.asked, len(g.answers))
+	for _, byTimer := range []bool{false, true} {
+		g := newBench(t)
+		g.deployFor("acme", 10, 1)
+		g.setQuota(&control.Quota{Millicores: 50})
+		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+			if byTimer && m.Kind == sandbox.KindCall {
+				return setTimer(h, "stray", m.Now+1)
+			}
+			_ = h.Call([]byte("absent"), []byte("set"), nil, nil, nil, 0)
+			return nil
+		}
+		g.callTenant(1, "stray", 0)
+		g.wait(time.Millisecond)
+		g.wait(time.Millisecond)
+		g.expect(g.host.lookups.asked, "1")
+		g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(6 * time.Second)})
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_LookUp{LookUp: 1}}).Encode())
+		g.callTenant(2, "set", grid.Withdrawn)
+		g.passSeconds(2 * time.Second)
+		g.expect(g.host.rows[10].service.lookup.question, "1")
+		g.passSeconds(8 * time.Second)
+		if g.host.lookups.asked != 1 || len(g.answers) != 2 {
+			t.Errorf("by a timer %t: the group has asked %d times, and answered %d calls", byTimer, g.host.lookups.asked, len(g.answers))
+		}
 	}
 }

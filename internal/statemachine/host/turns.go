@@ -309,7 +309,8 @@ func (w *shard) takeMessage(s *service, client bool) (used int64) {
 	if client {
 		box, source = &s.mail.Clients, fromClients
 	}
-	if s.looksUp {
+	// A later call that gets no handler leads to no work, so it leaves the lookup standing.
+	if s.looksUp && !(client && s.lookup.first[fromClients] == 0 && s.nextClientEndsUnrun()) {
 		s.lookup.take(source)
 	}
 	pace := box.Pace
