@@ -79,6 +79,7 @@ Linux shares the processors among sessions. So these ran beside 5 to 8 busy loop
 | `TestTheLastReleasesBackupsAndExportsAreOfUse/restore` | The same timeout, in 3 of 10 restores. A restored grid is ready before it has compiled its modules, and `status` said that the first call waited for that | Unchanged. Leaving that time out was tried, and a second reader found it weaker |
 | `TestSmoke` | The same refusals. Its calls need 0.8 of a core. | It runs in a session of its own, and not in that of all `go test ./...`. Beside 60 busy loops there and one elsewhere it passed twice, where the old form failed. CI then starved it again. So as root that session now asks for the share of its 14 processes, and CI tests 8 packages at once, not 32. On 5 cores with 14 busy sessions it passed twice in 27 s, where the old form hadn't ended after 190. A second reader counts both as relaxations: the assertions are the same, but the machine is less busy |
 | The three tests `TestAllThatThe…StoredOpensAfter…` | In 3 of about 9 runs they never caught the old release with a move in each phase. Each order waited for the last, so few moves overlapped, and 1 try in 49 succeeded. After 30 s that release aborted the queued move, and none could | The orders and the cuts go out at once, and the queued move is ordered again. 31 tries of 77 succeeded. What is demanded is unchanged |
+| `TestLeadersAreKilledAtEveryStep` | In CI, one group's leader was never killed. Each replica was asked whether it led when it logged its own first step, and those are up to 0.7 s apart. A change of leader in between left none that said yes. CI kept no logs, but pausing a leader at that moment gave the same message | Each group's leader is found once, at its first replica's first step. The same pause then passed. The logs are also read to their end before a step counts as missed |
 | `TestADeadCallee` | Neighbours were refused, and a move aborted. Nodes that had no CPU were a main cause of the waits | Unchanged |
 | `TestAHandlerThatMissesTheProcessorsCacheDoesNotHoldUpItsGroup` | A wait of 3.7 s in 1 of 2 runs, and of 0.1 s with no load | Unchanged |
 | `TestADeletedServicesModuleDoesNotHoldUpARestart/control` | No failure. Its wait grew from 0.2 to 1.5 s, of 5 allowed | Unchanged |

@@ -20,6 +20,7 @@ import (
 )
 
 // A kill ends the first replica of a group that logs a step, or its leader when that does.
+// The leader is the one of the moment when the group's first replica logs its first step.
 type kill struct {
 	group  grid.GroupID
 	step   string
@@ -43,12 +44,10 @@ func (g *oldGrid) killAtSteps(kills []kill, restart bool) (end func() (revive fu
 		}
 		return i >= 0
 	}
+	leaders := g.leadersFor(kills)
 	for _, n := range g.local.Nodes() {
 		watchers.Go(func() {
-			leads := sync.OnceValue(func() bool { // as of the first step
-				health, _ := n.Health(ctx)
-				return health.GetRole() == "leader"
-			})
+			leads := func() bool { return leaders[n.ID.Group] != nil && leaders[n.ID.Group]() == n }
 			if follow(ctx, n.LogPath(), func(line string) bool { return strings.Contains(line, `"step":`) && chosen(n, line, leads()) }) {
 				g.kill(n, restart)
 			}
@@ -71,6 +70,26 @@ func (g *oldGrid) killAtSteps(kills []kill, restart bool) (end func() (revive fu
 	}
 }
 
+// leadersFor has a function for each group whose leader is to be killed. Its first call finds the leader, and the others agree.
+// If each replica were asked in its own time, a change of leader could leave none that says yes.
+func (g *oldGrid) leadersFor(kills []kill) map[grid.GroupID]func() *localgrid.Node {
+	leaders := map[grid.GroupID]func() *localgrid.Node{}
+	for _, k := range kills {
+		if k.leader {
+			leaders[k.group] = sync.OnceValue(func() *localgrid.Node {
+				ctx, cancel := context.WithTimeout(g.Context(), timeout)
+				defer cancel()
+				leader, err := g.local.Leader(ctx, k.group)
+				if err != nil {
+					g.Error(err)
+				}
+				return leader
+			})
+		}
+	}
+	return leaders
+}
+
 // kill restarts its victim, as systemd would, or takes away its key, without which nobody can.
 func (g *oldGrid) kill(n *localgrid.Node, restart bool) {
 	var err error
@@ -89,18 +108,20 @@ func (g *oldGrid) keyOf(n *localgrid.Node) string {
 }
 
 // follow gives each line of a growing file to found, and reports whether that has returned true.
+// When ctx ends, it still reads what has been written.
 func follow(ctx context.Context, path string, found func(line string) bool) bool {
 	file, err := os.Open(path)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	for lines, line := bufio.NewReader(file), ""; ; {
-		more, err := lines.ReadString('\n')
-		if line += more; err != nil {
-			if !process.Sleep(ctx, time.Millisecond) {
+	for lines, line, more := bufio.NewReader(file), "", true; ; {
+		part, err := lines.ReadString('\n')
+		if line += part; err != nil {
+			if !more {
 				return false
 			}
+			more = process.Sleep(ctx, time.Millisecond)
 		} else if found(line) {
 			return true
 		} else {
