@@ -162,7 +162,7 @@ Two simpler rules were weighed, and not built. Excusing each span as it comes lo
 
 **What it costs.** While any service has a deferred reply, every group that has had a service makes two more entries a second if it is idle. A hitch anywhere now delays "no reply" everywhere, by up to a second more than it lasted.
 
-**What is left.** Pauses of under 62 ms still count, in any group. So do cuts of a link and pauses of the registry that are too short for the roll call, and another service's freezes of under a second.
+**What is left.** Pauses of under 62 ms still count, in any group, and about that much of [each longer one](L1971-a-part-of-every-pause-counts.md). So do cuts of a link and pauses of the registry that are too short for the roll call, and another service's freezes of under a second.
 And a sixteenth of the time is never given back, so that a slow group can't keep all forgotten replies for ever. So half an hour of short pauses with hardly a break still ends a reply.
 
 **The tests** are `TestShortStopsOfOtherGroupsDoNotUseUpTheTimeForAReply` in `sim`, and `host/hitches_test.go`. The tests of callees' hitches keep their limits, and now carry the roll call too.

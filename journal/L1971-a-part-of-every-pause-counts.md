@@ -6,6 +6,18 @@
 
 **The cause.** A pause is seen only by a pulse that it makes over 62 ms late. So on average that much of each counts.
 
-**Why it is open.** To give back twice the time for each pause that is seen would cover those of over 124 ms, and double every delay of "no reply". No factor covers those just over 62 ms. L18's page shows that no rule can be exact. This was not built.
+**What was tried.** The group that calls the roll gave back twice the time of each hitch that it heard of. In the simulation, with 150 s of pauses in all (one run each):
+
+| paused; up | all groups were up for | as it is | with twice the time |
+|---|---|---|---|
+| another group, 200; 130 ms | 98 s | ended after 75 s | still open, and 63 s counted |
+| another group, 150; 100 ms | 100 s | ended after 75 s | still open, and 62 s counted |
+| another group, 100; 40 ms | 60 s | ended after 52 s | still open, and 68 s counted |
+| another group, 80; 40 ms | 75 s | ended after 49 s | ended after 61 s |
+| its own group, 150; 100 ms | 100 s | ended after 73 s | the same |
+| another group, 300; 100 ms | 50 s | 53 s counted | 6 s counted |
+
+**Why it was not kept.** It mends only a band of pauses, and breaks the other half of the promise for all longer ones: time in which everything ran no longer counts.
+Where hitches take half of the time, a forgotten reply no longer ended in its 4 minutes (`TestTimeInSeveralGroupsHitchesIsGivenBackOnce`). No factor covers pauses just over 62 ms, and L18's page shows that no rule can be exact.
 
 **The test** is L18's.
