@@ -8,6 +8,6 @@
 
 **The fix** ([`host/quota_wait.go`](../internal/statemachine/host/quota_wait.go)). The answer is kept, and no later call passes those for which it speaks. To count such a call among them could tell it that a newer address is unknown.
 
-**What it costs.** A later call's reject waits for those calls, and a very old one is then told `expired`.
+**What it cost.** A later call's reject waited for those calls: see [S2090](S2090-a-reject-waited-behind-a-lookup.md).
 
 **The test.** `TestAWithdrawalDoesNotMakeAWaitingCallLookItsAddressUpAgain`, in `host`.

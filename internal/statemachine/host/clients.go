@@ -75,6 +75,7 @@ func (w *shard) runClientCall(s *service, c *grid.ClientCall) int64 {
 	id, before, lastTicket := sessions.ID(c.Session), s.sessions.Begin(c), s.lastTicket
 	for _, attempt := range s.mail.TakeHeld(sessions.CallID{Session: id, Number: c.Number + 1}) {
 		s.mail.PutFirst(attempt)
+		s.lookup.putAhead(false)
 	}
 	t := w.prepare(s, fromClients, sandbox.KindCall, c.Method, c.Body)
 	t.message.Identity, t.asker = c.Caller.Identity(), tickets.Asker{Gateway: c.Gateway, Session: id, Number: c.Number, Stamp: c.FirstSent}

@@ -32,6 +32,7 @@ type lookups struct {
 type lookup struct {
 	question uint64 // or 0
 	first    [2]int // so many messages of the mailboxes fromMail and fromClients
+	ahead    int    // clients' calls that have since been put before those. It doesn't speak for them
 	rerun    uint8  // a bit for the source whose handler was undone, until that has run again
 
 	covered bool // it speaks for the message that this step has taken
@@ -49,12 +50,35 @@ func (l *lookup) take(source int) {
 	}
 }
 
+// takeClient is take for a client's call. A later one that gets no handler leads to no work, so it leaves the lookup standing.
+func (l *lookup) takeClient(endsUnrun bool) {
+	switch {
+	case l.ahead == 0 && l.first[fromClients] > 0:
+		l.take(fromClients)
+	case endsUnrun:
+		l.ahead = max(0, l.ahead-1)
+	default:
+		*l = lookup{}
+	}
+}
+
+// putAhead notes that a client's call goes before all for which the lookup speaks. It may have been one of them.
+func (l *lookup) putAhead(wasFirst bool) {
+	if l.first[fromClients] > 0 {
+		l.ahead++
+	}
+	if wasFirst {
+		l.first[fromClients]--
+	}
+}
+
 // takeFromLine notes that a message of a line is tried. That has been through take, so a question which still stands speaks for it.
 func (l *lookup) takeFromLine() { l.covered = true }
 
 // trim precedes each new message, since some may have been taken from the back of a mailbox.
 func (l *lookup) trim(s *service) {
-	l.first = [2]int{min(l.first[fromMail], s.mail.Services.Len()), min(l.first[fromClients], s.mail.Clients.Len())}
+	l.ahead = min(l.ahead, s.mail.Clients.Len())
+	l.first = [2]int{min(l.first[fromMail], s.mail.Services.Len()), min(l.first[fromClients], s.mail.Clients.Len()-l.ahead)}
 }
 
 // denyAddress answers a call to an address that the table lacks, or hides from this service.
@@ -137,7 +161,7 @@ func (h *Host) advanceLookups() {
 	b := wire.Uint(wire.Uint(wire.Uint(nil, ls.asked), ls.answered), ls.askedAt)
 	for _, s := range ls.services {
 		l := &s.lookup
-		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.id), l.question), l.first[0]), l.first[1]), l.rerun)
+		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.id), l.question), l.first[0]), l.first[1]), uint64(l.ahead)<<8|uint64(l.rerun))
 	}
 	h.env.Store.Set(lookupSpace, lookupKey, b)
 	ls.unsaved = false
@@ -151,7 +175,9 @@ func (h *Host) loadLookups() {
 	r := wire.Read(value)
 	h.lookups = lookups{asked: r.Uint(), answered: r.Uint(), askedAt: grid.Time(r.Uint())}
 	for r.More() {
-		id, l := grid.ServiceID(r.Uint()), lookup{question: r.Uint(), first: [2]int{int(r.Uint()), int(r.Uint())}, rerun: uint8(r.Uint())}
+		id, l := grid.ServiceID(r.Uint()), lookup{question: r.Uint(), first: [2]int{int(r.Uint()), int(r.Uint())}}
+		packed := r.Uint() // format 25 had only rerun here
+		l.ahead, l.rerun = int(packed>>8), uint8(packed)
 		if h.knows(id) && h.rows[id].service != nil {
 			h.rows[id].service.looksUp, h.rows[id].service.lookup = true, l
 			h.lookups.services = append(h.lookups.services, h.rows[id].service)

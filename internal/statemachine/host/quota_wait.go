@@ -67,19 +67,21 @@ func (h *Host) hastenUnrun() grid.Time {
 }
 
 // hastenUnrun puts those calls first, and reports whether it has moved any. None passes one of its own session.
-// A lookup speaks for the calls at the front by their number, so no other may join those.
 func (s *service) hastenUnrun() (moved bool) {
 	q, passed := &s.mail.Clients, map[grid.SessionID]bool{}
 	var first, rest [][]byte
+	before := s.lookup
 	for i := range q.Len() {
 		var c grid.ClientCall
-		afterLookup := s.lookup.question != 0 && s.lookup.first[fromClients] > 0 && i >= s.lookup.first[fromClients]
-		if afterLookup || c.Decode(q.At(i)) != nil || passed[c.Session] || !s.endsUnrun(&c) {
+		if c.Decode(q.At(i)) != nil || passed[c.Session] || !s.endsUnrun(&c) {
 			rest, passed[c.Session] = append(rest, q.At(i)), true
 			continue
 		}
 		first, moved = append(first, q.At(i)), len(rest) > 0
 		s.shard.host.keepMigrationBehind(s, i)
+		if i >= before.ahead {
+			s.lookup.putAhead(i < before.ahead+before.first[fromClients])
+		}
 	}
 	q.Reorder(append(first, rest...))
 	return moved

@@ -2,6 +2,7 @@ package host
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
 
@@ -151,7 +152,9 @@ func TestAWithdrawalDoesNotMakeAWaitingCallLookItsAddressUpAgain(t *testing.T) {
 			if byTimer && m.Kind == sandbox.KindCall {
 				return setTimer(h, "stray", m.Now+1)
 			}
-			_ = h.Call([]byte("absent"), []byte("set"), nil, nil, nil, 0)
+			if err := h.Call([]byte("absent"), []byte("set"), nil, nil, nil, 0); err != sandbox.ErrUnknownAddress {
+				return err
+			}
 			return nil
 		}
 		g.callTenant(1, "stray", 0)
@@ -167,5 +170,73 @@ func TestAWithdrawalDoesNotMakeAWaitingCallLookItsAddressUpAgain(t *testing.T) {
 		if g.host.lookups.asked != 1 || len(g.answers) != 2 {
 			t.Errorf("by a timer %t: the group has asked %d times, and answered %d calls", byTimer, g.host.lookups.asked, len(g.answers))
 		}
+	}
+}
+
+// awaitQuotaWithALookup has two calls wait for a quota. Their handlers call an address of which the registry has since been asked.
+// It returns the methods whose handlers are told that the address is unknown.
+func awaitQuotaWithALookup(t *testing.T, debt time.Duration) (g *bench, denied *[]string) {
+	g, denied = newBench(t), new([]string)
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 50})
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if err := h.Call([]byte("absent"), []byte("set"), nil, nil, nil, 0); err != sandbox.ErrUnknownAddress {
+			return err
+		}
+		*denied = append(*denied, string(m.Method))
+		return nil
+	}
+	g.host.rows[10].service.restUntil = g.now.Add(100 * time.Millisecond)
+	g.callTenant(1, "first", 0)
+	g.callTenant(2, "second", 0)
+	g.wait(100 * time.Millisecond)
+	g.expect(g.host.rows[10].service.lookup.first, "[0 2]")
+	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(debt)})
+	g.answerLookup()
+	return g, denied
+}
+
+func (g *bench) callTenantLate(session, number uint64) {
+	c := grid.ClientCall{To: 10, Epoch: 1, Caller: ann, Session: grid.SessionID{session}, Number: number, FirstSent: g.now.Add(4*time.Second - grid.OutcomeTTL), Method: []byte("late")}
+	g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+}
+
+// S2090.
+func TestARejectDoesNotWaitBehindALookup(t *testing.T) {
+	g, denied := awaitQuotaWithALookup(t, 15*time.Second)
+	g.callTenantLate(3, 2) // which is held, and then put first
+	g.callTenantLate(3, 1)
+	g.callTenant(4, "withdrawn", grid.Withdrawn)
+	g.passSeconds(3 * time.Second)
+	g.answers = slices.DeleteFunc(g.answers, func(a grid.Answer) bool { return a.Status == grid.Taken })
+	if len(g.answers) != 3 {
+		t.Errorf("after 3 s, %d calls are answered", len(g.answers))
+	}
+	g.passSeconds(20 * time.Second)
+	for _, a := range g.answers {
+		if rejected := a.Session[0] > 2; rejected != (a.Status == grid.Rejected) {
+			t.Errorf("the call of session %d got the status %d", a.Session[0], a.Status)
+		}
+	}
+	g.expect([]any{len(g.answers), g.host.lookups.asked, *denied}, "[5 1 [first second]]")
+}
+
+// The quota is lifted just after the late call has gone first, so it gets a handler after all.
+func TestALookupDoesNotSpeakForALaterCallThatHasGoneFirst(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		g, denied := awaitQuotaWithALookup(t, time.Hour)
+		g.callTenantLate(3, 1)
+		g.wait(time.Second)
+		var c grid.ClientCall
+		g.expect([]any{c.Decode(g.host.rows[10].service.mail.Clients.At(0)), string(c.Method)}, "[<nil> late]")
+		if restarts {
+			g.restart()
+		}
+		g.setQuota(&control.Quota{})
+		g.wait(10 * time.Millisecond)
+		g.expect([]any{g.host.lookups.asked, *denied}, "[2 []]")
+		g.answerLookup()
+		g.wait(10 * time.Millisecond)
+		g.expect(*denied, "[late first second]")
 	}
 }

@@ -305,13 +305,14 @@ func (w *shard) stepWithTasks(s *service, client bool) int64 {
 
 // takeMessage handles the next message of one of a service's mailboxes, and returns its cost in fuel.
 func (w *shard) takeMessage(s *service, client bool) (used int64) {
-	box, source, unspilled := &s.mail.Services, fromMail, len(w.unspilled)
+	box, unspilled := &s.mail.Services, len(w.unspilled)
 	if client {
-		box, source = &s.mail.Clients, fromClients
+		box = &s.mail.Clients
 	}
-	// A later call that gets no handler leads to no work, so it leaves the lookup standing.
-	if s.looksUp && !(client && s.lookup.first[fromClients] == 0 && s.nextClientEndsUnrun()) {
-		s.lookup.take(source)
+	if s.looksUp && client {
+		s.lookup.takeClient(s.nextClientEndsUnrun())
+	} else if s.looksUp {
+		s.lookup.take(fromMail)
 	}
 	pace := box.Pace
 	message := s.mail.Take(box, w.env.Now)
