@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian/internal/protocol/grid"
@@ -147,16 +148,21 @@ func TestAnAcknowledgementThatWaitsForTheRateIsNotSentAgain(t *testing.T) {
 }
 
 func TestHeldCallsGetAHeadStartOnLeavingABarrenGateway(t *testing.T) {
-	for _, share := range []int{10, 1} { // P1942: other links may have most of the rate, and their head starts too
-		g := newSlowReader(t)
-		g.start(3000)
-		for range 200 {
-			g.second(share)
-		}
-		g.reconnect(errBarren)
-		if sent, most := len(g.link.attempts), share*barrenHeadStart; sent > most || sent < most*3/4 {
-			t.Errorf("at %d a second, %d calls were sent", share, sent)
-		}
+	for _, c := range []struct{ share, want int }{
+		{10, 300},
+		{1, 30},   // P1942: other links may have most of the rate, and their head starts too
+		{12, 300}, // a burst, or resends that were free, can take a link beyond the rate
+	} {
+		synctest.Test(t, func(t *testing.T) { // so that only the test moves the clock
+			g := newSlowReader(t)
+			g.start(3000)
+			for range 200 {
+				g.second(c.share)
+			}
+			if g.reconnect(errBarren); len(g.link.attempts) != c.want {
+				t.Errorf("at %d a second, %d calls were sent, want %d", c.share, len(g.link.attempts), c.want)
+			}
+		})
 	}
 }
 
