@@ -41,8 +41,7 @@ type connection struct {
 	takesEras, takesDoubts bool          // an older gateway does not
 	unready                bool          // it failed /readyz as the connection was made
 	rate                   int           // the token's, if it has one and the gateway says so
-	handshake              time.Duration // how long it took: at least a round trip, also through a proxy
-	quickestPing           time.Duration // or 0
+	roundTrip              time.Duration // the quickest of its handshake and its pings, which pass through any proxy
 	*watch
 }
 
@@ -66,7 +65,7 @@ func (c *Client) connect(ctx context.Context, gateway *url.URL, silence time.Dur
 	conn.in = bufio.NewReaderSize(conn, 64<<10)
 	disarm := context.AfterFunc(ctx, func() { conn.Close() })
 	err = c.upgrade(conn, gateway)
-	conn.handshake = time.Since(w.began)
+	conn.roundTrip = time.Since(w.began)
 	if !disarm() {
 		err = ctx.Err()
 	}

@@ -60,7 +60,6 @@ type link struct {
 	batch     pipeline.Batch
 	pacer     pacer
 	share     share
-	roundTrip time.Duration // the quickest ping of the last connection that had one
 	retrying  []*flow
 	endings   []ending // for callers, who are told once the lock is released
 }
@@ -242,6 +241,7 @@ func (l *link) tend() {
 }
 
 func (l *link) sweepAll() {
+	l.sizeWindow()
 	l.busy = slices.DeleteFunc(l.busy, func(f *flow) bool {
 		l.sweep(f)
 		f.listed = f.first != nil || f.owed >= ackIdleBytes && l.now-f.idleSince < ackEvery
@@ -341,8 +341,8 @@ func (l *link) connected(conn *connection) {
 	if l.conn, l.fruitful = conn, l.now; l.now-l.heardAt >= flowTTL {
 		l.backAt = l.now
 	}
-	conn.handshake = min(conn.handshake, cmp.Or(l.roundTrip, conn.handshake)) // it may have met a pause
-	if l.pacer = (pacer{rate: conn.rate, window: conn.window(), readAt: l.now, pingDue: true}); l.lastError == errBarren {
+	l.pacer = pacer{rate: conn.rate, connectedAt: l.now, readAt: l.now, pingDue: true}
+	if l.sizeWindow(); l.lastError == errBarren {
 		l.pacer.window = max(l.pacer.window, min(l.share.headStart(l.now), barrenHeadStart*conn.rate))
 	}
 	l.share = share{since: l.now}
@@ -350,7 +350,7 @@ func (l *link) connected(conn *connection) {
 	for _, f := range l.busy {
 		l.resend(f)
 	}
-	l.pacer.window = conn.window()
+	l.sizeWindow()
 }
 
 // serve uses a connection until it fails.

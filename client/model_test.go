@@ -236,7 +236,7 @@ func searchModel(t *testing.T, wasAhead bool, tokensRate int) {
 		socket, far := net.Pipe()
 		far.Close()
 		m := &model{
-			T: t, Rand: rand.New(rand.NewPCG(seed, 0)), link: c.links[0], conn: &connection{Conn: socket, socket: socket, takesEras: true, rate: tokensRate}, wasAhead: wasAhead,
+			T: t, Rand: rand.New(rand.NewPCG(seed, 0)), link: c.links[0], conn: &connection{Conn: socket, socket: socket, takesEras: true, rate: tokensRate, roundTrip: longestSilence}, wasAhead: wasAhead,
 			sessions: map[string]*modelSession{}, stamps: map[string]int{}, acked: map[string]uint64{}, told: map[int]error{},
 		}
 		m.link.started, m.link.conn = true, m.conn // the test plays the link's goroutines

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -34,6 +33,8 @@ type pacer struct {
 	window int // how many may be unread before calls are held
 	unread int
 
+	connectedAt time.Duration
+
 	ping     uint64 // the tag of the one that is under way, or 0
 	pinged   int    // the unread records before it
 	pingDue  bool   // the round trip has yet to be measured, or mayHold needs a ping behind new acknowledgements
@@ -44,14 +45,21 @@ type pacer struct {
 	turn    *flow
 }
 
-// window is a second of the rate, and what the gateway may have read unknown to the link. A call waits up to one round trip for the
+// sizeWindow allows a second of the rate, and what the gateway may have read unknown to the link. A call waits up to one round trip for the
 // next ping to be sent, and another for its answer.
-func (c *connection) window() int {
-	roundTrip := cmp.Or(c.quickestPing, c.handshake)
-	if c.watch != nil {
-		roundTrip = max(roundTrip, c.uplinkState().roundTrip)
+//
+// A handshake may have been slow only because it met a pause. So it is believed no further than the first ping, which leaves
+// as the link connects, has confirmed it.
+func (l *link) sizeWindow() {
+	p := &l.pacer
+	if p.rate == 0 || l.conn == nil {
+		return
 	}
-	return int(math.Ceil(float64(c.rate) * (time.Second + 2*min(roundTrip, longestSilence)).Seconds()))
+	roundTrip := min(l.conn.roundTrip, l.now-p.connectedAt)
+	if l.conn.watch != nil {
+		roundTrip = max(roundTrip, l.conn.uplinkState().roundTrip)
+	}
+	p.window = int(math.Ceil(float64(p.rate) * (time.Second + 2*min(roundTrip, longestSilence)).Seconds()))
 }
 
 // admits reports whether a flow may send one new call. If not, the flow is advanced when its turn comes.
@@ -92,10 +100,9 @@ func (l *link) countUnread(more int) {
 // settlePing takes the gateway's answer.
 func (l *link) settlePing() {
 	p := &l.pacer
-	if took := max(l.now-p.pingedAt, 1); l.conn.quickestPing == 0 || took < l.conn.quickestPing {
-		l.conn.quickestPing, l.roundTrip = took, took
-	}
-	p.ping, p.readAt, p.window = 0, p.pingedAt, l.conn.window()
+	l.conn.roundTrip = min(l.conn.roundTrip, l.now-p.pingedAt)
+	p.ping, p.readAt = 0, p.pingedAt
+	l.sizeWindow()
 	for l.countUnread(-p.pinged); p.unread < p.window && len(p.waiting) > 0; p.turn = nil {
 		f := p.waiting[0]
 		p.waiting[0] = nil

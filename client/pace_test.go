@@ -42,7 +42,7 @@ func (g *slowReader) reconnect(why error) {
 	far.Close()
 	g.link.disconnected(why)
 	g.unread = nil
-	g.link.connected(&connection{Conn: socket, socket: socket, rate: 10, handshake: g.roundTrip})
+	g.link.connected(&connection{Conn: socket, socket: socket, rate: 10, roundTrip: g.roundTrip})
 }
 
 // second reads and answers so many records, and lets a second pass.
@@ -196,4 +196,24 @@ func TestAHandshakeThatMetAPauseIsNoLongRoundTrip(t *testing.T) {
 	if connectInAPause(); g.link.pacer.window > most {
 		t.Errorf("the next connection begins with a window of %d", g.link.pacer.window)
 	}
+}
+
+// P2070.
+func TestAFirstHandshakeThatMetAPauseLetsNoMoreCallsGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newSlowReader(t)
+		g.link.disconnected(nil)
+		replies := g.start(100)
+		g.roundTrip = 3 * time.Second
+		g.reconnect(nil)
+		if g.roundTrip = 0; len(g.link.attempts) != 10 {
+			t.Errorf("%d calls were sent, want a second of the rate", len(g.link.attempts))
+		}
+		for range 10 {
+			g.second(10)
+		}
+		if *replies != 100 {
+			t.Errorf("%d of 100 calls have had their replies", *replies)
+		}
+	})
 }
