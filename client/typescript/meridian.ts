@@ -407,6 +407,9 @@ async function readReply(response: Response, watch: Watch): Promise<Uint8Array> 
     parts.push(part.value);
   }
   const reply = new Uint8Array(parts.reduce((length, part) => length + part.length, 0));
+  // Node's fetch can take a broken connection for the end of a reply that a proxy has compressed. An older gateway gives no length.
+  const whole = +(response.headers.get("Meridian-Length") ?? reply.length);
+  if (reply.length !== whole) throw new Error(`its reply had ${reply.length} of ${whole} bytes`);
   parts.reduce((at, part) => (reply.set(part, at), at + part.length), 0);
   return reply;
 }

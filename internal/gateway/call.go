@@ -177,7 +177,8 @@ func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, b *bearer) {
 	// A reply is a service's bytes on the console's origin, so no browser may take it for a page.
 	header := w.Header()
 	header["Content-Type"], header["X-Content-Type-Options"] = octetStream, noSniff
-	header["Content-Length"] = []string{strconv.Itoa(len(e.Body))}
+	length := []string{strconv.Itoa(len(e.Body))}
+	header["Content-Length"], header["Meridian-Length"] = length, length // a proxy that compresses drops the first
 	w.Write(e.Body)
 }
 

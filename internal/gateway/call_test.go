@@ -48,6 +48,13 @@ func TestAReplySaysWhereTheCallRan(t *testing.T) {
 	want(t, fmt.Sprint(body, h["Meridian-Group"], h["Meridian-Epoch"], h["Content-Type"]), "1[1] [1] [application/octet-stream]")
 }
 
+// L2020.
+func TestAReplyGivesItsLengthInAHeaderThatProxiesKeep(t *testing.T) {
+	g := newTestGrid(t)
+	response, body := g.open(0, Config{}).do(http.MethodPost, "/v1/call/s/add", g.token(token.Claims{Role: token.Call}), "")
+	want(t, response.Header.Get("Meridian-Length"), fmt.Sprint(len(body)))
+}
+
 func TestAResendAtAnyGatewayGetsTheSameOutcome(t *testing.T) {
 	g := newTestGrid(t)
 	one, two := g.open(0, Config{}), g.open(1, Config{})
