@@ -32,6 +32,7 @@ type ack struct {
 	record        pipeline.Call
 	began, sentAt time.Duration
 	answers       int
+	held          bool // in pacer.heldAcks
 }
 
 // owe counts an outcome that a flow has had.
@@ -97,7 +98,7 @@ func (l *link) leave(f *flow) {
 // sendAck makes a new attempt at an ack.
 func (l *link) sendAck(a *ack) {
 	a.record.Tag, a.sentAt = l.nextTag(), l.now
-	if l.acks[a.record.Tag] = a; l.conn != nil {
+	if l.acks[a.record.Tag] = a; l.conn != nil && l.pacer.admitsAck(a) {
 		l.write(&a.record)
 	}
 }
@@ -114,7 +115,7 @@ func (l *link) settleAck(a *ack, code outcome.Code) {
 
 func (l *link) resendAcks() {
 	for tag, a := range l.acks {
-		if l.now-a.sentAt < 2*ackEvery || l.pacer.mayHold(a.sentAt) {
+		if a.held || l.now-a.sentAt < 2*ackEvery || l.pacer.mayHold(a.sentAt) {
 			continue
 		}
 		if delete(l.acks, tag); l.now-a.began < grid.OutcomeTTL {

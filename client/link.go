@@ -161,7 +161,7 @@ func (l *link) cancel(c *call, cause error) {
 
 func (l *link) write(c *pipeline.Call) {
 	if l.enqueue(c); c.IsAck() {
-		l.pacer.pingDue = true
+		l.pacer.unreadAcks, l.pacer.pingDue = l.pacer.unreadAcks+1, true
 		l.countUnread(0)
 	} else {
 		l.countUnread(1)

@@ -11,7 +11,8 @@ import (
 // numbers and stamps only while the gateway has under a second of that rate left to read. It learns how far the gateway has read from
 // the answers to pings. Other pipelines may share the rate, so the time that has passed would not tell.
 //
-// Resends count as unread too, but are never held: their stamps are fixed. Acknowledgements have a rate of their own, and don't count.
+// Resends count as unread too, but are never held: their stamps are fixed. Acknowledgements have a rate of their own, and so
+// a window of their own: a pipeline is read in order, and a burst of them would hold up the calls behind it.
 
 // barrenHeadStart is how many seconds of its share of the rate a link's new calls may take on leaving a barren gateway. The resends to a group that is down come
 // next, and may keep all further calls waiting until that gateway is left too.
@@ -37,12 +38,15 @@ type pacer struct {
 
 	ping     uint64 // the tag of the one that is under way, or 0
 	pinged   int    // the unread records before it
-	pingDue  bool   // the round trip has yet to be measured, or mayHold needs a ping behind new acknowledgements
+	pingDue  bool   // the round trip has yet to be measured, or new acknowledgements have no ping behind them
 	pingedAt time.Duration
 	readAt   time.Duration // nothing that was written before this is unread
 
 	waiting []*flow // which take turns, with one call each
 	turn    *flow
+
+	unreadAcks, pingedAcks int    // as unread and pinged are for calls
+	heldAcks               []*ack // oldest first
 }
 
 // sizeWindow allows a second of the rate, and what the gateway may have read unknown to the link. A call waits up to one round trip for the
@@ -74,6 +78,14 @@ func (p *pacer) admits(f *flow) bool {
 	return false
 }
 
+// admitsAck reports whether an ack may be written. If not, it is sent when its turn comes.
+func (p *pacer) admitsAck(a *ack) bool {
+	if a.held = p.rate != 0 && p.unreadAcks >= p.window; a.held {
+		p.heldAcks = append(p.heldAcks, a)
+	}
+	return !a.held
+}
+
 // mayHold reports whether what was written at some time may still be waiting for the rate.
 func (p *pacer) mayHold(writtenAt time.Duration) bool { return p.ping != 0 && writtenAt >= p.readAt }
 
@@ -81,6 +93,9 @@ func (p *pacer) mayHold(writtenAt time.Duration) bool { return p.ping != 0 && wr
 func (p *pacer) reset() {
 	for _, f := range p.waiting {
 		f.paced = false
+	}
+	for _, a := range p.heldAcks {
+		a.held = false
 	}
 	*p = pacer{}
 }
@@ -92,7 +107,7 @@ func (l *link) countUnread(more int) {
 		return
 	}
 	if p.unread += more; p.ping == 0 && (p.unread > p.rate/2 || p.pingDue) {
-		p.ping, p.pinged, p.pingedAt, p.pingDue = l.nextTag(), p.unread, l.now, false
+		p.ping, p.pinged, p.pingedAcks, p.pingedAt, p.pingDue = l.nextTag(), p.unread, p.unreadAcks, l.now, false
 		l.enqueue(&pipeline.Call{Tag: p.ping})
 	}
 }
@@ -101,12 +116,18 @@ func (l *link) countUnread(more int) {
 func (l *link) settlePing() {
 	p := &l.pacer
 	l.conn.roundTrip = min(l.conn.roundTrip, l.now-p.pingedAt)
-	p.ping, p.readAt = 0, p.pingedAt
+	p.ping, p.readAt, p.unreadAcks = 0, p.pingedAt, p.unreadAcks-p.pingedAcks
 	l.sizeWindow()
 	for l.countUnread(-p.pinged); p.unread < p.window && len(p.waiting) > 0; p.turn = nil {
 		f := p.waiting[0]
 		p.waiting[0] = nil
 		p.turn, p.waiting, f.paced = f, p.waiting[1:], false
 		l.advance(f)
+	}
+	for p.unreadAcks < p.window && len(p.heldAcks) > 0 {
+		a := p.heldAcks[0]
+		p.heldAcks[0], p.heldAcks = nil, p.heldAcks[1:]
+		delete(l.acks, a.record.Tag)
+		l.sendAck(a)
 	}
 }
