@@ -12,6 +12,7 @@ import (
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/testing/knownbug"
 )
 
 // A slowReader plays a gateway to a token with a rate of 10, and also the link's goroutines and its clock.
@@ -214,6 +215,89 @@ func TestAFirstHandshakeThatMetAPauseLetsNoMoreCallsGo(t *testing.T) {
 		}
 		if *replies != 100 {
 			t.Errorf("%d of 100 calls have had their replies", *replies)
+		}
+	})
+}
+
+// P2071.
+func TestACallDoesNotWaitForABurstOfAcknowledgements(t *testing.T) {
+	for _, breaks := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newSlowReader(t)
+			g.reply = make([]byte, ackIdleBytes)
+			for range 300 {
+				g.start(1)
+			}
+			g.second(300)
+			if g.reply = nil; breaks {
+				g.reconnect(nil)
+				g.second(0)
+				g.second(0)
+			}
+			replies := g.start(1)
+			g.second(10)
+			if g.second(10); *replies != 1 {
+				t.Errorf("a call still waits behind %d records", len(g.unread))
+			}
+			for range 29 {
+				g.second(10)
+			}
+			if g.acks != 300 || len(g.link.acks) > 0 {
+				t.Errorf("300 sessions have sent %d acknowledgements, and have %d left", g.acks, len(g.link.acks))
+			}
+		})
+	}
+}
+
+func TestCallsWithinTheirTokensRateAreNotHeldOnceTheirPathHasSlowed(t *testing.T) {
+	if knownbug.Open(t, "P2072", `calls are held`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		g := newSlowReader(t)
+		g.second(10)
+		g.roundTrip = 2 * time.Second
+		for range 120 {
+			g.start(9)
+			g.second(10)
+		}
+		if held := len(g.link.pacer.waiting); held > 0 {
+			t.Errorf("after two minutes, %d calls are held", held)
+		}
+	})
+}
+
+func TestCallsDoNotExpireThoughManySlowPipelinesShareARate(t *testing.T) {
+	if knownbug.Open(t, "P2073", `of 3500 calls have had their replies`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var pipelines []*slowReader
+		var counts []*int
+		for range 70 {
+			g := newSlowReader(t)
+			g.roundTrip = 2 * time.Second
+			g.reconnect(nil)
+			for range 3 {
+				g.second(0)
+			}
+			pipelines, counts = append(pipelines, g), append(counts, g.start(50))
+		}
+		for second := range 400 {
+			for i, g := range pipelines {
+				if i%7 == second%7 {
+					g.second(1)
+				} else {
+					g.second(0)
+				}
+			}
+		}
+		replies := 0
+		for _, count := range counts {
+			replies += *count
+		}
+		if replies != 3500 {
+			t.Errorf("%d of 3500 calls have had their replies", replies)
 		}
 	})
 }

@@ -43,6 +43,11 @@ func runModel(t *testing.T, dir, scenario, host string) {
 	}
 }
 
+// L2020.
+func TestTheTypeScriptClientTakesNoPartOfAReplyForTheWhole(t *testing.T) {
+	runModel(t, compileTypeScript(t), "cutReply", "node")
+}
+
 // P1526.
 func TestATypeScriptCallOutlastsAnOutageOfOverFiveMinutes(t *testing.T) {
 	dir := compileTypeScript(t)
@@ -60,4 +65,11 @@ func TestATypeScriptCallStaysThoughItsHandshakeWasSlow(t *testing.T) {
 		return
 	}
 	runModel(t, compileTypeScript(t), "slowHandshake", "node")
+}
+
+func TestTypeScriptCallsDoNotExpireAtTheirTokensRate(t *testing.T) {
+	if knownbug.Open(t, "P2074", `got \d+ expired, want 0`) {
+		return
+	}
+	runModel(t, compileTypeScript(t), "crowdAtARate", "node")
 }

@@ -631,6 +631,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 ### An error or a report said more than was known
 
 - [L28](L28-reset-connection-reads-as-refusal.md): the Go client reported a change that was made as "nothing was changed".
+- [L2020](L2020-a-cut-reply-passed-for-the-whole.md): the TypeScript client returned part of a reply as the whole.
 - [L432](L432-an-expired-call-was-said-to-have-run.md): an expired call was given a group and an epoch.
 - [L891](L891-a-missing-error-page-is-taken-for-a-refusal.md): a proxy's missing error page was taken to mean that nothing was changed.
 - [H5](H5-revoke-revokes-nothing.md): `token revoke` said "revoked" when it had revoked nothing.
@@ -804,6 +805,11 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1940](P1940-a-long-round-trip-lowered-a-rate.md): over a long round trip, the Go client refused calls within their token's rate.
 - [P1941](P1941-acknowledgements-took-half-of-a-rate.md): acknowledgements took half of a token's rate.
 - [P1942](P1942-head-starts-added-up.md): after a short outage, paced calls still grew too old.
+- [P2070](P2070-a-first-handshake-widened-a-window.md): calls expired if their clients first connected during a pause.
+- [P2071](P2071-calls-waited-behind-acknowledgements.md): calls waited behind a burst of acknowledgements.
+- [P2072](P2072-a-path-that-slows-lowers-a-rate.md): when its path slows beyond a proxy, the Go client stays below its token's rate (open).
+- [P2073](P2073-many-slow-pipelines-share-a-rate.md): calls expire if many slow pipelines share a token's rate (open).
+- [P2074](P2074-withdrawals-expire-at-a-rate.md): TypeScript calls expire if a crowd shares a low rate (open).
 - [S1828](S1828-only-its-owner-knows-a-service.md): without the registry, a service that only its owner knows is not found (open).
 - [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.
 - [P1584](P1584-dearer-calls-are-refused-late.md): if calls grow dearer, refusals begin only after 5 s.

@@ -132,6 +132,20 @@ await {
     want(await finish(connect().text("s", "m", "1")), "1");
   },
 
+  // L2020: the first reply breaks off, and fetch takes that for its end. Node's does so behind a proxy that compresses.
+  async cutReply() {
+    for (const [first, requests] of [["", 2], ["1 ", 2], ["1  ", 1]]) {
+      const service = Object.assign(new Service(), { padding: "  " });
+      let replies = 0;
+      globalThis.fetch = async (_, request) => {
+        const response = respond(service.serve(request));
+        response.headers.set("Meridian-Length", "3");
+        return replies++ > 0 ? response : { ...response, body: streamOf([first]) };
+      };
+      want([await finish(connect().text("s", "m", "1")), service.ran, replies], `1  ,1,${requests}`);
+    }
+  },
+
   // A reply begins with a byte order mark, and a method is half of a character.
   async oddText() {
     globalThis.fetch = async () => respond({ reply: "\ufeff1" });
@@ -322,6 +336,17 @@ await {
       for (; told.length < 5; now += 3000) told.push(await finish(client.text("s", "m", `${told.length}`)));
       want(told, `0,outcome_unknown timeout,${wanted}`);
     }
+  },
+
+  // P2074: 400 clients share a rate of 1, and each makes one call.
+  async crowdAtARate() {
+    const service = new Service(), admittedAt = {};
+    globalThis.fetch = async (_, request) => {
+      const kind = request.body ? "call" : "withdrawal";
+      return respond(now - admittedAt[kind] < 1000 ? refusal("rate_limited") : ((admittedAt[kind] = now), service.serve(request)));
+    };
+    const ends = await finish(Promise.allSettled(Array.from({ length: 400 }, (_, call) => connect(900_000).text("s", "m", `${call}`))));
+    want(`${ends.filter((end) => end.reason?.code === "expired").length} expired`, "0 expired");
   },
 
   // The first gateway's clock is ahead, and the reply comes after 20 s. Then the token is refused while the second gateway is dead.
