@@ -120,6 +120,13 @@ func (s *service) waitsForLookup() bool {
 	return s.looksUp && s.lookup.question > s.shard.host.lookups.answered && !s.shard.host.lookupIsOverdue()
 }
 
+// rerunIsDue reports whether the registry has just answered for a handler that was undone. The answer would not survive a move.
+// That handler may never run again, so this ends by itself.
+func (s *service) rerunIsDue() bool {
+	h := s.shard.host
+	return s.lookup.rerun != 0 && s.lookup.question == h.lookups.answered && h.env.Now.Sub(h.lookups.askedAt) < h.limits.LookupWait.Get()
+}
+
 func (h *Host) lookupIsOverdue() bool {
 	return h.lookups.asked > h.lookups.answered && h.limits.LookupWait.Reached(h.env.Now.Sub(h.lookups.askedAt))
 }

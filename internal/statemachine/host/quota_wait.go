@@ -5,6 +5,7 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/storage/store"
 )
 
 const reasonQuotaWait = "the call is about to expire, and its tenant is over its quota of cpu"
@@ -31,6 +32,9 @@ func (s *service) nextClientEndsUnrun() bool {
 // waitsForQuota reports whether the work that a tenant has had accepted, such as timers, is by itself more than its quota of CPU.
 func (s *service) waitsForQuota() bool {
 	debt := s.tenant.quota.paidAt.Sub(s.shard.env.Now)
+	if s.looksUp && s.rerunIsDue() { // it needn't wait for its own undone run to be paid, nor for those that other shards began beside it
+		debt -= s.tenant.quota.told.Price(store.Parts * timeOf(sandbox.MaxFuel))
+	}
 	return debt > 0 && s.shard.limits.CPUBurst.Exceeded(debt/2) && !s.deleted && !s.beingRevived()
 }
 

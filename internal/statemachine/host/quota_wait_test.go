@@ -240,3 +240,38 @@ func TestALookupDoesNotSpeakForALaterCallThatHasGoneFirst(t *testing.T) {
 		g.expect(*denied, "[late first second]")
 	}
 }
+
+// S2061. A move in that wait would drop the lookup, and the next group would undo and charge the handler again.
+func TestAnUndoneHandlerDoesNotWaitForTheQuotaAgain(t *testing.T) {
+	g, denied := awaitQuotaWithALookup(t, 4*time.Second)
+	g.expect(*denied, "[first]")
+	g.wait(500 * time.Millisecond)
+	g.expect(*denied, "[first]")
+	g.passSeconds(3 * time.Second)
+	g.expect(*denied, "[first second]")
+}
+
+// The undone call misses its deadline, so it is never repeated. A timer keeps its service busy, and its lookup standing.
+func TestAnUndoneHandlerThatIsNotRepeatedEarnsNoLastingCredit(t *testing.T) {
+	g, fired := newBench(t), 0
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 50})
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if string(m.Method) == "stray" {
+			return h.Call([]byte("absent"), []byte("set"), nil, nil, nil, 0)
+		} else if m.Kind == sandbox.KindCall {
+			return setTimer(h, "tick", m.Now+int64(100*time.Millisecond))
+		}
+		fired++
+		return nil
+	}
+	g.callTenant(1, "set", 0)
+	g.callTenant(2, "stray", g.now.Add(200*time.Millisecond))
+	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(9 * time.Second)})
+	g.wait(300 * time.Millisecond)
+	g.answerLookup()
+	g.passSeconds(6 * time.Second)
+	g.expect([]any{len(g.answers), g.host.rows[10].service.lookup.rerun != 0, fired}, "[2 true 0]")
+	g.passSeconds(2 * time.Second)
+	g.expect(fired, "1")
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/sim/testservice"
 )
@@ -55,5 +56,24 @@ func TestAnAnswerOfTheRegistryDoesNotSpeakForLaterCalls(t *testing.T) {
 		s.expect(s.reached["event: address denied"] == 1, "an address was denied after its deploy")
 		stop()
 		mend()
+	})
+}
+
+// S2061. The quota pays for a run in 1.8 s, and so for two runs of each call in 22 s.
+func TestMovesDoNotKeepUndoneHandlersFromEndingBehindAQuota(t *testing.T) {
+	scenario(t, calm(2, 1), func(s *simulation) {
+		services := s.deployForAcme(&apiv1.Quotas{Cpu: new(0.01)}, 0, 0, 0)
+		var calls []*call
+		for _, c := range slices.Repeat(services, 2) {
+			calls = append(calls, s.perform(s.newSession(c), testservice.Task{Path: []string{"nowhere"}, Fan: 1, Work: 18 * time.Millisecond}))
+		}
+		for began, to := s.Now(), grid.GroupID(1); slices.ContainsFunc(calls, func(c *call) bool { return c.outcome == nil }); to = 1 - to {
+			s.expect(s.Now()-began < 45*time.Second, "the calls have not ended")
+			s.pass(300 * time.Millisecond)
+			for _, c := range services {
+				s.move(c, to)
+			}
+		}
+		s.expectEvent("address denied")
 	})
 }
