@@ -8,7 +8,17 @@ Open.
 
 **The cause.** A stream is one queue for all services. Senders take turns only beyond its first 2 MiB.
 
-**Options.** These were only reasoned. To spare callees that are owed few outcomes would bring S741 back, where thousands of services were each owed a few.
+**What was tried.** A call was spared if its callee had under a quarter of the mean of its caller's unanswered calls. That needs nothing new to be saved, and spares nobody where all are owed a few, as in S741.
+In the marked test's flood, made 8 s long, with 40 calls to the quiet service:
+
+| | before | with it |
+|---|---|---|
+| refused, if they come through the flooding caller | 29 | 2 |
+| the longest wait of those that were not | 6.6 s | 10.6 s |
+| refused, if they come through another caller | 27 | 27 |
+
+The marked test still failed. A call that is spared waits behind the whole stream, until its client sends it again. So it was not kept.
+
 A fix has to know each callee's part of the stream, and let the small parts pass the rest. That changes what a stream saves.
 
 **The test.** `TestCallsToAQuietServiceAreNotRefusedForItsNeighboursStream` (`sim`) is expected to fail.

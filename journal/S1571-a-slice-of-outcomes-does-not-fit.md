@@ -7,7 +7,15 @@
 **The cause.** The leaders' figures were printed for five sizes, with a reserve of 1 MiB. In each, one group refused a slice of 32 to 41 kB of small outcomes. If all had to be kept they would take about 200 kB, which counts twice for the checkpoint.
 That group had 290 to 650 kB, and such outcomes must leave 330. A slice is taken whole or not at all.
 
-**A way to mend it.** No fix has been tried. Smaller slices, or taking a part of one, would use the space that four of the five still had. That would not end every such wait, since an outcome may not be dropped.
+**What was tried.** Smaller slices, to use the space that four of the five still had. Of the same 79 sizes, in a later build:
+
+| `SliceBytes` | not drained | which |
+|---|---|---|
+| 256 KiB, as it is | 9 | 60, 320, 360, 375 to 400 |
+| 16 KiB | 10 | 95, 310, 330, 350, 370 to 390, 400 |
+| 4 KiB | 11 | 95 to 105, 230, 250, 350, 375 to 390, 400 |
+
+So the size of a slice was a wrong guess, and the change was not kept. Taking a part of a slice was not built, since it would do the same. An outcome may not be dropped, so no such rule could end every wait.
 
 **The test.** `TestTwoFullGroupsDrainThoughTheirDisksFreeNoOldTable`, in `sim`, is expected to fail.
 
