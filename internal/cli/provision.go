@@ -180,12 +180,32 @@ func changeGrid(cmd *cobra.Command, do func(context.Context, hold) error, replac
 	if err := plan.CatchUp(listed.Msg, replacing...); err != nil {
 		return err
 	}
-	status, err := c.Grid().Status(ctx, connect.NewRequest(new(apiv1.StatusRequest)))
-	if err != nil {
-		return fmt.Errorf("the grid can't be asked for its zones, so nothing was changed: %w", apiError{err})
+	// A gateway needs no zone, and the one that is to be replaced may reach no replica.
+	needed := !slices.ContainsFunc(replacing, func(id grid.NodeID) bool { return id.Group == grid.Gateways })
+	if err := learnZones(ctx, c.Grid(), plan, needed); err != nil {
+		return fmt.Errorf("the grid can't be asked for its zones, so nothing was changed: %w", err)
 	}
-	plan.LearnZones(status.Msg)
 	return do(ctx, hold{plan, c.Grid(), listed.Msg})
+}
+
+// zonesPause is the time between two tries to hear from a replica.
+const zonesPause = 200 * time.Millisecond
+
+// learnZones asks until a replica has answered, if the zones are needed. Status waits for nobody for long, and one that has heard
+// from nobody looks like that of a grid without zones.
+func learnZones(ctx context.Context, api apiv1connect.GridClient, plan *provision.Plan, needed bool) error {
+	for {
+		status, err := api.Status(ctx, connect.NewRequest(new(apiv1.StatusRequest)))
+		if err != nil {
+			return apiError{err}
+		}
+		if heard := plan.LearnZones(status.Msg); heard || !needed {
+			return nil
+		}
+		if pause(ctx, zonesPause) != nil {
+			return errors.New("no replica answers the gateway")
+		}
+	}
 }
 
 // dialPlanned finds the gateways as dial does: --dir beats the environment. The token is always the plan's own,

@@ -60,11 +60,12 @@ func (z *Zoning) Add(given Zoning) (err error) {
 }
 
 // LearnZones takes the running replicas' word for their zones, which an operator may have set since they were provisioned.
-// It takes their leader zone if all name the same. Those of earlier builds name none.
-func (p *Plan) LearnZones(status *apiv1.StatusResponse) {
+// It takes their leader zone if all name the same. Those of earlier builds name none. It reports whether any replica has answered.
+func (p *Plan) LearnZones(status *apiv1.StatusResponse) (heard bool) {
 	var leaderZones []string
 	for _, g := range status.Groups {
 		for _, r := range g.Replicas {
+			heard = heard || r.Role != "unreachable"
 			if m, ok := p.Grid.Find(grid.NodeID{Group: grid.GroupID(g.Group), Index: uint16(r.Index)}); ok && r.Zone != "" {
 				delete(p.Zones, machineOf(Host(m)))
 				_ = p.SetZone(Host(m), r.Zone)
@@ -75,6 +76,7 @@ func (p *Plan) LearnZones(status *apiv1.StatusResponse) {
 	if named := slices.Compact(leaderZones); len(named) == 1 {
 		p.LeaderZone = cmp.Or(named[0], p.LeaderZone)
 	}
+	return heard
 }
 
 // placeGroup gives each of a new group's replicas a host. Without zones they are dealt in turn, from hosts[turn] on.

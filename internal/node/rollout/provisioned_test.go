@@ -3,13 +3,21 @@
 package rollout_test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -240,9 +248,8 @@ func TestTheOnlyGatewayIsReplacedWhileItRuns(t *testing.T) {
 	s.awaitHealthy()
 }
 
-func TestAReplacementGetsTheLeaderZoneThatWasSetInTheNodes(t *testing.T) {
-	slow.Only(t)
-	s, dead := startSite(t), grid.NodeID{Index: 2}
+// addZones puts every node in zone a, where leaders are to be. The plan is not told.
+func (s *site) addZones() {
 	for id := range s.processes {
 		config := must(s.plan.Folder(id).Config())
 		config.Zone, config.LeaderZone = "a", "a"
@@ -253,9 +260,56 @@ func TestAReplacementGetsTheLeaderZoneThatWasSetInTheNodes(t *testing.T) {
 		s.start(id)
 	}
 	s.awaitHealthy()
-	s.kill(dead)
+}
+
+func (s *site) replaceInZones(dead grid.NodeID) {
 	s.eventually("the group can spare it", func() bool { return s.command(s.launcher, "replace", dead.String()).Run() == nil })
 	if config := must(s.plan.Folder(dead).Config()); config.Zone != "a" || config.LeaderZone != "a" {
-		t.Errorf("its zone is %q, and its leader zone %q", config.Zone, config.LeaderZone)
+		s.Errorf("its zone is %q, and its leader zone %q", config.Zone, config.LeaderZone)
+	}
+}
+
+func TestAReplacementGetsTheLeaderZoneThatWasSetInTheNodes(t *testing.T) {
+	slow.Only(t)
+	s, dead := startSite(t), grid.NodeID{Index: 2}
+	s.addZones()
+	s.kill(dead)
+	s.replaceInZones(dead)
+}
+
+// P2080. All replicas are paused for as long as the command's first status takes.
+func TestAReplacementGetsItsZoneThoughNoReplicaAnswersAtFirst(t *testing.T) {
+	slow.Only(t)
+	s, dead := startSite(t), grid.NodeID{Index: 2}
+	s.addZones()
+	s.kill(dead)
+	signalReplicas := func(signal os.Signal) {
+		for id, node := range s.processes {
+			if id.Group != grid.Gateways {
+				node.Process.Signal(signal)
+			}
+		}
+	}
+	authorities := x509.NewCertPool()
+	authorities.AppendCertsFromPEM(s.config.CA)
+	forward := httputil.NewSingleHostReverseProxy(must(url.Parse(s.config.Gateways[0])))
+	forward.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, DisableKeepAlives: true}
+	var paused atomic.Bool
+	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/Status") && !paused.Swap(true) {
+			signalReplicas(syscall.SIGSTOP)
+			defer signalReplicas(syscall.SIGCONT)
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	proxy.Config.Protocols = new(http.Protocols)
+	proxy.Config.Protocols.SetHTTP1(true)
+	proxy.Config.Protocols.SetUnencryptedHTTP2(true)
+	proxy.Start()
+	defer proxy.Close()
+
+	s.flags = []string{"--endpoint", proxy.URL}
+	if s.replaceInZones(dead); !paused.Load() {
+		t.Error("the command has asked for no status")
 	}
 }
