@@ -124,6 +124,10 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 	}
 	catalog.Sort(services)
 	if err := eachService(services, func(s *apiv1.Service) error { return v.loadSomewhere(ctx, s, catalog) }); err != nil {
+		if strings.Contains(err.Error(), "doesn't match the digest") {
+			return advise(err, "Run this again. If it says the same, that service has keys that backup %s lacks: see %q in docs/runbook.md.",
+				m.ID, "A revival that doesn't match its digest")
+		}
 		return advise(err, "Run this again to go on.")
 	} else if release(); resuming {
 		return nil

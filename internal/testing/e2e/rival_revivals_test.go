@@ -11,6 +11,11 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/storage/store"
 )
 
 // heldAt runs a command until it first asks for a procedure, as if it were paused there. finish lets it go on to its end.
@@ -154,4 +159,31 @@ func TestTheResumeOfAnEarlierRevivalDoesNotOpenALaterOne(t *testing.T) {
 	u.fails("call bank total", "not been resumed")
 	u.run("revive %s --resume", heir)
 	u.prints("call bank total", "12")
+}
+
+// These are the steps of docs/runbook.md#a-revival-that-doesnt-match-its-digest.
+func TestASpoiledRevivalIsHealedAtItsOwnAddress(t *testing.T) {
+	t.Parallel()
+	u := withTwoBackups(t)
+	u.run("deploy hoard --address visits --group 1")
+	u.fault("kill", "1")
+	first := u.heldAt("Import", "revive 1 backups --yes --id 1")
+	stray := &apiv1.ImportRequest{Address: "bank", Page: store.AppendPair(nil, []byte("dbob"), []byte("7")), Revival: true}
+	_, err := u.dialGrid().Grid().Import(t.Context(), connect.NewRequest(stray))
+	u.must(err)
+	if err := first(); err == nil || !strings.Contains(err.Error(), "doesn't match the digest") {
+		t.Fatalf("the spoiled revival ended with: %v", err)
+	}
+	u.fails("revive 1 backups --yes", "doesn't match the digest", "docs/runbook.md")
+	u.fails("call bank total", "not been resumed")
+
+	u.run("add-group")
+	u.run("move bank --to 3")
+	u.fault("kill", "3")
+	u.mentions("revive 3 backups --yes --id 1 --resume", "Resumed 1 service")
+	u.prints("call bank total", "5")
+	u.mentions("revive 1 backups --yes --resume", "Resumed 1 service")
+	u.run("call visits add 1")
+	u.run("backup backups --full")
+	u.mentions("backup prune backups --keep 1", "Removed 2 backups")
 }
