@@ -41,4 +41,5 @@ The skew has no bound, so that holds at any time after the restore. To be safe, 
 ## The tests
 
 In `sim`, these fail without the fix: `TestALostCallExpiresThoughNoWaitWasGivenTooSoon`, `TestALostCallWithAnEraNeverRunsHoweverSlowTheNewClocksAre` and `TestTwoGridsFromOneBackupTakeNoneOfEachOthersEras`.
-`TestALostCallDoesNotRunAfterARestoreThatDidNotWait` runs on real processes. `TestALostCallExpiresThoughAllNewClocksAreSlow`, in `sim`, is expected to fail.
+`TestALostCallDoesNotRunAfterARestoreThatDidNotWait` runs on real processes. `TestOnlyAGroupThatWasAddedSinceHeedsNewsOfARestore`, in `machine`, holds the rule about old news.
+`TestALostCallExpiresThoughAllNewClocksAreSlow`, in `sim`, is expected to fail.

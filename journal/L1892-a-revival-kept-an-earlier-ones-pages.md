@@ -11,4 +11,4 @@ By reading, timers of the first backup would have stayed unnoticed.
 
 **What it costs.** Nothing: the command sends all pages again anyway.
 
-**The test.** `TestARevivalKeepsNoPagesOfOneThatWasLostInAMove`, in `sim`.
+**The test.** `TestARevivalKeepsNoPagesOfOneThatWasLostInAMove`, in `sim`. `TestADryRunSaysThatAMovingServiceMayGoBackToTheBackup`, in `cli`, holds what `revive` says of such a service.

@@ -27,4 +27,4 @@ The same order then had 3,052 staged after 311 s, with no standstill and no abor
 **What it costs.** While a staging goes on, other staged copies may be refreshed less often, and one that is finished then needs one more round first.
 Staging a small service still takes far longer than moving it, and more so the more are staged.
 
-**The tests.** `TestEveryStagedCopyHasItsTurnThoughRefreshesAreAlwaysDue` and `TestACopyBehindOthersIsHeldBackOnAClockThatRuns` in `transfer`.
+**The tests.** `TestEveryStagedCopyHasItsTurnThoughRefreshesAreAlwaysDue`, `TestACopyBehindOthersIsHeldBackOnAClockThatRuns` and `TestStagedPagesThatComeTogetherShareARunAndAReport` in `transfer`.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +23,8 @@ func (w *tickingWorld) Elapsed() time.Duration {
 	w.now++
 	return w.now
 }
+
+func (*tickingWorld) RoundTrip(grid.NodeID) time.Duration { return 0 }
 
 // pullerOf returns a puller that has been given n copies like one.
 func pullerOf(t *testing.T, n int, like host.Copy) (*Puller, *tickingWorld) {
@@ -83,6 +86,51 @@ func TestEveryStagedCopyHasItsTurnThoughRefreshesAreAlwaysDue(t *testing.T) {
 			if rounds[l] < 2 {
 				t.Fatalf("copies of %d bytes: that of move %d has had %d rounds", bytes, l.Copy.Move, rounds[l])
 			}
+		}
+	}
+}
+
+// A queueingLane keeps its work until it is drained.
+type queueingLane struct {
+	stillWorld
+	queue []func()
+}
+
+func (q *queueingLane) Do(work func()) { q.queue = append(q.queue, work) }
+
+func (q *queueingLane) drain() {
+	for ; len(q.queue) > 0; q.queue = q.queue[1:] {
+		q.queue[0]()
+	}
+}
+
+// P1843. A run and a report each take time for every copy.
+func TestStagedPagesThatComeTogetherShareARunAndAReport(t *testing.T) {
+	p, w := pullerOf(t, 100, host.Copy{Staged: true})
+	lane, reports, fresh := new(queueingLane), 0, 0
+	p.Lane, p.Cached, p.Accounted = lane, func() {}, func(Account) {}
+	p.Progressed = func(all []Status) {
+		reports, fresh = reports+1, len(slices.DeleteFunc(all, func(s Status) bool { return !s.Fresh }))
+	}
+	fetching := func() []*pull {
+		return slices.DeleteFunc(slices.Clone(p.pulls), func(l *pull) bool { return l.inFlight == 0 })
+	}
+	key, value, copied := []byte("k"), []byte("v"), 0
+	for batch := range 2 {
+		asked := fetching()
+		if len(asked) < 2 {
+			t.Fatalf("batch %d: %d copies are being fetched", batch, len(asked))
+		}
+		reports, copied = 0, copied+len(asked)
+		for _, l := range asked {
+			only := page{nonce: l.nonce, askedAt: w.now, total: store.SumOf(key, value), Page: store.Page{Index: 1, Pairs: store.AppendPair(nil, key, value)}}
+			p.Receive(grid.NodeID{Group: l.Source, Index: uint16(l.replica)}, only.frame())
+		}
+		if len(lane.queue) != 1 || reports != 0 || len(fetching()) != 0 {
+			t.Fatalf("batch %d: %d pages have queued %d runs, and caused %d reports and %d fetches", batch, len(asked), len(lane.queue), reports, len(fetching()))
+		}
+		if lane.drain(); reports != 1 || fresh != copied {
+			t.Fatalf("batch %d: after %d reports, %d of %d copies are known to be fresh", batch, reports, fresh, copied)
 		}
 	}
 }

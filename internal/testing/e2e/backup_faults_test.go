@@ -59,6 +59,15 @@ func (u user) upWithFiveVisits() {
 	u.run("call visits add 5")
 }
 
+// downAndRestore stops the grid, and returns the user of a new one that is restored from place.
+func (u user) downAndRestore(place, flags string) user {
+	u.Helper()
+	u.run("down")
+	r := newUser(u.T)
+	r.run("restore %s --port 0 --no-wait %s", place, flags)
+	return r
+}
+
 func TestARevivalThatWasCutShortKeepsItsBackupFromPrunes(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
@@ -76,14 +85,13 @@ func TestARevivalThatWasCutShortKeepsItsBackupFromPrunes(t *testing.T) {
 
 func TestARevivalTakesNoBackupThatARestoreHasLeftBehind(t *testing.T) {
 	t.Parallel()
-	u, r, place := newUser(t), newUser(t), filepath.Join(t.TempDir(), "backups")
+	u, place := newUser(t), filepath.Join(t.TempDir(), "backups")
 	u.upWithFiveVisits()
 	first := decoded[backupSummary](u, "backup %s", place)
 	u.run("call visits add 1000")
 	u.run("backup %s", place)
-	u.run("down")
 
-	r.run("restore %s --id 1 --port 0 --no-wait", place)
+	r := u.downAndRestore(place, "--id 1")
 	r.mentions("status", first.ID)
 	r.fault("kill", "1")
 	r.fails("revive 1 "+place+" --id 2", "never had", "nothing was changed")
@@ -112,14 +120,13 @@ func TestNoQuotaStopsARevival(t *testing.T) {
 
 func TestANewGatewayOfARestoredGridLearnsOfItsRetiredGroups(t *testing.T) {
 	t.Parallel()
-	u, r, place := newUser(t), newUser(t), filepath.Join(t.TempDir(), "backups")
+	u, place := newUser(t), filepath.Join(t.TempDir(), "backups")
 	u.run("up --detach --groups 2 --replicas 1 --port 0")
 	u.run("drain 1")
 	u.run("retire 1")
 	u.run("backup %s", place)
-	u.run("down")
 
-	r.run("restore %s --port 0 --no-wait", place)
+	r := u.downAndRestore(place, "")
 	r.run("replace gateway/0")
 	folder := topology.Folder(filepath.Dir(r.openGrid().Group(grid.Gateways)[0].LogPath()))
 	r.waitUntil("the gateway has noted the retirement", func() bool {
