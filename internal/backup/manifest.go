@@ -103,6 +103,22 @@ func hashOf(data []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
+// lastPlainFormat is the last whose checksum leaves out the format. That of any later one must differ from it, or a newer
+// build's manifest would be taken for one whose format has been damaged.
+const lastPlainFormat = 2
+
+func checksum(format int, manifest []byte) string {
+	if format <= lastPlainFormat {
+		return hashOf(manifest)
+	}
+	return hashOf(fmt.Appendf(nil, "%d %s", format, manifest))
+}
+
+func (e *envelope) addsUpAs(format int) bool {
+	var body bytes.Buffer
+	return json.Compact(&body, e.Manifest) == nil && checksum(format, body.Bytes()) == e.SHA256
+}
+
 func manifestName(folder, id string) string { return folder + "/" + id + ".json" }
 
 func writeManifest(ctx context.Context, p place.Place, folder string, m *Manifest) error {
@@ -110,7 +126,7 @@ func writeManifest(ctx context.Context, p place.Place, folder string, m *Manifes
 	if err != nil {
 		return err
 	}
-	text, err := json.MarshalIndent(envelope{format, hashOf(body), body}, "", "  ")
+	text, err := json.MarshalIndent(envelope{format, checksum(format, body), body}, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -123,12 +139,11 @@ func readManifest(ctx context.Context, p place.Place, folder, id string) (*Manif
 		return nil, err
 	}
 	var e envelope
-	var body bytes.Buffer
 	m := new(Manifest)
 	switch err := json.Unmarshal(text, &e); {
-	case err == nil && e.Format > format:
+	case err == nil && e.Format > format && !e.addsUpAs(lastPlainFormat):
 		return nil, fmt.Errorf("backup %s has format %d, and this build reads up to %d: %w", id, e.Format, format, errNewerFormat)
-	case err != nil || e.Format < 1 || json.Compact(&body, e.Manifest) != nil || hashOf(body.Bytes()) != e.SHA256 || json.Unmarshal(e.Manifest, m) != nil:
+	case err != nil || e.Format < 1 || !e.addsUpAs(e.Format) || json.Unmarshal(e.Manifest, m) != nil:
 		return nil, fmt.Errorf("%s is %w: it doesn't match its checksum", manifestName(folder, id), ErrDamaged)
 	case m.ID != id:
 		return nil, fmt.Errorf("%s is %w: it is the manifest of %q", manifestName(folder, id), ErrDamaged, m.ID)
