@@ -386,6 +386,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P163](P163-status-guessed-without-the-registry.md): `status` said "0 moves running, 0 queued; autopilot off" when the registry hadn't answered.
 - [P1840](P1840-replace-forgot-a-dead-hosts-zone.md): `replace` forgot a dead host's zone, and the leader zone.
 - [P2040](P2040-a-flipped-format-stopped-all-backups.md): one flipped bit in a manifest stopped all backups.
+- [P2041](P2041-deploys-kept-a-revival-from-ending.md): deploys kept a revival from ending.
+- [P2042](P2042-a-revival-piled-services-on-one-group.md): a revival piled services on one group.
 - [P2080](P2080-a-silent-status-hid-the-zones.md): `replace` went on without zones if no replica had answered in time.
 
 ### A move, an election or a restore forgot what had been counted

@@ -70,6 +70,12 @@ func (r *Registry) planRevivals(c *request.Command, g *record.Group) (revivals [
 		heirs = fit
 	}
 	room.Revival = true
+	if g.Condemned { // the heirs were sent their modules then. Were each deploy since to change them, they might never all be ready
+		room.Preferred = func(heir *record.Group, module []byte) bool {
+			i, sent := findDelivery(heir, module)
+			return sent && !heir.Modules[i].Dropping
+		}
+	}
 	for _, module := range slices.Sorted(maps.Keys(byModule)) {
 		places, err := room.Place(make([]*record.Group, len(byModule[module])), heirs, []byte(module))
 		if err != nil {

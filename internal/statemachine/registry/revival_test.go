@@ -3,11 +3,13 @@ package registry
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/request"
 )
 
 // S1561. Each group has one service, with a module of its own that fills its budget.
@@ -77,4 +79,65 @@ func TestAnHeirKeepsTheModuleOfAPlannedRevival(t *testing.T) {
 	h.found(2, 2)
 	must(0, errors.Join(h.operate(`upgrade{address:"s2" module{code:"two."}}`), h.operate(`revival_backup:"b" condemn_group:0`),
 		h.operate(`upgrade{address:"s2" module{code:"more"}}`), h.operate(`retire_group{dead:true backup:"b"}`)))(t)
+}
+
+// withOwnModulesOnGroup0 founds groups of which only 0 has services. Each of those has a module of its own.
+func withOwnModulesOnGroup0(t *testing.T, groups uint32, services int) *harness {
+	h := newHarness(t, true)
+	h.found(groups, 0)
+	for i := range services {
+		must(0, h.operate(fmt.Sprintf(`deploy{module{code:"own%d"} services{address:"lost%[1]d" group:0}}`, i)))(t)
+	}
+	return h
+}
+
+func wantServices(t *testing.T, h *harness, want ...uint32) {
+	t.Helper()
+	listed := new(apiv1.DirectoryResponse)
+	must(0, h.query(&request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed))(t)
+	var got []uint32
+	for _, g := range listed.Groups {
+		got = append(got, g.Services)
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the groups have %v services, want %v", got, want)
+	}
+}
+
+// P2042.
+func TestRevivedServicesAreSpreadThoughTheirModulesDiffer(t *testing.T) {
+	h := withOwnModulesOnGroup0(t, 4, 6)
+	must(0, h.reviveGroup0())(t)
+	wantServices(t, h, 0, 2, 2, 2)
+}
+
+// P2041.
+func TestADeployDoesNotChangeTheHeirOfAPlannedRevival(t *testing.T) {
+	h := withOwnModulesOnGroup0(t, 3, 1)
+	must(0, errors.Join(h.operate(`revival_backup:"b" condemn_group:0`), h.operate(`deploy{module{code:"code"} services{address:"new"}}`),
+		h.operate(`retire_group{dead:true backup:"b"}`)))(t)
+	wantServices(t, h, 0, 2, 0)
+}
+
+func TestAPlannedHeirThatCanNoLongerTakeAServiceIsPassedOver(t *testing.T) {
+	most := &defaults.Registry.MaxGroupServices
+	const deploy = `deploy{module{code:"code"} services{address:"new" group:1}}`
+	for name, spoil := range map[string]func(*harness) error{
+		"drained": func(h *harness) error { return h.operate(`drain{group:1}`) },
+		"services": func(h *harness) error {
+			most.Set(1)
+			return h.operate(deploy)
+		},
+		"budget": func(h *harness) error {
+			return errors.Join(h.operate(deploy), h.operate(fmt.Sprintf("set_module_budget{group:1 bytes:%d}", grid.ModuleMemory(4))))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer most.Set(most.Get())
+			h := withOwnModulesOnGroup0(t, 3, 1)
+			must(0, errors.Join(h.operate(`revival_backup:"b" condemn_group:0`), spoil(h)))(t)
+			h.expectRefusal(h.operate(`retire_group{dead:true backup:"b"}`), "group 2 has yet to compile")
+			must(0, h.operate(`retire_group{dead:true backup:"b"}`))(t)
+		})
+	}
 }

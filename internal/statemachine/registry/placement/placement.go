@@ -24,12 +24,15 @@ type Room struct {
 	Holder   *Holder
 
 	Revival bool // what is vetted next is a revival of services that the grid had already, so no budget refuses them
+	// Preferred, if set, names the groups that Place chooses among while one of them has room for a module's service.
+	Preferred func(g *record.Group, module []byte) bool
 
 	limits   *limits.Shared
 	use      *ModuleUse
 	arriving map[uint32][]*record.Service
 	upgrades []*record.Service
-	modules  map[uint32]*moduleSet // of the groups that have been asked about
+	modules  map[uint32]*moduleSet  // of the groups that have been asked about
+	placed   [grid.MaxGroups]uint32 // services, by all calls of Place
 }
 
 // A Holder is the giver of a command, if that is no operator.
@@ -130,22 +133,32 @@ func (r *Room) Place(named, open []*record.Group, module []byte) ([]uint32, erro
 	if len(roomy) == 0 && r.Revival {
 		roomy, noRoom = r.withRoom(open, module, true)
 	}
-	var added [grid.MaxGroups]uint32
+	preferred := slices.DeleteFunc(slices.Clone(roomy), func(g *record.Group) bool { return r.Preferred == nil || !r.Preferred(g, module) })
 	places, service := make([]uint32, len(named)), &record.Service{Module: module}
 	for i, g := range named {
 		if g == nil && len(roomy) == 0 {
 			return nil, noRoom
 		} else if g == nil {
-			g = slices.MinFunc(roomy, func(a, b *record.Group) int { return cmp.Compare(a.Services+added[a.Id], b.Services+added[b.Id]) })
+			if g = r.emptiest(preferred); g == nil || r.Vet(g, module) != nil {
+				g = r.emptiest(roomy)
+			}
 		}
 		if err := r.Vet(g, module); err != nil {
 			return nil, err
 		}
 		places[i] = g.Id
-		added[g.Id]++
+		r.placed[g.Id]++
 		r.Add(g.Id, service)
 	}
 	return places, nil
+}
+
+// emptiest returns nil if there are no groups.
+func (r *Room) emptiest(groups []*record.Group) *record.Group {
+	if len(groups) == 0 {
+		return nil
+	}
+	return slices.MinFunc(groups, func(a, b *record.Group) int { return cmp.Compare(a.Services+r.placed[a.Id], b.Services+r.placed[b.Id]) })
 }
 
 // withRoom returns the groups that have room for a module, and what to say if there is none.
