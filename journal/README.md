@@ -388,6 +388,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P2040](P2040-a-flipped-format-stopped-all-backups.md): one flipped bit in a manifest stopped all backups.
 - [P2041](P2041-deploys-kept-a-revival-from-ending.md): deploys kept a revival from ending.
 - [P2042](P2042-a-revival-piled-services-on-one-group.md): a revival piled services on one group.
+- [P2043](P2043-a-limit-of-zero-was-none.md): `rebalance` took a limit of 0 for none.
+- [P2044](P2044-a-comma-in-a-size-was-dropped.md): a size with a decimal comma was taken for ten times as much.
 - [P2080](P2080-a-silent-status-hid-the-zones.md): `replace` went on without zones if no replica had answered in time.
 
 ### A move, an election or a restore forgot what had been counted

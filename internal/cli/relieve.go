@@ -28,7 +28,7 @@ func rebalanceCommand() *cobra.Command {
 groups with room for them. It leaves pinned services alone. Without --apply it moves nothing.`,
 		Example: `  meridian rebalance
   meridian rebalance --hot 0.5 --max-bytes 1GiB --apply`,
-		Args: arguments(),
+		Args: cobra.MatchAll(arguments(), aboveZero("hot", "max-moves", "max-bytes")),
 		RunE: online(func(ctx context.Context, r *remote, _ []string) error {
 			o.dryRun = !apply
 			goal.MaxBytes = int64(maxBytes)

@@ -30,6 +30,18 @@ func arguments(names ...string) cobra.PositionalArgs {
 	}
 }
 
+// aboveZero refuses a 0 for flags whose request can't tell that from a flag that was left out.
+func aboveZero(flags ...string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, _ []string) error {
+		for _, name := range flags {
+			if f := cmd.Flag(name); f.Changed && f.Value.String() == "0" {
+				return misuse(cmd, fmt.Errorf("--%s must be above 0", name))
+			}
+		}
+		return nil
+	}
+}
+
 // misuse adds a command's examples to a mistake in its command line.
 func misuse(cmd *cobra.Command, err error) error {
 	help := fmt.Sprintf("See %q.", cmd.CommandPath()+" --help")
@@ -113,8 +125,8 @@ func (f *sizeFlag) String() string { return strconv.FormatInt(int64(*f), 10) }
 
 func (f *sizeFlag) Set(s string) error {
 	n, err := humanize.ParseBytes(strings.TrimSuffix(s, "/s"))
-	if err != nil || n > math.MaxInt64 {
-		return errors.New("give a size such as 512KiB or 64MiB")
+	if err != nil || n > math.MaxInt64 || strings.Contains(s, ",") { // ParseBytes would read 1,5 as 15
+		return errors.New("give a size such as 512KiB, 64MiB or 1.5GiB")
 	}
 	*f = sizeFlag(n)
 	return nil
