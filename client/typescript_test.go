@@ -43,9 +43,11 @@ func runModel(t *testing.T, dir, scenario, host string) {
 	}
 }
 
-// L2020.
+// L2020, L2024.
 func TestTheTypeScriptClientTakesNoPartOfAReplyForTheWhole(t *testing.T) {
-	runModel(t, compileTypeScript(t), "cutReply", "node")
+	dir := compileTypeScript(t)
+	runModel(t, dir, "cutReply", "node")
+	runModel(t, dir, "cutHeaders", "browser")
 }
 
 // P1526.

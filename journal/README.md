@@ -638,6 +638,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 
 - [L28](L28-reset-connection-reads-as-refusal.md): the Go client reported a change that was made as "nothing was changed".
 - [L2020](L2020-a-cut-reply-passed-for-the-whole.md): the TypeScript client returned part of a reply as the whole.
+- [L2024](L2024-cut-headers-passed-for-an-empty-reply.md): in Chromium, a response that broke off in its headers passed for an empty reply.
 - [L432](L432-an-expired-call-was-said-to-have-run.md): an expired call was given a group and an epoch.
 - [L891](L891-a-missing-error-page-is-taken-for-a-refusal.md): a proxy's missing error page was taken to mean that nothing was changed.
 - [H5](H5-revoke-revokes-nothing.md): `token revoke` said "revoked" when it had revoked nothing.

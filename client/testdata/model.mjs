@@ -146,6 +146,26 @@ await {
     }
   },
 
+  // L2024: the first response breaks off at each byte of its headers. Chromium gives that as a whole one, with no body.
+  async cutHeaders() {
+    const lengths = (reply) => [[`Content-Length: ${reply.length}\n`, `Meridian-Length: ${reply.length}\n`], ["", `Meridian-Length: ${reply.length}\n`], [`Content-Length: ${reply.length}\n`, ""]];
+    for (const reply of ["", "0123456789"]) {
+      for (const [standard, own] of lengths(reply)) { // directly, through a proxy that compresses, and from an older gateway
+        const head = `${standard}Meridian-Epoch: 1\nMeridian-Era: 77\n${own}`;
+        for (let cut = 0; cut <= head.length; cut++) {
+          const client = connect();
+          let requests = 0;
+          globalThis.fetch = async (_, request) => {
+            if (!/\/\d+$/.test(request.headers["Meridian-Call"])) fail(`after ${cut} bytes, the era is lost`);
+            const whole = requests++ > 0, lines = (whole ? head : head.slice(0, cut)).split("\n").filter((line) => line.includes(":"));
+            return { ok: true, headers: new Headers(lines.map((line) => line.split(":"))), body: streamOf(whole ? [reply] : []), json: async () => JSON.parse("") };
+          };
+          want([await finish(client.text("s", "m")), await finish(client.text("s", "m"))], `${reply},${reply}`);
+        }
+      }
+    }
+  },
+
   // A reply begins with a byte order mark, and a method is half of a character.
   async oddText() {
     globalThis.fetch = async () => respond({ reply: "\ufeff1" });

@@ -392,7 +392,7 @@ async function pause(attempt: number, { end }: Wait): Promise<boolean> {
 
 async function read(response: Response, watch: Watch): Promise<Answer> {
   const { headers } = response;
-  const known = { era: headers.get("Meridian-Era") ?? undefined, gatewayTime: Date.parse(headers.get("Date") ?? "") };
+  const known = { era: headers.get("Meridian-Era") || undefined, gatewayTime: Date.parse(headers.get("Date") ?? "") };
   if (response.ok && headers.has("Meridian-Epoch")) return { ...known, reply: await readReply(response, watch) };
   const problem = await response.json().catch(() => undefined);
   if (!["reject", "refusal", "outcome_unknown"].includes(problem?.kind)) throw new Error(`status ${response.status}, from something other than a gateway`);
@@ -407,9 +407,10 @@ async function readReply(response: Response, watch: Watch): Promise<Uint8Array> 
     parts.push(part.value);
   }
   const reply = new Uint8Array(parts.reduce((length, part) => length + part.length, 0));
-  // Node's fetch can take a broken connection for the end of a reply that a proxy has compressed. An older gateway gives no length.
-  const whole = +(response.headers.get("Meridian-Length") ?? reply.length);
-  if (reply.length !== whole) throw new Error(`its reply had ${reply.length} of ${whole} bytes`);
+  // Fetch can take a broken connection for the end of a reply: Node's if a proxy has compressed that, and Chromium's within the headers, which leaves no body.
+  // An older gateway gives only Content-Length, which such a proxy drops or changes.
+  const whole = response.headers.get("Meridian-Length") ?? (reply.length > 0 ? `${reply.length}` : response.headers.get("Content-Length"));
+  if (whole !== `${reply.length}`) throw new Error(`its reply broke off after ${reply.length} bytes`);
   parts.reduce((at, part) => (reply.set(part, at), at + part.length), 0);
   return reply;
 }
