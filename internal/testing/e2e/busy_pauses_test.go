@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -11,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/client"
 	"meridian/internal/node/localgrid"
 	"meridian/internal/protocol/grid"
 )
@@ -37,10 +37,13 @@ func TestShortPausesOfABusyGroupDoNotUseUpTheTimeForAReply(t *testing.T) {
 			}
 		})
 	}
-	told := make(chan string, 1)
+	patient, err := client.Dial(ctx, client.Config{Gateways: u.manifest().Gateways, Token: u.manifest().Token, Timeout: time.Hour})
+	u.must(err)
+	defer patient.Close()
+	told := make(chan error, 1)
 	go func() {
-		stdout, stderr, _ := u.try(nil, "--timeout 175s call waiting forget")
-		told <- cmp.Or(stdout, stderr)
+		_, err := patient.Call(ctx, "waiting", "forget", nil)
+		told <- err
 	}()
 	busy := u.openGrid().Group(1)
 	for began := time.Now(); time.Since(began) < grid.MaxReplyWait*4/3; {
@@ -49,7 +52,7 @@ func TestShortPausesOfABusyGroupDoNotUseUpTheTimeForAReply(t *testing.T) {
 		u.toEach(busy, (*localgrid.Node).Resume)
 		select {
 		case outcome := <-told:
-			t.Fatalf("after %v: %s", time.Since(began), outcome)
+			t.Fatalf("after %v: %v", time.Since(began), outcome)
 		case <-time.After(200 * time.Millisecond):
 		}
 	}

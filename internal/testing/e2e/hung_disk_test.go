@@ -21,7 +21,7 @@ func TestNoSoundReplicaIsEndedWhileAnothersDiskHangs(t *testing.T) {
 	u.must(sick.DelayFlushes(time.Hour))
 	defer sick.DelayFlushes(0)
 
-	u.fails("replace 0/2", "only 1 other replicas")
+	u.keepsFailing("replace 0/2", "only 1 other replicas")
 	u.waitUntil("/readyz names the disk", func() bool {
 		response, err := http.Get(sick.Admin() + "/readyz")
 		u.must(err)

@@ -172,11 +172,35 @@ func (u user) shows(line string, phrases ...string) {
 // fails checks that a command exits with an error, and what it says.
 func (u user) fails(line string, phrases ...string) {
 	u.Helper()
+	u.contains(u.failure(line), phrases...)
+}
+
+// keepsFailing is to fails as shows is to mentions, for a refusal that counts the nodes that have answered. Every run must fail.
+func (u user) keepsFailing(line, phrase string) {
+	u.Helper()
+	u.waitUntil(fmt.Sprintf("%s fails with %q", line, phrase), func() bool { return strings.Contains(u.failure(line), phrase) })
+}
+
+// mayStop waits for a yes from can-stop, which says no while a busy machine holds up a replica. It must always give an answer.
+func (u user) mayStop(what string) {
+	u.Helper()
+	u.waitUntil("can-stop "+what+" says yes", func() bool {
+		stdout, stderr, err := u.try(nil, "can-stop "+what)
+		if err != nil && !strings.Contains(stderr, "not now") && !strings.Contains(stderr, "no replica that answers") {
+			u.Fatalf("meridian can-stop %s: %v\n%s", what, err, stderr)
+		}
+		return err == nil && strings.Contains(stdout, "Yes")
+	})
+}
+
+// failure returns the complaint of a command that must fail.
+func (u user) failure(line string) string {
+	u.Helper()
 	stdout, stderr, err := u.try(nil, line)
 	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 {
 		u.Fatalf("meridian %s should have failed, but ended with %v\n%s\n%s", line, err, stdout, stderr)
 	}
-	u.contains(stderr, phrases...)
+	return stderr
 }
 
 func (u user) contains(text string, phrases ...string) {

@@ -17,7 +17,7 @@ func TestAReplacedReplicaIsNotCounted(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.run("up --detach --groups 1 --replicas 3 --port 0")
-	u.mentions("can-stop 0/2", "Yes")
+	u.mayStop("0/2")
 	replica := &apiv1.Replica{Group: "0", Index: 1, Address: "127.0.0.1:1", Generation: 2}
 	plan, err := provision.Open(u.gridDir())
 	u.must(err)

@@ -246,7 +246,7 @@ func (u user) keepBackups(place string) {
 		u.Errorf("the first backup is %+v, and the second %+v", first, second)
 	}
 	u.mentions("backup list "+place, first.ID, second.ID)
-	u.mentions("status", second.ID)
+	u.shows("status", second.ID)
 	u.mentions("backup prune "+place+" --keep 1", "Removed 1 backup, kept 1")
 	u.mentions("backup verify "+place, second.ID, "whole")
 

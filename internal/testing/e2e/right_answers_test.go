@@ -162,6 +162,10 @@ func TestABitThatFlipsInACopyJustBeforeTheTakeoverCostsNoState(t *testing.T) {
 			if m := move(); m.Phase > apiv1.Phase_PHASE_FOLLOWING {
 				t.Skip("the pause came too late: ", m.Phase)
 			}
+			// A replica that is behind the others fetches no more of a paused move.
+			if behind := slices.DeleteFunc(slices.Clone(g.Group(1)), hasTable); len(behind) > 0 && len(behind) < len(g.Group(1)) {
+				t.Skip("the pause came too early for replica ", behind[0].ID)
+			}
 			u.toEach(g.Group(1), flipABitOfTheLargestTable)
 			time.Sleep(before)
 			pause(false)
@@ -183,9 +187,12 @@ func TestABitThatFlipsInACopyJustBeforeTheTakeoverCostsNoState(t *testing.T) {
 	}
 }
 
-func flipABitOfTheLargestTable(n *localgrid.Node) error {
-	var largest string
-	var size int64
+func hasTable(n *localgrid.Node) bool {
+	_, size := largestTable(n)
+	return size > 0
+}
+
+func largestTable(n *localgrid.Node) (largest string, size int64) {
 	filepath.WalkDir(n.DataDir(), func(path string, entry fs.DirEntry, _ error) error {
 		if filepath.Ext(path) == ".sst" {
 			if info, err := entry.Info(); err == nil && info.Size() > size {
@@ -194,6 +201,11 @@ func flipABitOfTheLargestTable(n *localgrid.Node) error {
 		}
 		return nil
 	})
+	return largest, size
+}
+
+func flipABitOfTheLargestTable(n *localgrid.Node) error {
+	largest, size := largestTable(n)
 	file, err := os.OpenFile(largest, os.O_RDWR, 0)
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ func TestOnlyADeletionThatSucceedsDropsAStagedCopy(t *testing.T) {
 	if _, err := u.dialGrid().Grid().Delete(t.Context(), connect.NewRequest(outdated)); connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		t.Fatal(err)
 	}
-	u.mentions("status", "1 move staged")
+	u.shows("status", "1 move staged")
 	u.run("delete visits --export visits.export")
 	u.fails("call visits get", "deleted")
 	u.mentions("moves", "the service is being deleted")
