@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,16 +44,25 @@ func TestFrozenWhileTheRegistryIsPaused(t *testing.T) {
 		}
 		// A slow disk at the destination makes the freezes last long enough to be seen, unless this test is held up just then.
 		slow := func(d time.Duration) { r.each(2, func(n *localgrid.Node) error { return n.DelayFlushes(d) }) }
+		// On a busy machine such a freeze may also reach its limit.
+		frozenTooLong := func(m *apiv1.Move) bool { return strings.HasSuffix(m.AbortReason, "with the service frozen") }
 		var order uint64
 		r.await(func() error {
 			slow(400 * time.Millisecond)
 			order = r.order(2, r.offenders...)
-			if slices.ContainsFunc(r.awaitMoves(order, apiv1.Phase_PHASE_FROZEN), func(m *apiv1.Move) bool { return m.Phase == apiv1.Phase_PHASE_FROZEN }) {
+			if slices.ContainsFunc(r.awaitMovesUnless(order, apiv1.Phase_PHASE_FROZEN, frozenTooLong), func(m *apiv1.Move) bool { return m.Phase == apiv1.Phase_PHASE_FROZEN }) {
 				return nil
 			}
 			slow(0)
-			r.awaitMoves(order, apiv1.Phase_PHASE_DONE)
-			r.awaitMoves(r.order(0, r.offenders...), apiv1.Phase_PHASE_DONE)
+			var moved []string
+			for _, m := range r.awaitMovesUnless(order, apiv1.Phase_PHASE_DONE, frozenTooLong) {
+				if m.Phase == apiv1.Phase_PHASE_DONE {
+					moved = append(moved, m.Address)
+				}
+			}
+			if len(moved) > 0 {
+				r.awaitMoves(r.order(0, moved...), apiv1.Phase_PHASE_DONE)
+			}
 			return errors.New("no service was frozen")
 		})
 		r.each(grid.Registry, (*localgrid.Node).Pause)

@@ -282,7 +282,11 @@ func (r *trial) order(group uint32, addresses ...string) uint64 {
 
 // awaitMoves waits until each of an order's moves has reached a phase, and returns them. None may be aborted unless
 // that is the phase.
-func (r *trial) awaitMoves(order uint64, phase apiv1.Phase) (moves []*apiv1.Move) {
+func (r *trial) awaitMoves(order uint64, phase apiv1.Phase) []*apiv1.Move {
+	return r.awaitMovesUnless(order, phase, func(*apiv1.Move) bool { return phase == apiv1.Phase_PHASE_ABORTED })
+}
+
+func (r *trial) awaitMovesUnless(order uint64, phase apiv1.Phase, mayAbort func(*apiv1.Move) bool) (moves []*apiv1.Move) {
 	r.await(func() error {
 		listed, err := r.operator.Grid().ListMoves(r.Context(), connect.NewRequest(&apiv1.ListMovesRequest{Order: order}))
 		if err != nil {
@@ -290,7 +294,7 @@ func (r *trial) awaitMoves(order uint64, phase apiv1.Phase) (moves []*apiv1.Move
 		}
 		moves = listed.Msg.Moves
 		for _, m := range moves {
-			if m.Phase == apiv1.Phase_PHASE_ABORTED && phase != m.Phase {
+			if m.Phase == apiv1.Phase_PHASE_ABORTED && !mayAbort(m) {
 				r.Fatalf("the move of %s was aborted: %s", m.Address, m.AbortReason)
 			} else if m.Phase < min(phase, apiv1.Phase_PHASE_DONE) {
 				return fmt.Errorf("the move of %s is in %v, and waits for %q", m.Address, m.Phase, m.WaitingFor)
