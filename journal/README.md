@@ -819,6 +819,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P2073](P2073-many-slow-pipelines-share-a-rate.md): calls expire if many slow pipelines share a token's rate (open).
 - [P2074](P2074-withdrawals-expire-at-a-rate.md): TypeScript calls expire if a crowd shares a low rate (open).
 - [P2100](P2100-tests-that-rested-on-one-answer.md): tests on real processes that failed if one node was held up.
+- [S2021](S2021-one-slow-upload-stopped-a-go-client.md): one large call on a slow link stopped a Go client for good.
 - [S1828](S1828-only-its-owner-knows-a-service.md): without the registry, a service that only its owner knows is not found (open).
 - [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.
 - [P1584](P1584-dearer-calls-are-refused-late.md): if calls grow dearer, refusals begin only after 5 s.

@@ -37,6 +37,8 @@ const (
 	// maxCopiedBytes is the largest body that the router's lane copies. It serves all clients, and one answer from a
 	// group may be for thousands of resends.
 	maxCopiedBytes = 4 << 10
+	// turnBytes is about how much of the large bodies a pipe writes before small outcomes have their next turn.
+	turnBytes = grid.MaxBodyBytes / 2
 )
 
 var errUnread = errors.New("the client doesn't read its outcomes")
@@ -77,16 +79,25 @@ func (u *unsent) add(o *pipeline.Outcome) (bytes int64) {
 	return bytes
 }
 
+// takeTurn moves all small outcomes, and the oldest large ones, to an empty unsent.
+func (u *unsent) takeTurn(turn *unsent) {
+	turn.batch, u.batch = u.batch, turn.batch
+	count, bytes := 0, 0
+	for ; count < len(u.large) && bytes < turnBytes; count++ {
+		bytes += len(u.large[count].Body)
+	}
+	turn.large, turn.bytes = u.large[:count:count], int64(turn.batch.Len()+bytes)
+	if u.large, u.bytes = u.large[count:], u.bytes-turn.bytes; len(u.large) == 0 {
+		u.large = nil
+	}
+}
+
 // flush writes the outcomes, or a heartbeat if there is none.
 func (u *unsent) flush(w io.Writer) error {
 	for i := range u.large {
-		if u.batch.Len() >= grid.MaxBodyBytes/2 {
-			if err := u.batch.Flush(w); err != nil {
-				return err
-			}
-		}
 		u.batch.AddOutcome(&u.large[i])
 	}
+	clear(u.large) // those that still wait share its array
 	u.large, u.bytes = nil, 0
 	return u.batch.Flush(w)
 }
@@ -103,6 +114,9 @@ func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *beare
 	if err != nil {
 		writeProblem(w, outcome.Unavailable.Problem(err.Error()))
 		return
+	}
+	if v, ok := beneathTLS(conn).(*visitor); ok {
+		limitUnsent(v.Conn, 4*progressBytes)
 	}
 	g.metrics.pipelines.Inc()
 	defer g.metrics.pipelines.Dec()
@@ -126,6 +140,7 @@ func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *beare
 // readCalls charges each frame to the token until the router has copied its calls, any of which pins all of it.
 func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 	var scratch []router.Call
+	body := &progressReader{conn: conn, in: in} // a client that dies within a frame must not keep the others' room
 	for done, frames := p.takeOutcome, p.bearer.frames; ; {
 		size, err := pipeline.NextSize(in)
 		if size += roomUnit; err == nil { // even an empty one waits on the router's lane
@@ -134,9 +149,8 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 		if err != nil {
 			return err
 		}
-		conn.SetReadDeadline(time.Now().Add(bodyTimeout)) // a client that dies here must not keep the others' room
-		frame, err := pipeline.ReadFrame(in)
-		conn.SetReadDeadline(time.Time{})
+		frame, err := pipeline.ReadFrame(body)
+		body.rest()
 		var c pipeline.Call
 		for r := wire.Read(frame); r.More() && err == nil; {
 			if c.Read(&r); r.Err() != nil {
@@ -265,10 +279,14 @@ func (p *pipe) answer(o *pipeline.Outcome) {
 		p.cancel(errUnread)
 	}
 	if before == 0 {
-		select {
-		case p.wake <- struct{}{}:
-		default:
-		}
+		p.wakeWriter()
+	}
+}
+
+func (p *pipe) wakeWriter() {
+	select {
+	case p.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -279,9 +297,9 @@ func (p *pipe) discard() {
 	p.closed, p.unsent = true, unsent{}
 }
 
-// writeOutcomes sends all that gathered during its last write, so batches grow with the load.
+// writeOutcomes sends all small outcomes that gathered during its last write, so batches grow with the load.
 func (p *pipe) writeOutcomes(conn net.Conn) error {
-	conn.SetWriteDeadline(time.Now().Add(bodyTimeout))
+	out := progressWriter{conn}
 	headers := pipeline.ErasHeader + ": 1\r\n" + pipeline.DoubtsHeader + ": 1\r\n"
 	if p.bearer.rate != nil {
 		headers += pipeline.RateHeader + ": " + strconv.Itoa(p.bearer.Rate) + "\r\n"
@@ -289,7 +307,7 @@ func (p *pipe) writeOutcomes(conn net.Conn) error {
 	if p.gateway.unready() != "" {
 		headers += apiv1.UnreadyHeader + ": 1\r\n"
 	}
-	_, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+pipeline.Protocol+"\r\n"+headers+"\r\n")
+	_, err := io.WriteString(out, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+pipeline.Protocol+"\r\n"+headers+"\r\n")
 	heartbeat := time.NewTicker(pipeline.Heartbeat)
 	defer heartbeat.Stop()
 	var outcomes unsent
@@ -299,13 +317,14 @@ func (p *pipe) writeOutcomes(conn net.Conn) error {
 			return nil
 		case <-p.wake:
 		case <-heartbeat.C:
-			conn.SetWriteDeadline(time.Now().Add(bodyTimeout))
 		}
 		p.mu.Lock()
-		outcomes, p.unsent = p.unsent, outcomes
+		if p.unsent.takeTurn(&outcomes); p.unsent.bytes > 0 {
+			p.wakeWriter()
+		}
 		p.mu.Unlock()
 		size := outcomes.bytes
-		err = outcomes.flush(conn)
+		err = outcomes.flush(out)
 		if p.gateway.addUnsent(p.bearer, -size); size > maxKeptBytes {
 			outcomes = unsent{}
 		}

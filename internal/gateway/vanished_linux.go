@@ -21,3 +21,13 @@ func endIfUnacknowledged(conn net.Conn, after time.Duration) {
 		}
 	}
 }
+
+// limitUnsent keeps a socket from taking much more than it can send. A writer would else see no progress until a third of
+// a buffer of some MiB had gone. What is sent and not yet acknowledged doesn't count, so a long path stays full.
+func limitUnsent(conn net.Conn, bytes int) {
+	if socket, ok := conn.(*net.TCPConn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+		}
+	}
+}

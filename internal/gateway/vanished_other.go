@@ -8,3 +8,5 @@ import (
 )
 
 func endIfUnacknowledged(net.Conn, time.Duration) {}
+
+func limitUnsent(net.Conn, int) {}

@@ -1,0 +1,156 @@
+package gateway
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"meridian/internal/identity/token"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
+	"meridian/internal/protocol/wire"
+)
+
+// A slowWay is one direction of a link. Its bytes use up the time to its deadline, but nobody waits for that.
+type slowWay struct {
+	bytesPerSecond int // 0 is no limit
+	deadline       time.Time
+}
+
+func (w *slowWay) carry(bytes int) error {
+	if w.bytesPerSecond == 0 || w.deadline.IsZero() {
+		return nil
+	}
+	if w.deadline = w.deadline.Add(-time.Duration(bytes) * time.Second / time.Duration(w.bytesPerSecond)); time.Until(w.deadline) < 0 {
+		return os.ErrDeadlineExceeded
+	}
+	return nil
+}
+
+// A slowLink is the gateway's end of a connection with no buffer, and the response that it is hijacked from.
+type slowLink struct {
+	net.Conn
+	up, down slowWay
+}
+
+func (l *slowLink) SetReadDeadline(t time.Time) error  { l.up.deadline = t; return nil }
+func (l *slowLink) SetWriteDeadline(t time.Time) error { l.down.deadline = t; return nil }
+func (l *slowLink) Header() http.Header                { return http.Header{} }
+func (l *slowLink) WriteHeader(int)                    {}
+
+func (l *slowLink) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	return l, bufio.NewReadWriter(bufio.NewReader(l), nil), nil
+}
+
+func (l *slowLink) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p[:min(len(p), 1400)])
+	if err := l.up.carry(n); err != nil {
+		return 0, err
+	}
+	return n, err
+}
+
+func (l *slowLink) Write(p []byte) (int, error) {
+	if err := l.down.carry(len(p)); err != nil {
+		return 0, err
+	}
+	return l.Conn.Write(p)
+}
+
+// A slowClient is the other end. It reads only when it is asked for an outcome.
+type slowClient struct {
+	conn  net.Conn
+	in    *bufio.Reader
+	frame wire.Reader
+}
+
+func (g *testGateway) slowClient(b *bearer, up, down int) *slowClient {
+	near, far := net.Pipe()
+	g.Cleanup(func() { near.Close() })
+	near.SetDeadline(time.Now().Add(5 * time.Minute))
+	r := httptest.NewRequest(http.MethodGet, pipeline.Path, nil)
+	r.Header.Set("Upgrade", pipeline.Protocol)
+	go g.servePipeline(&slowLink{Conn: far, up: slowWay{bytesPerSecond: up}, down: slowWay{bytesPerSecond: down}}, r, b)
+	c := &slowClient{conn: near, in: bufio.NewReader(near)}
+	if _, err := http.ReadResponse(c.in, r); err != nil {
+		g.Fatal(err)
+	}
+	return c
+}
+
+// send makes the first call of a session of its own, or resends it.
+func (c *slowClient) send(tag uint64, method string, bodyBytes int) {
+	var batch pipeline.Batch
+	batch.AddCall(&pipeline.Call{
+		Tag: tag, Address: []byte("s"), Method: []byte(method), Session: fmt.Append(nil, tag), Number: 1, Body: make([]byte, bodyBytes), Timeout: 120_000,
+	})
+	batch.Flush(c.conn)
+}
+
+func (c *slowClient) next() (o pipeline.Outcome, err error) {
+	for !c.frame.More() {
+		frame, err := pipeline.ReadFrame(c.in)
+		if err != nil {
+			return o, err
+		}
+		c.frame = wire.Read(frame)
+	}
+	o.Read(&c.frame)
+	return o, c.frame.Err()
+}
+
+// S2021
+func TestAPipelineLastsWhileItsFramesAdvanceAndNotWhileTheyTrickle(t *testing.T) {
+	for _, c := range []struct {
+		up, down int // bytes a second
+		lasts    bool
+	}{{32_000, 0, true}, {0, 32_000, true}, {4000, 4000, true}, {500, 0, false}, {0, 500, false}} {
+		t.Run(fmt.Sprintf("up=%d,down=%d", c.up, c.down), func(t *testing.T) {
+			g := newTestGrid(t)
+			gateway := g.open(0, Config{})
+			b := gateway.bearer(g.token(token.Claims{Role: token.Call}))
+			client := gateway.slowClient(b, c.up, c.down)
+			client.send(1, "echo", grid.MaxBodyBytes)
+			o, err := client.next()
+			if c.lasts && (err != nil || len(o.Body) != grid.MaxBodyBytes) || !c.lasts && err != io.EOF {
+				t.Errorf("%d bytes came, and %v", len(o.Body), err)
+			}
+			client.conn.Close()
+			gateway.awaitFree(b)
+			eventually(t, "no frame is charged", func() bool { return b.frames.TryAcquire(maxFramesBytes) })
+		})
+	}
+}
+
+// A slow pipeline that is never closed would otherwise keep a small call waiting for minutes.
+func TestSmallOutcomesOvertakeLargeOnesAndWhatIsReadIsNotCharged(t *testing.T) {
+	const large = 20
+	g := newTestGrid(t)
+	gateway := g.open(0, Config{})
+	b := gateway.bearer(g.token(token.Claims{Role: token.Call}))
+	client := gateway.slowClient(b, 0, 0)
+	for tag := range uint64(large) {
+		client.send(tag+1, "echo", grid.MaxBodyBytes)
+	}
+	eventually(t, "all replies wait", func() bool { return b.unsent.Load() >= large*grid.MaxBodyBytes })
+	for range large / 2 {
+		client.next()
+	}
+	eventually(t, "half of them are charged", func() bool { return b.unsent.Load() == large/2*grid.MaxBodyBytes })
+	client.send(large+1, "add", 0)
+	eventually(t, "the small reply waits", func() bool { return b.unsent.Load() > large/2*grid.MaxBodyBytes })
+	for before := 0; ; before++ {
+		if o, err := client.next(); err != nil || o.Code != outcome.Replied || before > 1 {
+			t.Fatalf("after %d large replies: %v, %v", before, o.Code, err)
+		} else if o.Tag == large+1 {
+			return
+		}
+	}
+}
