@@ -390,6 +390,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P2042](P2042-a-revival-piled-services-on-one-group.md): a revival piled services on one group.
 - [P2043](P2043-a-limit-of-zero-was-none.md): `rebalance` took a limit of 0 for none.
 - [P2044](P2044-a-comma-in-a-size-was-dropped.md): a size with a decimal comma was taken for ten times as much.
+- [S2045](S2045-a-revival-from-another-history-never-ended.md): a revival from a backup that a restore had left behind never ended.
+- [L2081](L2081-a-revived-call-got-another-calls-outcome.md): a call from such a backup got another call's outcome.
 - [P2080](P2080-a-silent-status-hid-the-zones.md): `replace` went on without zones if no replica had answered in time.
 
 ### A move, an election or a restore forgot what had been counted

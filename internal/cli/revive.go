@@ -200,7 +200,7 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 	retirement.BackedUpMoves = catalog.BackedUpMoves(services)
 	var mu sync.Mutex
 	var timers, calls, replies int
-	var absent, partial, upgraded, undated, moving []string
+	var absent, partial, upgraded, undated, moving, entangled []string
 	lastUpgrade := map[uint32]uint64{}
 	for _, u := range v.loss.Upgrades {
 		lastUpgrade[u.Service] = u.Version
@@ -227,6 +227,9 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 		}
 		mu.Lock()
 		defer mu.Unlock()
+		if estate.Calls+estate.Outcomes > 0 && !m.IsPastOf(v.loss.Status) {
+			entangled = append(entangled, s.Address)
+		}
 		name := s.Address
 		if timers, calls, replies = timers+estate.Timers, calls+estate.Calls, replies+estate.Replies; estate.Partial() {
 			partial, name = append(partial, s.Address), name+" (after its import)"
@@ -243,6 +246,11 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 		return nil
 	}); err != nil {
 		return err
+	}
+	// This grid may have given those calls' numbers to other calls, and their callees' numbers to other services or to none.
+	if slices.Sort(entangled); len(entangled) > 0 {
+		return advise(fmt.Errorf("nothing was changed, since in backup %s these services have unfinished calls of another history: %s", m.ID, strings.Join(entangled, ", ")),
+			"Choose another backup. To get at this one's data, restore it as a second grid, and export the services there.")
 	}
 	v.note("Group %d owns %s. They go back to backup %s, which began at %s, %s ago.",
 		v.group, counted(len(services), "service"), m.ID, timeText(m.Began), durationText(time.Since(m.Began)))

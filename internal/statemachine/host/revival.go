@@ -279,6 +279,7 @@ func (h *Host) describeRevivals() []string {
 // An Estate picks from the pairs of a lost service's space those that it is revived with.
 type Estate struct {
 	Timers, Calls, Replies int // that it had set, was waiting for, and had put off
+	Outcomes               int // that awaited a retry
 	head                   []byte
 }
 
@@ -322,7 +323,9 @@ func (e *Estate) Sort(key, value []byte) PageKind {
 		e.Calls++
 	case record.TagTicket:
 		e.Replies++
-	case record.TagRetryBody, record.TagRetry, record.TagTimeout, record.TagUsage, record.TagMigrated:
+	case record.TagRetry:
+		e.Outcomes++
+	case record.TagRetryBody, record.TagTimeout, record.TagUsage, record.TagMigrated:
 	default:
 		return NoPage
 	}

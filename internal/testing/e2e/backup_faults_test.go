@@ -290,3 +290,28 @@ func TestARevivalIsRepeatedThoughAResumedServiceWaitsForItsQuota(t *testing.T) {
 	u.run("revive 1 backups --yes")
 	u.mentions("revive 1 --resume", "Resumed 2 services")
 }
+
+// L2081 and S2045. Each history has given the waiter's first call the same number.
+func TestNoOpenCallIsRevivedFromAHistoryThatARestoreHasLeft(t *testing.T) {
+	t.Parallel()
+	u, place := newUser(t), filepath.Join(t.TempDir(), "backups")
+	u.must(os.CopyFS(filepath.Join(u.home, "waiter"), os.DirFS("testdata/waiter")))
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("deploy waiter --address keeper --group 0")
+	u.run("deploy waiter --address waiter,idle --group 1")
+	u.run("backup %s", place)
+	u.run("call waiter ask hold")
+	u.run("backup %s", place)
+
+	r := u.downAndRestore(place, "--id 1")
+	r.run("call waiter ask last")
+	r.shows("call waiter last", "last was answered with nothing")
+	r.fault("kill", "1")
+	_, said, err := r.try(nil, "revive 1 "+place+" --id 2 --yes --resume")
+	if err == nil {
+		t.Fatalf("the revival has ended, and the waiter has heard: %s", r.run("call waiter last"))
+	}
+	r.contains(said, "nothing was changed", "another history: waiter\n")
+	r.mentions("revive 1 "+place+" --yes --resume", "Resumed 2 services")
+	r.prints("call waiter last", "nothing")
+}
