@@ -57,10 +57,15 @@ func (l *link) setAside(f *flow) bool {
 	if f.pinned < mostPinnedBytes && l.now-f.first.stampedAt < ackEvery { // each name costs the service a record
 		return false
 	}
+	l.detach(f)
+	return true
+}
+
+// detach leaves a flow to end its numbered calls, and frees its session to have another.
+func (l *link) detach(f *flow) {
 	f.session.raiseFloor(f.generation + 1)
 	f.session = l.client.NewSession() // it keeps its present name
 	l.flows[f.flowKey] = f
-	return true
 }
 
 // acknowledge begins an ack, if the flow owes enough. What has ended behind a call that has not stays owed.

@@ -24,7 +24,7 @@ import (
 //     stands. holes.go says how a flow goes on from there.
 //   - So can one in doubt, if the service lacks the number before it after that call has expired.
 //   - A flow that is closed gives out no numbers until its numbered calls have ended. Then it begins again from 1, under a name
-//     that has never been used.
+//     that has never been used. If those are only waiting for their replies, a new flow takes over: see bypass.
 //
 // All of this runs under the link's lock.
 type flow struct {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"meridian/internal/protocol/grid"
@@ -101,4 +102,27 @@ func (l *link) unnumber(hole *call) {
 	if !f.closed {
 		f.number = before
 	}
+}
+
+// bypass gives a closed flow's held calls to a new one, if all that they wait for have had their turns, and so can't be overtaken.
+// It adds to l.busy.
+func (l *link) bypass(f *flow) {
+	if !f.closed || f.hole != nil || f.held == nil || f.held == f.first || f.held.prev.number > f.begun {
+		return
+	}
+	key, c := f.flowKey, f.held
+	l.detach(f)
+	next := newFlow(key, f.era)
+	l.flows[key], l.busy, next.listed = next, append(l.busy, next), true
+	f.last, f.held, c.prev.next = c.prev, nil, nil
+	for c != nil { // none is overdue, since a held call is dropped when its caller stops waiting
+		after := c.next
+		if c.next = nil; f.timely == c {
+			f.timely = nil
+		}
+		next.push(c)
+		c = after
+	}
+	f.retries = slices.DeleteFunc(f.retries, func(c *call) bool { return c.flow != f })
+	l.advance(next)
 }

@@ -250,6 +250,9 @@ func (l *link) sweepAll() {
 		}
 		return !f.listed
 	})
+	for _, f := range l.busy {
+		l.bypass(f)
+	}
 	l.resendAcks()
 }
 

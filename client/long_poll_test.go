@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
 	"meridian/internal/testing/knownbug"
@@ -89,4 +90,65 @@ func TestRepliesBehindAPollAreAcknowledgedOnceItHasEnded(t *testing.T) {
 			t.Errorf("%d of %d outcomes are acknowledged", f.acked, f.number)
 		}
 	}
+}
+
+// closeBehindAPoll closes a flow whose first call is a long poll, and returns that and the session's next two calls.
+// If proven, a call behind the poll has had its reply by then.
+func closeBehindAPoll(t *testing.T, why outcome.Code, proven bool) (poll, second, third *call) {
+	c := clientOf(t, "http://localhost:1")
+	socket, _ := net.Pipe()
+	l := c.links[0]
+	l.started, l.conn = true, &connection{Conn: socket, socket: socket}
+	start := func() *call {
+		_, call := c.session.start(time.Time{}, "a", "m", nil, func(Reply, error) {})
+		return call
+	}
+	answer := func(call *call, o pipeline.Outcome) {
+		l.lock()
+		defer l.unlock()
+		l.settle(call, &o)
+	}
+	poll = start()
+	name := string(poll.flow.name)
+	if answer(poll, pipeline.Outcome{Code: outcome.Timeout, Route: grid.Route{Epoch: 1}}); proven {
+		answer(start(), pipeline.Outcome{Code: outcome.Replied})
+	}
+	refused, behind := start(), start()
+	if answer(refused, pipeline.Outcome{Code: why}); behind.flow != nil {
+		answer(behind, pipeline.Outcome{Code: outcome.Expired})
+	}
+	second = start()
+	l.lock()
+	l.sweepAll()
+	l.unlock()
+	if third = start(); string(poll.flow.name) != name || poll.number != 1 {
+		t.Errorf("the poll is now %s/%d", poll.flow.name, poll.number)
+	}
+	return poll, second, third
+}
+
+func wantSentInOrder(t *testing.T, poll, second, third *call) {
+	t.Helper()
+	if second.tag == 0 || third.tag == 0 {
+		t.Fatal("the session's calls wait for its poll")
+	}
+	if string(second.flow.name) == string(poll.flow.name) || second.flow != third.flow || second.number != 1 || third.number != 2 {
+		t.Errorf("the next calls are %s/%d and %s/%d", second.flow.name, second.number, third.flow.name, third.number)
+	}
+}
+
+// S2023.
+func TestAClosedFlowDoesNotWaitForAPollThatHasBegun(t *testing.T) {
+	for _, why := range []outcome.Code{outcome.UnknownAddress, outcome.Expired} {
+		poll, second, third := closeBehindAPoll(t, why, true)
+		wantSentInOrder(t, poll, second, third)
+	}
+}
+
+func TestAClosedFlowDoesNotWaitForAPollThatNoReplyHasFollowed(t *testing.T) {
+	if knownbug.Open(t, "S2023", `calls wait for its poll`) {
+		return
+	}
+	poll, second, third := closeBehindAPoll(t, outcome.Expired, false)
+	wantSentInOrder(t, poll, second, third)
 }

@@ -11,4 +11,7 @@ That replaces remembering the last connection's round trip. All 3,400 calls then
 
 **What it costs.** On a slow path through a proxy, a burst that meets a new connection is partly held for one more round trip.
 
+A connection whose handshake and first ping both meet pauses still has a wide window until a ping is quicker, like a slow path in [P2073](P2073-many-slow-pipelines-share-a-rate.md).
+With six pauses of 2.5 s, 50 ms apart, calls expired in one of two runs before, and in none of three after.
+
 **The test.** `TestAFirstHandshakeThatMetAPauseLetsNoMoreCallsGo`, in `client`.

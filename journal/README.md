@@ -668,6 +668,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S805](S805-api-calls-are-never-acknowledged.md): a session of the API's `Call` could not acknowledge, so its service turned `busy`.
 - [S806](S806-typescript-clients-refusals-leave-a-service-busy.md): each refusal made the TypeScript client abandon a reply at the service.
 - [S814](S814-an-outage-beside-a-long-poll-shuts-a-session-out.md): after an outage, a Go session with a long poll open couldn't call that service.
+- [S2023](S2023-a-closed-flow-waits-for-its-poll.md): after `close` or a long outage, a Go session waits for its long poll (open in part).
 - [S918](S918-short-go-sessions-are-never-acknowledged.md): short Go sessions with small replies left their service `busy`.
 - [S941](S941-a-doubt-never-ended-at-a-low-rate.md): after one outage, a TypeScript client with a low rate never called again.
 - [S943](S943-short-lived-typescript-clients.md): short-lived TypeScript clients left their service `busy`.

@@ -11,6 +11,6 @@ also leaves calls in doubt behind the hole. If the calls before it haven't ended
 
 **The cost.** A withdrawal for each refused call in such a hole.
 
-**What is left.** A flow is still closed, and waits for its poll, if a later call has expired, as after an outage of over 5 minutes. So it is if a call is `forbidden` or `unknown_address` while later ones are on their way.
+**What is left.** A flow is still closed, and waits for its poll, if a later call has expired, as after an outage of over 5 minutes. So it is if a call is `forbidden` or `unknown_address` while later ones are on their way. See [S2023](S2023-a-closed-flow-waits-for-its-poll.md).
 
 **The tests.** `TestACallThatIsDroppedBehindALongPollStopsNoOther` and `TestAHoleBetweenALongPollAndACallInDoubtIsFilled`, in `client`. The client's model now knows withdrawals.
