@@ -221,6 +221,16 @@ func TestARejectDoesNotWaitBehindALookup(t *testing.T) {
 	g.expect([]any{len(g.answers), g.host.lookups.asked, *denied}, "[5 1 [first second]]")
 }
 
+// S2110. If the later message went first, it would end the lookup, and the call would be undone and charged again.
+func TestARejectDuringAWaitForTheQuotaDoesNotGiveAServicesCallTheNextTurn(t *testing.T) {
+	g, denied := awaitQuotaWithALookup(t, 15*time.Second)
+	g.stream(1, call(10, 1, 0, "later"))
+	g.expect(g.host.rows[10].service.mail.Services.Len(), "1")
+	g.callTenant(3, "withdrawn", grid.Withdrawn)
+	g.passSeconds(20 * time.Second)
+	g.expect(*denied, "[first]")
+}
+
 // The quota is lifted just after the late call has gone first, so it gets a handler after all.
 func TestALookupDoesNotSpeakForALaterCallThatHasGoneFirst(t *testing.T) {
 	for _, restarts := range []bool{false, true} {

@@ -314,7 +314,7 @@ func (w *shard) takeMessage(s *service, client bool) (used int64) {
 	} else if s.looksUp {
 		s.lookup.take(fromMail)
 	}
-	pace := box.Pace
+	pace, othersCouldRun := box.Pace, !s.waitsForQuota()
 	message := s.mail.Take(box, w.env.Now)
 	if !client {
 		w.prefetchAhead(s)
@@ -341,7 +341,9 @@ func (w *shard) takeMessage(s *service, client bool) (used int64) {
 		w.unspilled, box.Pace = w.unspilled[:unspilled], pace
 		s.mail.PutFirst(message)
 	case client:
-		s.clientsAhead, s.clientsTaken = s.clientsAhead+used, s.clientsTaken+1
+		if s.clientsTaken++; othersCouldRun {
+			s.clientsAhead += used
+		}
 	case s.clientsAhead > 0:
 		s.clientsAhead -= used // clients that are held save up no time
 	}
