@@ -784,6 +784,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S1990](S1990-withdrawals-kept-other-work-from-ending.md): withdrawals also kept a service's call or a timeout from ending.
 - [S2090](S2090-a-reject-waited-behind-a-lookup.md): a reject waited behind an address's lookup.
 - [S2110](S2110-a-reject-gave-away-a-calls-turn.md): a reject gave away a waiting call's turn.
+- [S2111](S2111-a-neighbours-lookup-takes-a-repeats-credit.md): a neighbour's lookup makes an undone handler wait for its quota again.
 - [S2061](S2061-moves-kept-an-undone-handler-from-ending.md): repeated moves kept an undone handler from ending.
 - [S1636](S1636-staging-repeated-a-failing-copy.md): the autopilot staged the same failing copy again and again.
 - [S1661](S1661-a-committed-move-stopped-the-autopilot.md): a move to a group that went down after the commit stopped the autopilot.

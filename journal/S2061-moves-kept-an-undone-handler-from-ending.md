@@ -15,6 +15,6 @@ Both runs are still charged. That call now ends at once. In the simulation, six 
 | Charge only the repeat, twice | A handler that avoids its repeat would run for nothing. |
 
 **What it costs.** A tenant can be that much further ahead of its quota, and its other work then waits longer. Its rate is the same. Nothing new is saved.
-The repeat still waits if the registry took over a second, or if other groups have added more than that to the debt meanwhile. A move in that wait costs one more run.
+The repeat still waits if the registry took over a second, or if other groups have added more than that to the debt meanwhile. A move in that wait costs one more run: see [S2111](S2111-a-neighbours-lookup-takes-a-repeats-credit.md).
 
 **The tests.** `TestMovesDoNotKeepUndoneHandlersFromEndingBehindAQuota`, in `sim`. `TestAnUndoneHandlerDoesNotWaitForTheQuotaAgain` and `TestAnUndoneHandlerThatIsNotRepeatedEarnsNoLastingCredit`, in `host`.

@@ -7,6 +7,7 @@
 **The cause.** Clients' calls and services' messages get equal time. A reject during the wait for the quota counted as the clients' time, so the later message went first. That ended the lookup, and the call was undone and charged again.
 
 **The fix** (`takeMessage`, in [`host/turns.go`](../internal/statemachine/host/turns.go)). Such a reject doesn't count, since no message could have run in its place.
+With 12 such calls beside busy neighbours, 1 to 4 had no outcome after 40 s. All then ended within 2 s (one run).
 
 **What it costs.** Nothing that was measured.
 

@@ -10,6 +10,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/statemachine/machine"
 )
 
@@ -259,6 +260,31 @@ func TestAnUndoneHandlerDoesNotWaitForTheQuotaAgain(t *testing.T) {
 	g.expect(*denied, "[first]")
 	g.passSeconds(3 * time.Second)
 	g.expect(*denied, "[first second]")
+}
+
+// The service gets no turn until a neighbour's question has been answered too.
+func TestAnUndoneHandlerDoesNotWaitForTheQuotaAgainThoughANeighbourHasAsked(t *testing.T) {
+	if knownbug.Open(t, "S2111", `got 1, want 2`) {
+		return
+	}
+	g, denied := newBench(t), 0
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 50})
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
+		if err := h.Call([]byte("absent"), []byte("set"), nil, nil, nil, 0); err != sandbox.ErrUnknownAddress {
+			return err
+		}
+		denied++
+		return nil
+	}
+	g.callTenant(1, "stray", 0)
+	g.host.rows[10].service.restUntil = g.now.Add(100 * time.Millisecond)
+	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(4 * time.Second)})
+	g.answerLookup()
+	g.client(2, g.now, "stray")
+	g.answerLookup()
+	g.wait(200 * time.Millisecond)
+	g.expect(denied, "2")
 }
 
 // The undone call misses its deadline, so it is never repeated. A timer keeps its service busy, and its lookup standing.
