@@ -825,6 +825,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P2074](P2074-withdrawals-expire-at-a-rate.md): TypeScript calls expire if a crowd shares a low rate (open).
 - [P2100](P2100-tests-that-rested-on-one-answer.md): tests on real processes that failed if one node was held up.
 - [S2021](S2021-one-slow-upload-stopped-a-go-client.md): one large call on a slow link stopped a Go client for good.
+- [S2022](S2022-large-replies-never-crossed-a-slow-link.md): a Go client on a slow link got almost none of its large replies.
+- [S2120](S2120-replies-expire-behind-a-slow-link.md): replies expire if a slow link takes over 5 minutes to make room for them (open).
 - [S1828](S1828-only-its-owner-knows-a-service.md): without the registry, a service that only its owner knows is not found (open).
 - [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.
 - [P1584](P1584-dearer-calls-are-refused-late.md): if calls grow dearer, refusals begin only after 5 s.

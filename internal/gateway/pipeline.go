@@ -39,6 +39,8 @@ const (
 	maxCopiedBytes = 4 << 10
 	// turnBytes is about how much of the large bodies a pipe writes before small outcomes have their next turn.
 	turnBytes = grid.MaxBodyBytes / 2
+	// droppedBytes is charged for the record of an outcome that has been dropped.
+	droppedBytes = 128
 )
 
 var errUnread = errors.New("the client doesn't read its outcomes")
@@ -62,9 +64,24 @@ type pipe struct {
 
 // unsent holds the outcomes that a pipe has yet to write. They may go in any order.
 type unsent struct {
-	batch pipeline.Batch
-	large []pipeline.Outcome // whose bodies are shared, until they are written
-	bytes int64
+	batch   pipeline.Batch
+	large   []pipeline.Outcome // whose bodies are shared, until they are written
+	dropped []droppedOutcome
+	bytes   int64
+}
+
+// A droppedOutcome is a large one for which the token had no room. Its service keeps it, so the client is told of a timeout, and
+// resends the call. It is told only as large outcomes leave, or its resends would fetch them again and again in vain.
+type droppedOutcome struct {
+	timeout   pipeline.Outcome
+	bodyBytes int
+}
+
+func (u *unsent) drop(o *pipeline.Outcome) (bytes int64) {
+	// With the route, the client doesn't take this gateway for one that is cut off.
+	u.dropped = append(u.dropped, droppedOutcome{pipeline.Outcome{Tag: o.Tag, Code: outcome.Timeout, Route: o.Route}, len(o.Body)})
+	u.bytes += droppedBytes
+	return droppedBytes
 }
 
 func (u *unsent) add(o *pipeline.Outcome) (bytes int64) {
@@ -79,7 +96,7 @@ func (u *unsent) add(o *pipeline.Outcome) (bytes int64) {
 	return bytes
 }
 
-// takeTurn moves all small outcomes, and the oldest large ones, to an empty unsent.
+// takeTurn moves all small outcomes, and the oldest large and dropped ones, to an empty unsent.
 func (u *unsent) takeTurn(turn *unsent) {
 	turn.batch, u.batch = u.batch, turn.batch
 	count, bytes := 0, 0
@@ -87,8 +104,15 @@ func (u *unsent) takeTurn(turn *unsent) {
 		bytes += len(u.large[count].Body)
 	}
 	turn.large, turn.bytes = u.large[:count:count], int64(turn.batch.Len()+bytes)
-	if u.large, u.bytes = u.large[count:], u.bytes-turn.bytes; len(u.large) == 0 {
+	if u.large = u.large[count:]; len(u.large) == 0 {
 		u.large = nil
+	}
+	for bytes = 0; len(u.dropped) > 0 && bytes < turnBytes; u.dropped = u.dropped[1:] {
+		turn.batch.AddOutcome(&u.dropped[0].timeout)
+		bytes, turn.bytes = bytes+u.dropped[0].bodyBytes, turn.bytes+droppedBytes
+	}
+	if u.bytes -= turn.bytes; len(u.dropped) == 0 {
+		u.dropped = nil
 	}
 }
 
@@ -272,9 +296,14 @@ func (p *pipe) answer(o *pipeline.Outcome) {
 	if p.closed {
 		return
 	}
-	before := p.unsent.bytes
+	before, more := p.unsent.bytes, int64(0)
+	if len(o.Body) > maxCopiedBytes && o.Code.Ran() && before >= unsentReserve && p.gateway.nearlyFull(p.bearer) {
+		more = p.unsent.drop(o)
+	} else {
+		more = p.unsent.add(o)
+	}
 	// The client of a pipeline that is closed loses nothing, as it can ask for the outcomes again.
-	if !p.gateway.addUnsent(p.bearer, p.unsent.add(o)) && before > 0 {
+	if !p.gateway.addUnsent(p.bearer, more) && before > 0 {
 		p.closed = true
 		p.cancel(errUnread)
 	}

@@ -16,6 +16,7 @@ import (
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/testing/knownbug"
 )
 
 // A slowWay is one direction of a link. Its bytes use up the time to its deadline, but nobody waits for that.
@@ -86,12 +87,12 @@ func (g *testGateway) slowClient(b *bearer, up, down int) *slowClient {
 }
 
 // send makes the first call of a session of its own, or resends it.
-func (c *slowClient) send(tag uint64, method string, bodyBytes int) {
+func (c *slowClient) send(tag uint64, method string, bodyBytes int) error {
 	var batch pipeline.Batch
 	batch.AddCall(&pipeline.Call{
 		Tag: tag, Address: []byte("s"), Method: []byte(method), Session: fmt.Append(nil, tag), Number: 1, Body: make([]byte, bodyBytes), Timeout: 120_000,
 	})
-	batch.Flush(c.conn)
+	return batch.Flush(c.conn)
 }
 
 func (c *slowClient) next() (o pipeline.Outcome, err error) {
@@ -151,6 +152,70 @@ func TestSmallOutcomesOvertakeLargeOnesAndWhatIsReadIsNotCharged(t *testing.T) {
 			t.Fatalf("after %d large replies: %v, %v", before, o.Code, err)
 		} else if o.Tag == large+1 {
 			return
+		}
+	}
+}
+
+const backlogCalls, backlogOthers = 30, maxUnsentBytes - 12<<20
+
+// backlog returns a client that has yet to read backlogCalls large replies, though its token's others leave room for only some.
+func backlog(t *testing.T, g *testGrid) (*testGateway, *bearer, *slowClient) {
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
+	want(t, gateway.post("s/add", secret, ""), "1")
+	b := gateway.bearer(secret)
+	client := gateway.slowClient(b, 0, 0)
+	gateway.addUnsent(b, backlogOthers)
+	for tag := range uint64(backlogCalls) {
+		if err := client.send(tag+1, "echo", grid.MaxBodyBytes); err != nil {
+			t.Fatalf("call %d: %v", tag+1, err)
+		}
+	}
+	eventually(t, "all calls have been answered", func() bool { return g.kept("s") > backlogCalls && b.calls.Load() == 0 })
+	return gateway, b, client
+}
+
+// S2022
+func TestAPipelineWithTooManyLargeRepliesStaysOpenAndDeliversThemAll(t *testing.T) {
+	gateway, b, client := backlog(t, newTestGrid(t))
+	for replied, timeouts := map[uint64]bool{}, 0; len(replied) < backlogCalls; {
+		switch o, err := client.next(); {
+		case err != nil || b.unsent.Load() > maxUnsentBytes:
+			t.Fatalf("after %d replies %d bytes are charged: %v", len(replied), b.unsent.Load(), err)
+		case o.Code == outcome.Replied && len(o.Body) == grid.MaxBodyBytes && !replied[o.Tag]:
+			replied[o.Tag] = true
+		case o.Code != outcome.Timeout || o.Route.Epoch == 0:
+			t.Fatalf("call %d ended as %v, at %v", o.Tag, o.Code, o.Route)
+		case len(replied) < 3 && timeouts > len(replied):
+			t.Fatalf("%d resends are asked for, though only %d replies have left", timeouts+1, len(replied))
+		default:
+			timeouts++
+			client.send(o.Tag, "echo", grid.MaxBodyBytes)
+		}
+	}
+	gateway.addUnsent(b, -backlogOthers)
+	client.conn.Close()
+	gateway.awaitFree(b)
+}
+
+func TestRepliesDoNotExpireThoughALinkTakesOverFiveMinutesForThem(t *testing.T) {
+	if knownbug.Open(t, "S2120", `ended as expired`) {
+		return
+	}
+	g := newTestGrid(t)
+	_, _, client := backlog(t, g)
+	g.change(func() { // as after grid.OutcomeTTL
+		for _, session := range g.byAddress["s"].sessions {
+			session.dropped = session.ran
+		}
+	})
+	for replies := 0; replies < backlogCalls; {
+		switch o, err := client.next(); {
+		case err == nil && o.Code == outcome.Replied:
+			replies++
+		case err == nil && o.Code == outcome.Timeout:
+			client.send(o.Tag, "echo", grid.MaxBodyBytes)
+		default:
+			t.Fatalf("call %d ended as %v: %v", o.Tag, o.Code, err)
 		}
 	}
 }

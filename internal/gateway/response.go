@@ -28,6 +28,12 @@ func (g *Gateway) addUnsent(b *bearer, bytes int64) bool {
 // so that a slow reader is refused calls, and doesn't lose their replies.
 func (g *Gateway) reads(b *bearer) bool { return unsentAdmits(2*b.unsent.Load(), g.unsent.Load(), 0) }
 
+// nearlyFull reports whether what is left of a token's room for unsent bytes should be kept for small outcomes.
+func (g *Gateway) nearlyFull(b *bearer) bool {
+	held := b.unsent.Load()
+	return !unsentAdmits(held+held/4, g.unsent.Load(), 0)
+}
+
 func unsentAdmits(held, used, more int64) bool {
 	return admission.Pool{Size: gatewayUnsent, Reserve: unsentReserve, Used: int(used)}.Admits(int(held), int(more))
 }

@@ -1,0 +1,13 @@
+# S2120: replies expire if a slow link takes over 5 minutes to make room for them
+
+Open. No answer is wrong. It is what is left of [S2022](S2022-large-replies-never-crossed-a-slow-link.md).
+
+**Found by** the model that reported S2022, by reasoning. It has been shown only in a test.
+
+**How it shows.** A service keeps an outcome for 5 minutes, and a gateway keeps about 210 MiB for a tenant's slow clients. A reply that has found no room there within that time is gone, and its call ends as `expired`, though it has run.
+By arithmetic, that is about 65 of 400 replies of 1 MB that are asked for at once over 3 Mbit/s.
+
+**Why it is open.** The calls would have to be held back before they run, and nobody knows the size of a reply until then. A small window of calls would slow every fast client, and could leave a deferred reply waiting for a call that is held.
+Keeping the outcomes for longer would let a slow reader fill its services. Neither was built.
+
+**The test.** `TestRepliesDoNotExpireThoughALinkTakesOverFiveMinutesForThem`, in `internal/gateway`, is expected to fail.
