@@ -278,11 +278,17 @@ func TestAnUndoneHandlerDoesNotWaitForTheQuotaAgainThoughANeighbourHasAsked(t *t
 		return nil
 	}
 	g.callTenant(1, "stray", 0)
+	g.wait(10 * time.Millisecond)
 	g.host.rows[10].service.restUntil = g.now.Add(100 * time.Millisecond)
 	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(4 * time.Second)})
 	g.answerLookup()
-	g.client(2, g.now, "stray")
+	g.client(1, g.now, "stray")
+	g.wait(10 * time.Millisecond)
 	g.answerLookup()
+	g.wait(10 * time.Millisecond)
+	if g.host.lookups.answered != 2 || denied != 1 {
+		t.Fatalf("%d questions are answered, and %d handlers have ended", g.host.lookups.answered, denied)
+	}
 	g.wait(200 * time.Millisecond)
 	g.expect(denied, "2")
 }
