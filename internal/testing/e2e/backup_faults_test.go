@@ -92,7 +92,7 @@ func TestARevivalTakesNoBackupThatARestoreHasLeftBehind(t *testing.T) {
 	u.run("backup %s", place)
 
 	r := u.downAndRestore(place, "--id 1")
-	r.mentions("status", first.ID)
+	r.shows("status", first.ID)
 	r.fault("kill", "1")
 	r.fails("revive 1 "+place+" --id 2", "never had", "nothing was changed")
 	r.run("revive 1 %s --yes --resume", place)
