@@ -10,8 +10,8 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
-	"meridian/internal/testing/knownbug"
 	"meridian/internal/statemachine/machine"
+	"meridian/internal/testing/knownbug"
 )
 
 // burstOverQuota wants each call to be run, or rejected for its wait, and counts the latter.
