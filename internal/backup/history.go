@@ -31,6 +31,12 @@ func (m *Manifest) IsPastOf(own *apiv1.BackupStatus) bool {
 	})
 }
 
+// mayBeLeftBehind is for a backup that IsPastOf a grid. A restore by an earlier release has not named the history that it began, so a
+// grid whose history has no name can vouch only for its last backup, and for cuts that it has got to.
+func (m *Manifest) mayBeLeftBehind(own *apiv1.BackupStatus) bool {
+	return own.GetHistory() == "" && m.ID != own.GetLast().GetId() && (m.Cut == 0 || m.Cut > own.GetLastCut())
+}
+
 // FindOwn returns the newest backup of a grid's own past. Like Find, it never passes over one that it can't read.
 func FindOwn(ctx context.Context, p place.Place, own *apiv1.BackupStatus) (*Manifest, error) {
 	ids, err := listIDs(ctx, p, manifestFolder)
@@ -41,8 +47,13 @@ func FindOwn(ctx context.Context, p place.Place, own *apiv1.BackupStatus) (*Mani
 	}
 	for _, o := range slices.Backward(ids) {
 		switch m, err := readManifest(ctx, p, manifestFolder, o.Name); {
-		case err != nil || m.IsPastOf(own):
+		case err != nil:
 			return m, err
+		case m.IsPastOf(own) && m.mayBeLeftBehind(own):
+			return nil, fmt.Errorf("backup %s is not the last that this grid knows of, so a restore by an earlier release may have left it behind. "+
+				"Name a backup with --id: this one or, if the grid was restored from an older one, that", m.ID)
+		case m.IsPastOf(own):
+			return m, nil
 		case m.Grid != own.GetGrid():
 			return nil, fmt.Errorf("%v holds the backups of another grid", p)
 		}

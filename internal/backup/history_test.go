@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/backup/place"
 )
 
 func TestAGridsPastEndsAtEachBackupThatItWasRestoredFrom(t *testing.T) {
@@ -26,5 +28,33 @@ func TestAGridsPastEndsAtEachBackupThatItWasRestoredFrom(t *testing.T) {
 func TestBackupsThatBeginInOneSecondAreInOrder(t *testing.T) {
 	if earlier, later := newID(1, time.UnixMilli(90), "z"), newID(1, time.UnixMilli(100), "a"); earlier >= later {
 		t.Errorf("%s is taken for newer than %s", earlier, later)
+	}
+}
+
+// L2130.
+func TestNoBackupIsChosenThatAnEarlierReleasesRestoreMayHaveLeftBehind(t *testing.T) {
+	id := newID(2, time.Unix(0, 0), "b")
+	for _, c := range []struct {
+		what      string
+		cut       uint64
+		last      string
+		history   string
+		wantTaken bool
+	}{
+		{"an earlier release's, after a restore of the first", 0, "", "", false},
+		{"an earlier release's, while the grid's last is in another place", 0, "other", "", false},
+		{"an earlier release's, and the grid's last", 0, id, "", true},
+		{"one with a cut that the grid has not made", 4, "other", "", false},
+		{"one that the grid has not heard the end of", 3, "other", "", true},
+		{"one of a history that has a name", 4, "other", "named", true},
+	} {
+		p := new(place.Memory)
+		if err := writeManifest(t.Context(), p, manifestFolder, &Manifest{ID: id, Grid: "grid", History: c.history, Cut: c.cut}); err != nil {
+			t.Fatal(err)
+		}
+		_, err := FindOwn(t.Context(), p, &apiv1.BackupStatus{Grid: "grid", History: c.history, LastCut: 3, Last: &apiv1.FinishedBackup{Id: c.last}})
+		if (err == nil) != c.wantTaken || err != nil && !strings.Contains(err.Error(), "--id") {
+			t.Errorf("%s: the error is %v", c.what, err)
+		}
 	}
 }
