@@ -80,3 +80,22 @@ func TestASwapDoesNotGoOnWithAnOrderThatHasBeenOvertaken(t *testing.T) {
 		}
 	}
 }
+
+// P2131.
+func TestASwapThatCouldNotReportIsTheSameOrderWhenItIsRunAgain(t *testing.T) {
+	grid, dir := new(orderTaker), t.TempDir()
+	reader, closed := io.Pipe()
+	reader.Close()
+	var keys []string
+	for _, out := range []io.Writer{closed, io.Discard, io.Discard} {
+		r := &remote{cmd: swapCommand(), api: grid, dir: dir, out: out, errOut: io.Discard}
+		r.config.Timeout = time.Minute
+		if err := new(ordering).give(t.Context(), r, &apiv1.OrderRequest{Swaps: []*apiv1.Swap{{A: "alice", B: "bob"}}}); (err == nil) != (out == io.Discard) {
+			t.Fatalf("run %d has ended with %v", len(keys), err)
+		}
+		keys = append(keys, grid.key)
+	}
+	if keys[0] != keys[1] || keys[1] == keys[2] {
+		t.Errorf("the runs have the keys %q, and only the first two should share one", keys)
+	}
+}

@@ -259,20 +259,17 @@ func (o *ordering) conclude(ctx context.Context, r *remote, answer *apiv1.OrderR
 	if o.forecasts() {
 		return o.showForecast(r, answer)
 	}
-	forgotten := answer.Repeated && answer.Order != 0 && len(answer.Moves) == 0
-	if !forgotten {
-		if err := o.await(ctx, r, answer); err != nil {
+	if answer.Repeated && answer.Order != 0 && len(answer.Moves) == 0 {
+		if err := o.intent.end(); err != nil {
 			return err
 		}
-	}
-	if err := o.intent.end(); err != nil {
-		return err
-	}
-	if forgotten {
 		return advise(fmt.Errorf("this order was given before, as number %d, and how its moves ended is no longer kept", answer.Order),
 			`Nothing was moved now. "meridian where" says where a service is.`)
 	}
-	if err := r.print(answer, func(w io.Writer) { writeOutcome(w, answer) }); err != nil {
+	if err := o.await(ctx, r, answer); err != nil {
+		return err
+	}
+	if err := o.intent.endUnless(r.print(answer, func(w io.Writer) { writeOutcome(w, answer) })); err != nil {
 		return err
 	}
 	return failures(answer)
