@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/node/rollout"
 )
 
 func movesCommand() *cobra.Command {
@@ -196,7 +197,14 @@ func cancelCommand() *cobra.Command {
 		Long:    "Cancel aborts moves. Each service goes on where it was, and the partial copy is freed.",
 		Example: "  meridian cancel 12 13\n  meridian cancel --order 3",
 	}, func(ctx context.Context, r *remote, ids []uint64, order uint64) (steered, error) {
-		return ask(ctx, r, r.api.Cancel, &apiv1.CancelRequest{Ids: ids, Order: order})
+		answer, err := ask(ctx, r, r.api.Cancel, &apiv1.CancelRequest{Ids: ids, Order: order})
+		for _, m := range answer.GetMoves() {
+			if rollout.HasAborted(m) { // the registry doesn't know which order takes its place
+				answer.Refusals = append(answer.Refusals, &apiv1.Refusal{Address: m.Address, Move: m.Id,
+					Reason: "a rollout has aborted it, and orders it again under a new number unless it was paused: cancel that move"})
+			}
+		}
+		return answer, err
 	})
 }
 

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -50,6 +53,8 @@ the grid's folder, with whose key it signs the order. docs/upgrading.md has the 
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, cancel := readiness(cmd)
 			defer cancel()
+			ctx, restore := outlastTerminal(ctx)
+			defer restore()
 			return explainRollout(rollOut(ctx, cmd, flags))
 		},
 	}
@@ -62,6 +67,20 @@ the grid's folder, with whose key it signs the order. docs/upgrading.md has the 
 	cmd.MarkFlagsMutuallyExclusive("withdraw", "via")
 	cmd.MarkFlagsMutuallyExclusive("withdraw", "majority")
 	return cmd
+}
+
+// outlastTerminal keeps the command from dying while its rollout is prepared, which would hold up all moves and backups.
+// It goes on if nobody reads its notes, and takes a hang-up for an interruption, unless it runs under nohup.
+func outlastTerminal(ctx context.Context) (_ context.Context, restore func()) {
+	pipes, stop := make(chan os.Signal, 1), func() {}
+	signal.Notify(pipes, syscall.SIGPIPE)
+	if !signal.Ignored(syscall.SIGHUP) {
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+	}
+	return ctx, func() {
+		stop()
+		signal.Stop(pipes)
+	}
 }
 
 func rollOut(ctx context.Context, cmd *cobra.Command, flags rolloutFlags) (err error) {

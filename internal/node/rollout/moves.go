@@ -111,6 +111,11 @@ func (r *Rollout) checkCommitted(ctx context.Context) error {
 	return nil
 }
 
+// HasAborted reports whether it was a rollout that aborted a move.
+func HasAborted(m *apiv1.Move) bool {
+	return strings.Contains(m.AbortReason, "switch to another build")
+}
+
 // settleDebt orders again each move that a rollout has aborted, unless it was paused, or its service has a later one. So it may be repeated.
 func (r *Rollout) settleDebt(ctx context.Context) error {
 	d, err := r.readDebt()
@@ -126,7 +131,7 @@ func (r *Rollout) settleDebt(ctx context.Context) error {
 		latest[m.Address] = max(latest[m.Address], m.Id)
 	}
 	for _, m := range changed.Moves {
-		if !strings.Contains(m.AbortReason, "switch to another build") || m.Staged && m.ByAutopilot || m.Id < latest[m.Address] {
+		if !HasAborted(m) || m.Staged && m.ByAutopilot || m.Id < latest[m.Address] {
 			continue
 		}
 		fate := "it was paused, so order it again when you want it"
