@@ -392,6 +392,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P2044](P2044-a-comma-in-a-size-was-dropped.md): a size with a decimal comma was taken for ten times as much.
 - [S2045](S2045-a-revival-from-another-history-never-ended.md): a revival from a backup that a restore had left behind never ended.
 - [L2081](L2081-a-revived-call-got-another-calls-outcome.md): a call from such a backup got another call's outcome.
+- [P2046](P2046-two-variables-for-s3-were-not-listed.md): a variable that the manual didn't list chose the S3 server.
 - [P2080](P2080-a-silent-status-hid-the-zones.md): `replace` went on without zones if no replica had answered in time.
 
 ### A move, an election or a restore forgot what had been counted
@@ -694,12 +695,14 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P815](P815-aborted-moves-forgotten.md): an interrupted rollout dropped the staged moves for good.
 - [P823](P823-a-rollback-lost-the-logs.md): services' logs were lost after a few elections.
 - [commands-that-are-run-again](commands-that-are-run-again.md): `swap`, `replace` and `add-group` did their work twice when they were run again.
+- [P2131](P2131-a-swap-that-could-not-print-swapped-back.md): a `swap` that couldn't print its result swapped back when it was run again.
 
 ### A backup, a restore or a revival mistook where history broke
 
 - [L816](L816-a-backup-had-a-call-and-lacked-the-one-before.md): a backup had a client's call, and lacked the one before it.
 - [L823](L823-revive-opened-an-unfinished-import.md): `revive` opened an unfinished import as an empty service.
 - [L824](L824-revive-took-a-backup-of-another-history.md): `revive` took a backup that a restore had left behind.
+- [L2130](L2130-a-restore-by-a3ed2929-left-no-branch.md): `revive` took a backup that a restore by a3ed2929 had left behind.
 - [L827](L827-a-lost-call-was-told-bad-stamp.md): after a restore, a lost call's resend was told `bad_stamp`.
 - [L828](L828-revive-discarded-a-sources-final-copy.md): `revive` discarded the final copy that a move's source held.
 - [L829](L829-the-manuals-restore-did-not-wait.md): the manual's restore let a lost call run again.
@@ -733,6 +736,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [S811](S811-gateways-left-behind.md): `rollout --majority` left every gateway behind, and said that the grid was ready.
 - [S817](S817-a-cut-off-follower-failed-every-backup.md): one follower that was cut off made every backup fail.
 - [S825](S825-prepared-rollout-left-behind.md): `rollout` exited with 0, and left moves and backups held.
+- [S2133](S2133-a-closed-pipe-left-a-rollout-prepared.md): a closed pipe or SIGHUP left a rollout prepared.
+- [P2132](P2132-cancel-missed-a-move-that-was-ordered-again.md): `cancel` succeeded for a move that a rollout ordered again.
 - [S910](S910-go-client-stays-with-a-cut-off-gateway.md): behind a load balancer, the Go client stayed with a gateway that was cut off.
 - [S911](S911-go-client-stays-on-a-path-that-loses-large-packets.md): the Go client never left a connection that lost its large packets.
 - [S912](S912-go-client-drops-its-own-upload.md): on a slow uplink with a deep buffer, the Go client kept dropping its own upload.

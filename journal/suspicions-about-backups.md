@@ -33,3 +33,9 @@ Models that had written none of the code read it, and listed these without havin
 - Nothing checks that the old grid has stopped before a restore, and [little for how long](L1320-a-restore-cannot-tell-when-its-grid-stopped.md). A backup has neither its addresses nor its keys.
 - A place keeps deleted values until their part is stored whole again, or until `--full` and a prune. Backups are not encrypted.
 - `restore` and `prune` go by the order of a place's backups, whatever their histories. They have no grid to ask. So a restored copy that runs beside its original needs a place of its own.
+- A grid has one `--max-age` and one last backup, so a schedule that runs hides one that has died. A backup to a second place took the first one's line in `status`. The registry knows no places, and the manual says so.
+- `usage` loses a deleted service's calls when its group is revived, though the backup has them: 21 became 1. tenants.md says so.
+
+## Seen once, and not traced
+
+- A condemned group that was started again ran calls and gave services away, while `status` called it down and draining. A second `revive --yes` then discarded its live state.

@@ -31,6 +31,7 @@ Models that tested the product, and had written none of it, left these with no s
 | the suspicion | why |
 |---|---|
 | A reject outgrows nginx's 4 KiB of headers over gRPC | 1 KiB becomes at most 3 KiB. Connect sends no second copy for an error that has no details. |
+| An interrupted `move X --to G`, run again, exits with 1 | It does, on real processes, but moves nothing twice and says truly that the service is on its way or has arrived. `--key` and plans are for scripts that run twice. An intent for every move would make the next one report an order that has been cancelled since. |
 | A revived service answers `bad_stamp` to a late era | It answers `expired`: `TestALateEraExpiresAtARevivedService`, in `sim`. |
 
 ## Real by reading, and not mended

@@ -44,8 +44,9 @@ the grid runs. Every call that was confirmed before it began is in it. It stores
 has changed since the last backup in PLACE. Every group must be up.
 
 PLACE is a folder on this machine, or s3://BUCKET/PREFIX. For S3, set AWS_ENDPOINT_URL,
-AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. A backup holds every tenant's data, and is
-not encrypted. docs/backups.md has the rest.`,
+AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. If AWS_ENDPOINT_URL_S3 is set, that names the
+server instead. A backup holds every tenant's data, and is not encrypted.
+docs/backups.md has the rest.`,
 		Example: `  meridian backup /backups/grid
   meridian backup s3://backups/grid --every 1h --keep 48
   meridian backup list /backups/grid`,
