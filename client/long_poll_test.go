@@ -3,6 +3,7 @@ package client
 import (
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian/internal/protocol/grid"
@@ -140,8 +141,10 @@ func wantSentInOrder(t *testing.T, poll, second, third *call) {
 // S2023.
 func TestAClosedFlowDoesNotWaitForAPollThatHasBegun(t *testing.T) {
 	for _, why := range []outcome.Code{outcome.UnknownAddress, outcome.Expired} {
-		poll, second, third := closeBehindAPoll(t, why, true)
-		wantSentInOrder(t, poll, second, third)
+		synctest.Test(t, func(t *testing.T) {
+			poll, second, third := closeBehindAPoll(t, why, true)
+			wantSentInOrder(t, poll, second, third)
+		})
 	}
 }
 
@@ -149,6 +152,8 @@ func TestAClosedFlowDoesNotWaitForAPollThatNoReplyHasFollowed(t *testing.T) {
 	if knownbug.Open(t, "S2023", `calls wait for its poll`) {
 		return
 	}
-	poll, second, third := closeBehindAPoll(t, outcome.Expired, false)
-	wantSentInOrder(t, poll, second, third)
+	synctest.Test(t, func(t *testing.T) {
+		poll, second, third := closeBehindAPoll(t, outcome.Expired, false)
+		wantSentInOrder(t, poll, second, third)
+	})
 }
