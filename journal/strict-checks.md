@@ -102,3 +102,21 @@ Each fix was taken out. The tests of K6, P920, L829, S980, P950, S1023 and of a 
 | The audit's excuse for a lowered quota | Yes, by reading: no seed of that release lowered one. Nothing bounds how long a group may take to learn of the restored quota. A timer that is put off is excused at any time, but must run in the end |
 | `loadServicesOf` | Yes, by reading. It passes over only a service that was in a move to the lost group |
 | The survey in seeds with tenants | Yes, by reading. It has its 3 chances in 100 again |
+
+## Tests that have changed since 499e9305
+
+A model that had written none of the changes read them.
+
+| | as strict as before? |
+|---|---|
+| `TestAWithdrawalDoesNotMakeAWaitingCallLookItsAddressUpAgain` | Yes. It fails if the lookup is dropped when a withdrawal is put first, and if it is dropped when that is taken |
+| `TestHeldCallsGetAHeadStartOnLeavingABarrenGateway` | Stricter, by reading: it wants exact numbers |
+| `TestAHandshakeThatMetAPauseIsNoLongRoundTrip`, whose helper changed | Yes. It fails if a ping doesn't shorten the round trip |
+| The client's model at a token's rate | Nearly the same workload: a flow is held 55,825 times, and was 57,963 times. Its checks are unchanged |
+| `killAtSteps` | Yes, by reading: every kill must still happen. One whose watcher is late now comes after the rollout, where it used to fail the test |
+| [P2100](P2100-tests-that-rested-on-one-answer.md): `keepsFailing`, `shows`, `downAndRestore` and the pauses of a busy group | Yes, by reading. Every run of a refused command must fail |
+| P2100: `mayStop` | For a wrong yes, a lasting no and P950's timeout, by reading. A no that passes is accepted, as documented |
+| P2100: the flipped bit, and the freeze | Yes, by reading, once the fault is made. A run that can't make it is skipped or tries again |
+
+The new tests were read for what could fail by chance. Two of S2023 ran on the real clock, and no longer do.
+The gateway's three of slow links passed 40 runs on one core while their process was stopped for up to 2.3 s at a time, and S2120's failed with its symptom in 100 of 100.
