@@ -38,6 +38,7 @@ const (
 	// group may be for thousands of resends.
 	maxCopiedBytes = 4 << 10
 	// turnBytes is about how much of the large bodies a pipe writes before small outcomes have their next turn.
+	// After more than that of small ones, the large ones get as much.
 	turnBytes = grid.MaxBodyBytes / 2
 	// droppedBytes is charged for the record of an outcome that has been dropped.
 	droppedBytes = 128
@@ -100,7 +101,7 @@ func (u *unsent) add(o *pipeline.Outcome) (bytes int64) {
 func (u *unsent) takeTurn(turn *unsent) {
 	turn.batch, u.batch = u.batch, turn.batch
 	count, bytes := 0, 0
-	for ; count < len(u.large) && bytes < turnBytes; count++ {
+	for ; count < len(u.large) && bytes < max(turnBytes, turn.batch.Len()); count++ {
 		bytes += len(u.large[count].Body)
 	}
 	turn.large, turn.bytes = u.large[:count:count], int64(turn.batch.Len()+bytes)

@@ -219,3 +219,18 @@ func TestRepliesDoNotExpireThoughALinkTakesOverFiveMinutesForThem(t *testing.T) 
 		}
 	}
 }
+
+// P2150.
+func TestLargeOutcomesGetHalfOfATurnBesideManySmallOnes(t *testing.T) {
+	var waiting, turn unsent
+	for range 1500 {
+		waiting.add(&pipeline.Outcome{Body: make([]byte, 4000)})
+	}
+	for range 100 {
+		waiting.add(&pipeline.Outcome{Body: make([]byte, 200_000)})
+	}
+	waiting.takeTurn(&turn)
+	if small, large := turn.batch.Len(), len(turn.large)*200_000; small < 1500*4000 || large < small || large > small+200_000 {
+		t.Errorf("a turn has %d bytes of small outcomes, and %d of large ones", small, large)
+	}
+}
