@@ -391,6 +391,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P2043](P2043-a-limit-of-zero-was-none.md): `rebalance` took a limit of 0 for none.
 - [P2044](P2044-a-comma-in-a-size-was-dropped.md): a size with a decimal comma was taken for ten times as much.
 - [S2045](S2045-a-revival-from-another-history-never-ended.md): a revival from a backup that a restore had left behind never ended.
+- [L2151](L2151-a-revived-ticket-answered-another-call.md): a revived service's old ticket answered another call.
 - [L2081](L2081-a-revived-call-got-another-calls-outcome.md): a call from such a backup got another call's outcome.
 - [P2046](P2046-two-variables-for-s3-were-not-listed.md): a variable that the manual didn't list chose the S3 server.
 - [P2080](P2080-a-silent-status-hid-the-zones.md): `replace` went on without zones if no replica had answered in time.
@@ -830,6 +831,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P2074](P2074-withdrawals-expire-at-a-rate.md): TypeScript calls expire if a crowd shares a low rate (open).
 - [P2100](P2100-tests-that-rested-on-one-answer.md): tests on real processes that failed if one node was held up.
 - [S2021](S2021-one-slow-upload-stopped-a-go-client.md): one large call on a slow link stopped a Go client for good.
+- [P2150](P2150-small-replies-starved-large-ones.md): small replies starved large ones on a pipeline.
 - [S2022](S2022-large-replies-never-crossed-a-slow-link.md): a Go client on a slow link got almost none of its large replies.
 - [S2120](S2120-replies-expire-behind-a-slow-link.md): replies expire if a slow link takes over 5 minutes to make room for them (open).
 - [S1828](S1828-only-its-owner-knows-a-service.md): without the registry, a service that only its owner knows is not found (open).

@@ -191,6 +191,8 @@ func (s *service) inherit(key, value []byte, _ bool) error {
 		s.loaded, s.calendar = loadedAll, max(s.calendar, lost.calendar) // its data may have times from clocks that were ahead
 		if lost.partial() {
 			s.loaded = loadedPartOfImport
+		}
+		if lost.partial() || lost.lastTicket >= s.lastTicket { // it was imported, or revived in a history that a restore has left
 			s.avoidImportedTickets()
 		}
 	default:

@@ -152,3 +152,20 @@ func TestAnOwnersPagesDoNotSpoilARevival(t *testing.T) {
 	g.reviveHeir()
 	g.expect(g.callHeir(grid.MethodImport, store.AppendPair(nil, []byte("dk"), []byte("v"))), "1 rejected "+string(errWaiting))
 }
+
+// L2151. In each case the data may hold the first tickets of a first revival.
+func TestARevivedServiceGivesNoTicketThatItsBackupMayHold(t *testing.T) {
+	const firstRevival = 1 << calls.IncarnationBits
+	for name, last := range map[string]uint64{"revived in a history that a restore has left": firstRevival + 5, "imported from a grid where it was revived": 1<<61 + 5} {
+		g := newBench(t)
+		g.reviveHeir()
+		lost := head{module: g.host.rows[heir].service.module, lastTicket: last}
+		g.callHeir(grid.MethodRevive, store.AppendPair(nil, headKey, lost.appendValue(nil)))
+		g.restart()
+		g.callHeir(grid.MethodResume, nil)
+		g.callHeir("defer", nil)
+		if s := g.host.rows[heir].service; s.tickets.Len() != 1 || s.lastTicket <= firstRevival+5 {
+			t.Errorf("%s: it has %d tickets, and the last is %#x", name, s.tickets.Len(), s.lastTicket)
+		}
+	}
+}
