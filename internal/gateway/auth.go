@@ -67,8 +67,9 @@ type bearer struct {
 
 // An account is what a token holds of the gateway's memory and connections. All tokens of a tenant share one, since it can make more of them.
 type account struct {
-	frames *semaphore.Weighted // bytes that its pipelines have read, and the router has yet to take
-	queued *semaphore.Weighted // calls, likewise
+	frames   *semaphore.Weighted // bytes that its pipelines have read, and the router has yet to take
+	arriving *semaphore.Weighted // those of large frames that are still being read
+	queued   *semaphore.Weighted // calls, likewise
 
 	waiting lobby         // its connections on which no request is let in
 	coming  atomic.Int64  // what those with a call of HTTP/1 open will weigh there
@@ -158,7 +159,10 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 func (bs *bearers) accountOf(tenant string) *account {
 	a := bs.accounts[tenant]
 	if a == nil {
-		a = &account{frames: semaphore.NewWeighted(maxFramesBytes), queued: semaphore.NewWeighted(maxQueuedCalls), turn: make(chan struct{}, 1)}
+		a = &account{
+			frames: semaphore.NewWeighted(maxFramesBytes), arriving: semaphore.NewWeighted(maxArrivingBytes),
+			queued: semaphore.NewWeighted(maxQueuedCalls), turn: make(chan struct{}, 1),
+		}
 	}
 	if tenant != "" {
 		bs.accounts[tenant] = a

@@ -26,6 +26,8 @@ const (
 	// maxFramesBytes bounds the frames that one token's pipelines have begun to read, and the router has yet to take.
 	// Further ones wait in their connections.
 	maxFramesBytes = 64 << 20
+	// maxArrivingBytes bounds the large ones among them that have yet to arrive. On slow links that takes minutes, and small ones need the rest.
+	maxArrivingBytes = maxFramesBytes / 8 * 7
 	// maxQueuedCalls bounds the calls among them that wait on the router's lane, where everyone else's wait behind them.
 	maxQueuedCalls = 32 << 10
 	// maxKeptBytes is the largest buffer that a pipe keeps between writes.
@@ -168,14 +170,17 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 	body := &progressReader{conn: conn, in: in} // a client that dies within a frame must not keep the others' room
 	for done, frames := p.takeOutcome, p.bearer.frames; ; {
 		size, err := pipeline.NextSize(in)
-		if size += roomUnit; err == nil { // even an empty one waits on the router's lane
-			err = frames.Acquire(p.ctx, size)
+		if err != nil {
+			return err
 		}
+		size += roomUnit // even an empty one waits on the router's lane
+		arrived, err := p.awaitRoom(size)
 		if err != nil {
 			return err
 		}
 		frame, err := pipeline.ReadFrame(body)
 		body.rest()
+		arrived()
 		var c pipeline.Call
 		for r := wire.Read(frame); r.More() && err == nil; {
 			if c.Read(&r); r.Err() != nil {
@@ -199,6 +204,20 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 			return err
 		}
 	}
+}
+
+// awaitRoom charges a frame to the token's frames and, if it is large, to those that are arriving.
+func (p *pipe) awaitRoom(size int64) (arrived func(), err error) {
+	if arrived = func() {}; size > progressBytes {
+		if err := p.bearer.arriving.Acquire(p.ctx, size); err != nil {
+			return nil, err
+		}
+		arrived = func() { p.bearer.arriving.Release(size) }
+	}
+	if err = p.bearer.frames.Acquire(p.ctx, size); err != nil {
+		arrived()
+	}
+	return arrived, err
 }
 
 // mustWait charges a call to the token's rate, if it can. A pipeline over its rate is slowed, not refused:

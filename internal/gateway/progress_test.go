@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"net"
@@ -233,4 +234,33 @@ func TestLargeOutcomesGetHalfOfATurnBesideManySmallOnes(t *testing.T) {
 	if small, large := turn.batch.Len(), len(turn.large)*200_000; small < 1500*4000 || large < small || large > small+200_000 {
 		t.Errorf("a turn has %d bytes of small outcomes, and %d of large ones", small, large)
 	}
+}
+
+// P2152.
+func TestSlowUploadsLeaveRoomForTheirTokensSmallCalls(t *testing.T) {
+	g := newTestGrid(t)
+	gateway := g.open(0, Config{})
+	b := gateway.bearer(g.token(token.Claims{Role: token.Call}))
+	var batch pipeline.Batch
+	var frame bytes.Buffer
+	batch.AddCall(&pipeline.Call{Tag: 1, Body: make([]byte, grid.MaxBodyBytes)})
+	batch.Flush(&frame)
+	var uploaders []*slowClient
+	for range 2 * maxFramesBytes / grid.MaxBodyBytes {
+		c := gateway.slowClient(b, 0, 0)
+		c.conn.Write(frame.Bytes()[:100])
+		uploaders = append(uploaders, c)
+	}
+	eventually(t, "some uploads wait", func() bool { return !b.arriving.TryAcquire(0) || !b.frames.TryAcquire(0) })
+	quick := gateway.slowClient(b, 0, 0)
+	quick.conn.SetDeadline(time.Now().Add(time.Minute))
+	quick.send(1, "add", 0)
+	if o, err := quick.next(); err != nil || o.Code != outcome.Replied {
+		t.Errorf("the small call got %v, %v", o.Code, err)
+	}
+	for _, c := range uploaders {
+		c.conn.Close()
+	}
+	eventually(t, "no frame is arriving", func() bool { return b.arriving.TryAcquire(maxArrivingBytes) })
+	eventually(t, "no frame is charged", func() bool { return b.frames.TryAcquire(maxFramesBytes) })
 }
