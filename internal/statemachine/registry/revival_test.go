@@ -141,3 +141,13 @@ func TestAPlannedHeirThatCanNoLongerTakeAServiceIsPassedOver(t *testing.T) {
 		})
 	}
 }
+
+// P2153.
+func TestAFullGroupDoesNotInheritBecauseItHasTheModule(t *testing.T) {
+	h := withOwnModulesOnGroup0(t, 4, 1)
+	must(0, errors.Join(h.operate(`deploy{module{code:"own0"} services{address:"a" group:3} services{address:"b" group:3}}`),
+		h.operate(`revival_backup:"b" condemn_group:0`), h.operate(`drain{group:1}`)))(t)
+	h.expectRefusal(h.operate(`retire_group{dead:true backup:"b"}`), "group 2 has yet to compile")
+	must(0, h.operate(`retire_group{dead:true backup:"b"}`))(t)
+	wantServices(t, h, 0, 0, 1, 2)
+}
