@@ -11,7 +11,8 @@ It can't choose: the restored registry doesn't know the backup that it came from
 
 **What it costs.** A grid that was never restored needs `--id` too, if a3ed2929 took the place's newest backup and the grid's last went to another place.
 
-**What is left.** `--id` takes such a backup with no warning, and without the check of its open calls. And, by reading, one is still taken if this build took it of a grid of a3ed2929, that release then restored an older one,
+**What is left.** `--id` takes such a backup with no warning, and without [the check of its open calls](L2081-a-revived-call-got-another-calls-outcome.md).
+Nothing that the grid keeps tells it from an older backup of a grid that was never restored, and to refuse those could leave a lost group with none. And, by reading, one is still taken if this build took it of a grid of a3ed2929, that release then restored an older one,
 and the new grid has since made as many cuts, all for other places. Refusing that too would ask for `--id` of every grid with two places.
 
-**The test.** `backup`: `TestNoBackupIsChosenThatAnEarlierReleasesRestoreMayHaveLeftBehind`.
+**The test.** `backup`: `TestNoBackupIsChosenThatAnEarlierReleasesRestoreMayHaveLeftBehind`. `TestABackupThatAnEarlierReleasesRestoreHasLeftIsNotOfTheGridsPast` is expected to fail.

@@ -9,6 +9,7 @@ A new deferred call got the same ticket, and with it the reply that was meant fo
 
 **The fix** (`inherit`, in [`host/revival.go`](../internal/statemachine/host/revival.go)). If the backup's last ticket is not below the new ones, those begin at a far and random number, as an import's do.
 To refuse such a backup was the other option. That would have left the import's case.
+Random numbers don't repeat in that way, since their seeds have the time.
 
 **What it costs.** Nothing that was measured.
 

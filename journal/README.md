@@ -387,6 +387,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1840](P1840-replace-forgot-a-dead-hosts-zone.md): `replace` forgot a dead host's zone, and the leader zone.
 - [P2040](P2040-a-flipped-format-stopped-all-backups.md): one flipped bit in a manifest stopped all backups.
 - [P2041](P2041-deploys-kept-a-revival-from-ending.md): deploys kept a revival from ending.
+- [P2153](P2153-a-revival-chose-the-fullest-group.md): a revival that had lost its planned heir chose the fullest group.
 - [P2042](P2042-a-revival-piled-services-on-one-group.md): a revival piled services on one group.
 - [P2043](P2043-a-limit-of-zero-was-none.md): `rebalance` took a limit of 0 for none.
 - [P2044](P2044-a-comma-in-a-size-was-dropped.md): a size with a decimal comma was taken for ten times as much.
@@ -832,6 +833,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P2100](P2100-tests-that-rested-on-one-answer.md): tests on real processes that failed if one node was held up.
 - [S2021](S2021-one-slow-upload-stopped-a-go-client.md): one large call on a slow link stopped a Go client for good.
 - [P2150](P2150-small-replies-starved-large-ones.md): small replies starved large ones on a pipeline.
+- [P2152](P2152-slow-uploads-stopped-their-token.md): slow uploads stopped their token's other Go clients.
 - [S2022](S2022-large-replies-never-crossed-a-slow-link.md): a Go client on a slow link got almost none of its large replies.
 - [S2120](S2120-replies-expire-behind-a-slow-link.md): replies expire if a slow link takes over 5 minutes to make room for them (open).
 - [S1828](S1828-only-its-owner-knows-a-service.md): without the registry, a service that only its owner knows is not found (open).

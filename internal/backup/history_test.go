@@ -7,6 +7,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/backup/place"
+	"meridian/internal/testing/knownbug"
 )
 
 func TestAGridsPastEndsAtEachBackupThatItWasRestoredFrom(t *testing.T) {
@@ -56,5 +57,16 @@ func TestNoBackupIsChosenThatAnEarlierReleasesRestoreMayHaveLeftBehind(t *testin
 		if (err == nil) != c.wantTaken || err != nil && !strings.Contains(err.Error(), "--id") {
 			t.Errorf("%s: the error is %v", c.what, err)
 		}
+	}
+}
+
+// a3ed2929 has taken two backups, and restored the first. The grid has since been rolled out. revive checks open calls only if the answer is no.
+func TestABackupThatAnEarlierReleasesRestoreHasLeftIsNotOfTheGridsPast(t *testing.T) {
+	if knownbug.Open(t, "L2130", `it passes for one of the grid's past`) {
+		return
+	}
+	second := &Manifest{ID: newID(2, time.Unix(3600, 0), "b"), Grid: "grid", Began: time.Unix(3600, 0)}
+	if second.IsPastOf(&apiv1.BackupStatus{Grid: "grid"}) {
+		t.Error("it passes for one of the grid's past")
 	}
 }
