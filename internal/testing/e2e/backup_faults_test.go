@@ -76,7 +76,7 @@ func TestARevivalThatWasCutShortKeepsItsBackupFromPrunes(t *testing.T) {
 	u.run("call visits add 1")
 	u.run("backup backups --full")
 	u.fault("kill", "1")
-	u.fails("revive 1 backups --id 1 --yes --timeout 3s") // the retirement takes longer
+	u.keepsFailing("revive 1 backups --id 1 --yes --timeout 3s", "Retiring group 1") // which takes longer
 	u.mentions("backup prune backups --keep 1", "Removed 0 backups")
 	u.mentions("revive 1 backups --id 1 --yes --resume", "Resumed 1 service")
 	u.prints("call visits get", "5")
