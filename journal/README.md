@@ -830,6 +830,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P2072](P2072-a-path-that-slows-lowers-a-rate.md): when its path slows beyond a proxy, the Go client stays below its token's rate (open).
 - [P2073](P2073-many-slow-pipelines-share-a-rate.md): calls expire if many slow pipelines share a token's rate (open).
 - [P2074](P2074-withdrawals-expire-at-a-rate.md): TypeScript calls expire if a crowd shares a low rate (open).
+- [P2180](P2180-part-of-a-pause-went-unexplained.md): part of a pause went unexplained.
 - [P2100](P2100-tests-that-rested-on-one-answer.md): tests on real processes that failed if one node was held up.
 - [S2021](S2021-one-slow-upload-stopped-a-go-client.md): one large call on a slow link stopped a Go client for good.
 - [P2150](P2150-small-replies-starved-large-ones.md): small replies starved large ones on a pipeline.

@@ -41,6 +41,9 @@ type Watchdog struct {
 	mu     sync.Mutex
 	looked grid.Time
 	used   time.Duration // of CPU time, until then
+	// unseen lasts from a look until the span that the next one recorded. Timers that are overdue together run in any order, so one
+	// that was due in it may still come.
+	unseen timeline.Span
 }
 
 // NewWatchdog returns one that has yet to be Run.
@@ -98,7 +101,12 @@ func (d *Watchdog) timed(delay time.Duration, f func()) func() {
 func (d *Watchdog) look(due grid.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	from, usedBefore := max(due, d.looked), d.used
+	if from := max(due, d.unseen.Start); d.unseen.End.Sub(from) >= noticeable {
+		d.recorder.Add(timeline.Span{Kind: d.unseen.Kind, Start: from, End: d.unseen.End})
+		d.unseen.End = from
+	}
+	lookedBefore, usedBefore := d.looked, d.used
+	from := max(due, lookedBefore)
 	d.looked, d.used = d.recorder.Now(), cpuTime()
 	if late := d.looked.Sub(from); late >= noticeable {
 		kind := timeline.Starved
@@ -106,6 +114,9 @@ func (d *Watchdog) look(due grid.Time) {
 			kind = timeline.Stopped
 		}
 		d.recorder.Add(timeline.Span{Kind: kind, Start: from, End: d.looked})
+		if from > lookedBefore {
+			d.unseen = timeline.Span{Kind: kind, Start: lookedBefore, End: from}
+		}
 	}
 }
 

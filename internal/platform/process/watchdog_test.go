@@ -41,3 +41,24 @@ func TestALanesLateTimerIsRecordedOnce(t *testing.T) {
 		t.Errorf("the timeline has %+v", spans)
 	}
 }
+
+// P2180.
+func TestAPauseIsRecordedWholeThoughTheLaterTimerRunsFirst(t *testing.T) {
+	now := grid.Time(time.Hour)
+	r := timeline.New(func() grid.Time { return now })
+	d := NewWatchdog(r)
+	first, second := d.timed(idlePeriod/2, func() {}), d.timed(idlePeriod, func() {})
+	own := now.Add(restingPeriod)
+	now = now.Add(time.Minute)
+	d.look(own)
+	now = now.Add(noticeable)
+	second()
+	first()
+	var recorded time.Duration
+	for s := range timeline.Decode(r.Read(timeline.Query{To: grid.Never})) {
+		recorded += s.End.Sub(s.Start)
+	}
+	if want := time.Minute + noticeable - idlePeriod/2; recorded != want {
+		t.Errorf("%v is recorded, and not %v", recorded, want)
+	}
+}
