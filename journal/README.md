@@ -836,6 +836,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P2150](P2150-small-replies-starved-large-ones.md): small replies starved large ones on a pipeline.
 - [P2152](P2152-slow-uploads-stopped-their-token.md): slow uploads stopped their token's other Go clients.
 - [S2022](S2022-large-replies-never-crossed-a-slow-link.md): a Go client on a slow link got almost none of its large replies.
+- [S2160](S2160-many-slow-pipelines-were-closed.md): many slow pipelines of one tenant were closed again and again.
 - [S2120](S2120-replies-expire-behind-a-slow-link.md): replies expire if a slow link takes over 5 minutes to make room for them (open).
 - [S1828](S1828-only-its-owner-knows-a-service.md): without the registry, a service that only its owner knows is not found (open).
 - [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.

@@ -7,7 +7,7 @@
 **The cause.** A gateway closed a pipeline as soon as 256 MiB waited for it, and threw those away, though the client was reading. The client reconnected and resent every call. The limit was reached again before one reply had crossed.
 
 **The fix.** From about five sixths of the limit, a pipeline for which 4 MiB already wait drops each further large outcome, and answers `timeout` for it. The service still has the outcome, and the client resends the call.
-Those timeouts leave only as fast as the large outcomes before them, so a resend comes when there is room for its reply. Small outcomes use the rest of the limit. At the limit itself a pipeline is still closed.
+Those timeouts leave only as fast as the large outcomes before them, so a resend comes when there is room for its reply. Small outcomes use the rest of the limit. For the limit itself, see [S2160](S2160-many-slow-pipelines-were-closed.md).
 
 The same case now gets 112 replies in 300 s and 168 in 450 s, by when none had expired. Small calls are answered throughout. A client that reads nothing held 214 MiB, and lost its pipeline after 30 s.
 

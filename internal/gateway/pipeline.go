@@ -99,6 +99,9 @@ func (u *unsent) add(o *pipeline.Outcome) (bytes int64) {
 	return bytes
 }
 
+// smallBytes leaves out the large outcomes.
+func (u *unsent) smallBytes() int { return u.batch.Len() + len(u.dropped)*droppedBytes }
+
 // takeTurn moves all small outcomes, and the oldest large and dropped ones, to an empty unsent.
 func (u *unsent) takeTurn(turn *unsent) {
 	turn.batch, u.batch = u.batch, turn.batch
@@ -317,13 +320,13 @@ func (p *pipe) answer(o *pipeline.Outcome) {
 		return
 	}
 	before, more := p.unsent.bytes, int64(0)
-	if len(o.Body) > maxCopiedBytes && o.Code.Ran() && before >= unsentReserve && p.gateway.nearlyFull(p.bearer) {
+	if len(o.Body) > maxCopiedBytes && p.gateway.dropsBehind(p.bearer, before) {
 		more = p.unsent.drop(o)
 	} else {
 		more = p.unsent.add(o)
 	}
-	// The client of a pipeline that is closed loses nothing, as it can ask for the outcomes again.
-	if !p.gateway.addUnsent(p.bearer, more) && before > 0 {
+	// Dropping bounds the large outcomes, and closing the others. The client then loses nothing, as it can ask for them again.
+	if !p.gateway.addUnsent(p.bearer, more) && p.unsent.smallBytes() > maxKeptBytes {
 		p.closed = true
 		p.cancel(errUnread)
 	}

@@ -221,6 +221,40 @@ func TestRepliesDoNotExpireThoughALinkTakesOverFiveMinutesForThem(t *testing.T) 
 	}
 }
 
+// S2160. Each pipeline has only a few replies, and together they have filled their token's room.
+func TestNoPipelineIsClosedForTheLargeRepliesOfManyOthers(t *testing.T) {
+	g := newTestGrid(t)
+	gateway := g.open(0, Config{})
+	b := gateway.bearer(g.token(token.Claims{Role: token.Call}))
+	reply := &pipeline.Outcome{Code: outcome.Replied, Body: make([]byte, grid.MaxBodyBytes)}
+	var pipes []*pipe
+	for range 100 {
+		pipes = append(pipes, &pipe{gateway: gateway.Gateway, bearer: b, cancel: func(err error) { t.Fatal(err) }})
+	}
+	for _, p := range pipes {
+		for range 4 {
+			p.answer(reply)
+		}
+	}
+	for _, p := range pipes {
+		if p.answer(new(pipeline.Outcome)); len(p.unsent.large) == 0 {
+			t.Fatal("a pipeline has no reply to send")
+		}
+	}
+	if charged := b.unsent.Load(); charged <= maxUnsentBytes || charged > maxUnsentBytes+int64(len(pipes))*turnBytes {
+		t.Errorf("%d bytes are charged", charged)
+	}
+
+	var closed error
+	pipes[0].cancel = func(err error) { closed = err }
+	for range 2 * maxKeptBytes / maxCopiedBytes {
+		pipes[0].answer(&pipeline.Outcome{Body: make([]byte, maxCopiedBytes)})
+	}
+	if closed != errUnread {
+		t.Errorf("small outcomes have piled up beyond the limit, and the pipeline's error is %v", closed)
+	}
+}
+
 // P2150.
 func TestLargeOutcomesGetHalfOfATurnBesideManySmallOnes(t *testing.T) {
 	var waiting, turn unsent

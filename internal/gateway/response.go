@@ -28,10 +28,11 @@ func (g *Gateway) addUnsent(b *bearer, bytes int64) bool {
 // so that a slow reader is refused calls, and doesn't lose their replies.
 func (g *Gateway) reads(b *bearer) bool { return unsentAdmits(2*b.unsent.Load(), g.unsent.Load(), 0) }
 
-// nearlyFull reports whether what is left of a token's room for unsent bytes should be kept for small outcomes.
-func (g *Gateway) nearlyFull(b *bearer) bool {
-	held := b.unsent.Load()
-	return !unsentAdmits(held+held/4, g.unsent.Load(), 0)
+// dropsBehind reports whether a pipeline is to drop a large outcome that would wait behind so many bytes. Near its token's limit it keeps
+// a few, so that its link stays busy while it fetches the next. Many pipelines pass the limit even so, and each then keeps one turn.
+func (g *Gateway) dropsBehind(b *bearer, waiting int64) bool {
+	held, used := b.unsent.Load(), g.unsent.Load()
+	return waiting >= unsentReserve && !unsentAdmits(held+held/4, used, 0) || waiting >= turnBytes && !unsentAdmits(held, used, 0)
 }
 
 func unsentAdmits(held, used, more int64) bool {
