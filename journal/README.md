@@ -704,6 +704,7 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [L816](L816-a-backup-had-a-call-and-lacked-the-one-before.md): a backup had a client's call, and lacked the one before it.
 - [L823](L823-revive-opened-an-unfinished-import.md): `revive` opened an unfinished import as an empty service.
 - [L824](L824-revive-took-a-backup-of-another-history.md): `revive` took a backup that a restore had left behind.
+- [L2170](L2170-a-second-restore-hid-a-left-backup.md): a second restore hid that a backup had been left behind.
 - [L2130](L2130-a-restore-by-a3ed2929-left-no-branch.md): `revive` took a backup that a restore by a3ed2929 had left behind.
 - [L827](L827-a-lost-call-was-told-bad-stamp.md): after a restore, a lost call's resend was told `bad_stamp`.
 - [L828](L828-revive-discarded-a-sources-final-copy.md): `revive` discarded the final copy that a move's source held.

@@ -31,10 +31,14 @@ func (m *Manifest) IsPastOf(own *apiv1.BackupStatus) bool {
 	})
 }
 
-// mayBeLeftBehind is for a backup that IsPastOf a grid. A restore by an earlier release has not named the history that it began, so a
-// grid whose history has no name can vouch only for its last backup, and for cuts that it has got to.
+// mayBeLeftBehind is for a backup that IsPastOf a grid. A restore by an earlier release has not named the history that it began, so
+// of those with no history a grid can vouch only for its last, for its origins, and for cuts that it has got to.
 func (m *Manifest) mayBeLeftBehind(own *apiv1.BackupStatus) bool {
-	return own.GetHistory() == "" && m.ID != own.GetLast().GetId() && (m.Cut == 0 || m.Cut > own.GetLastCut())
+	isOrigin := slices.ContainsFunc(own.GetOrigins(), func(o *apiv1.BackupOrigin) bool { return o.Backup.GetId() == m.ID })
+	if m.History != "" || m.ID == own.GetLast().GetId() || isOrigin {
+		return false
+	}
+	return m.Cut == 0 || own.GetHistory() == "" && m.Cut > own.GetLastCut()
 }
 
 // FindOwn returns the newest backup of a grid's own past. Like Find, it never passes over one that it can't read.

@@ -70,3 +70,19 @@ func TestABackupThatAnEarlierReleasesRestoreHasLeftIsNotOfTheGridsPast(t *testin
 		t.Error("it passes for one of the grid's past")
 	}
 }
+
+// L2170. This build has restored the grid since, from a later backup in another place, or from the one in question.
+func TestALaterRestoreVouchesForNoOtherBackupOfAnEarlierRelease(t *testing.T) {
+	old := &Manifest{ID: newID(2, time.Unix(3600, 0), "b"), Grid: "grid", Began: time.Unix(3600, 0)}
+	later := &Manifest{ID: "later", Grid: "grid", Cut: 1, Began: time.Unix(7200, 0)}
+	p := new(place.Memory)
+	if err := writeManifest(t.Context(), p, manifestFolder, old); err != nil {
+		t.Fatal(err)
+	}
+	for _, from := range []*Manifest{later, old} {
+		_, err := FindOwn(t.Context(), p, &apiv1.BackupStatus{Grid: "grid", History: "named", Origins: []*apiv1.BackupOrigin{from.origin()}})
+		if (err == nil) != (from == old) || err != nil && !strings.Contains(err.Error(), "may have left it behind") {
+			t.Errorf("after a restore from %s, the error is %v", from.ID, err)
+		}
+	}
+}
