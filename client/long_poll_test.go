@@ -65,17 +65,22 @@ func TestALongPollPinsFewRepliesThoughCallsAlwaysOverlap(t *testing.T) {
 	readBehindAPoll(t, 2)
 }
 
+// unreadLink returns a link whose gateway reads nothing, and what starts a call of one session on it.
+func unreadLink(t *testing.T) (l *link, start func() *call) {
+	c := clientOf(t, "http://localhost:1")
+	socket, _ := net.Pipe()
+	l = c.links[0]
+	l.started, l.conn = true, &connection{Conn: socket, socket: socket}
+	return l, func() *call {
+		_, call := c.session.start(time.Time{}, "a", "m", nil, func(Reply, error) {})
+		return call
+	}
+}
+
 // S1650. The poll was alone when it was sent, but acknowledged only what came before it.
 func TestRepliesBehindAPollAreAcknowledgedOnceItHasEnded(t *testing.T) {
 	for _, replies := range []int{2, mostPinnedBytes >> 20} {
-		c := clientOf(t, "http://localhost:1")
-		socket, _ := net.Pipe()
-		l := c.links[0]
-		l.started, l.conn = true, &connection{Conn: socket, socket: socket}
-		start := func() *call {
-			_, call := c.session.start(time.Time{}, "a", "m", nil, func(Reply, error) {})
-			return call
-		}
+		l, start := unreadLink(t)
 		poll := start()
 		f := poll.flow
 		answer := func(call *call, bytes int) {
@@ -96,14 +101,7 @@ func TestRepliesBehindAPollAreAcknowledgedOnceItHasEnded(t *testing.T) {
 // closeBehindAPoll closes a flow whose first call is a long poll, and returns that and the session's next two calls.
 // If proven, a call behind the poll has had its reply by then.
 func closeBehindAPoll(t *testing.T, why outcome.Code, proven bool) (poll, second, third *call) {
-	c := clientOf(t, "http://localhost:1")
-	socket, _ := net.Pipe()
-	l := c.links[0]
-	l.started, l.conn = true, &connection{Conn: socket, socket: socket}
-	start := func() *call {
-		_, call := c.session.start(time.Time{}, "a", "m", nil, func(Reply, error) {})
-		return call
-	}
+	l, start := unreadLink(t)
 	answer := func(call *call, o pipeline.Outcome) {
 		l.lock()
 		defer l.unlock()
