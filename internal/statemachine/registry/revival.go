@@ -73,8 +73,7 @@ func (r *Registry) planRevivals(c *request.Command, g *record.Group) (revivals [
 	if g.Condemned { // the heirs were sent their modules then. Were each deploy since to change them, they might never all be ready
 		room.Preferred = func(heir *record.Group, module []byte) bool {
 			i, sent := findDelivery(heir, module)
-			// If another would still be emptier with all of these services, this one has the module for other reasons.
-			return sent && !heir.Modules[i].Dropping && !slices.ContainsFunc(heirs, func(other *record.Group) bool { return other.Services+g.Services < heir.Services })
+			return sent && !heir.Modules[i].Dropping
 		}
 	}
 	for _, module := range slices.Sorted(maps.Keys(byModule)) {

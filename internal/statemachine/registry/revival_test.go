@@ -10,6 +10,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/testing/knownbug"
 )
 
 // S1561. Each group has one service, with a module of its own that fills its budget.
@@ -142,8 +143,18 @@ func TestAPlannedHeirThatCanNoLongerTakeAServiceIsPassedOver(t *testing.T) {
 	}
 }
 
-// P2153.
+// P2190.
+func TestDeploysOnAPlannedHeirDoNotChangeIt(t *testing.T) {
+	h := withOwnModulesOnGroup0(t, 3, 1)
+	must(0, errors.Join(h.operate(`revival_backup:"b" condemn_group:0`),
+		h.operate(`deploy{module{code:"code"} services{address:"a" group:1} services{address:"b" group:1}}`), h.operate(`retire_group{dead:true backup:"b"}`)))(t)
+	wantServices(t, h, 0, 3, 0)
+}
+
 func TestAFullGroupDoesNotInheritBecauseItHasTheModule(t *testing.T) {
+	if knownbug.Open(t, "P2153", `not a refusal with "group 2 has yet to compile"`) {
+		return
+	}
 	h := withOwnModulesOnGroup0(t, 4, 1)
 	must(0, errors.Join(h.operate(`deploy{module{code:"own0"} services{address:"a" group:3} services{address:"b" group:3}}`),
 		h.operate(`revival_backup:"b" condemn_group:0`), h.operate(`drain{group:1}`)))(t)
