@@ -6,7 +6,7 @@
 
 **The cause.** A pipeline dropped a reply only behind 4 MiB of its own. So 60 of them reached their tenant's limit with nothing dropped, and any further outcome closed its pipeline.
 
-**The fix** (`dropsBehind`, in [`gateway/response.go`](../internal/gateway/response.go)). At the limit a pipeline drops a large reply behind half a MiB, and is closed only for 128 KiB of small outcomes.
+**The fix** (`dropsBehind`, in [`gateway/response.go`](../internal/gateway/response.go)). At the limit a pipeline drops a large reply behind half a MiB, and is closed only for [small outcomes](S2191-a-slow-crowd-closed-a-quick-pipeline.md).
 The same case then got 1,296 replies, with no closing and no expiry.
 
 To drop behind half a MiB near the limit too was tried first. A fast client was then asked for more resends than there was room for.

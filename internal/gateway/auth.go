@@ -76,8 +76,9 @@ type account struct {
 	busy    atomic.Int64  // its connections of HTTP/2 that have requests open
 	turn    chan struct{} // has room for one: see maxCredit
 
-	room, open atomic.Int64
-	unsent     atomic.Int64 // bytes of outcomes and responses
+	room, open  atomic.Int64
+	unsent      atomic.Int64 // bytes of outcomes and responses
+	unsentSmall atomic.Int64 // those of them that are pipelines' small outcomes
 }
 
 // bearers caches checked tokens. Only the key's holders can add to it, and idle entries are dropped.

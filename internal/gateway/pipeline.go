@@ -100,7 +100,7 @@ func (u *unsent) add(o *pipeline.Outcome) (bytes int64) {
 }
 
 // smallBytes leaves out the large outcomes.
-func (u *unsent) smallBytes() int { return u.batch.Len() + len(u.dropped)*droppedBytes }
+func (u *unsent) smallBytes() int64 { return int64(u.batch.Len() + len(u.dropped)*droppedBytes) }
 
 // takeTurn moves all small outcomes, and the oldest large and dropped ones, to an empty unsent.
 func (u *unsent) takeTurn(turn *unsent) {
@@ -319,14 +319,16 @@ func (p *pipe) answer(o *pipeline.Outcome) {
 	if p.closed {
 		return
 	}
-	before, more := p.unsent.bytes, int64(0)
+	before, smallBefore, more := p.unsent.bytes, p.unsent.smallBytes(), int64(0)
 	if len(o.Body) > maxCopiedBytes && p.gateway.dropsBehind(p.bearer, before) {
 		more = p.unsent.drop(o)
 	} else {
 		more = p.unsent.add(o)
 	}
 	// Dropping bounds the large outcomes, and closing the others. The client then loses nothing, as it can ask for them again.
-	if !p.gateway.addUnsent(p.bearer, more) && p.unsent.smallBytes() > maxKeptBytes {
+	small := p.unsent.smallBytes()
+	tokensSmall := p.bearer.unsentSmall.Add(small - smallBefore)
+	if !p.gateway.addUnsent(p.bearer, more) && tokensSmall > unsentReserve && small > maxKeptBytes {
 		p.closed = true
 		p.cancel(errUnread)
 	}
@@ -346,6 +348,7 @@ func (p *pipe) discard() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.gateway.addUnsent(p.bearer, -p.unsent.bytes)
+	p.bearer.unsentSmall.Add(-p.unsent.smallBytes())
 	p.closed, p.unsent = true, unsent{}
 }
 
@@ -371,12 +374,15 @@ func (p *pipe) writeOutcomes(conn net.Conn) error {
 		case <-heartbeat.C:
 		}
 		p.mu.Lock()
+		small := p.unsent.smallBytes()
 		if p.unsent.takeTurn(&outcomes); p.unsent.bytes > 0 {
 			p.wakeWriter()
 		}
+		small -= p.unsent.smallBytes()
 		p.mu.Unlock()
 		size := outcomes.bytes
 		err = outcomes.flush(out)
+		p.bearer.unsentSmall.Add(-small)
 		if p.gateway.addUnsent(p.bearer, -size); size > maxKeptBytes {
 			outcomes = unsent{}
 		}

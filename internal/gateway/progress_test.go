@@ -196,6 +196,7 @@ func TestAPipelineWithTooManyLargeRepliesStaysOpenAndDeliversThemAll(t *testing.
 	gateway.addUnsent(b, -backlogOthers)
 	client.conn.Close()
 	gateway.awaitFree(b)
+	eventually(t, "no small outcome is charged", func() bool { return b.unsentSmall.Load() == 0 })
 }
 
 func TestRepliesDoNotExpireThoughALinkTakesOverFiveMinutesForThem(t *testing.T) {
@@ -247,11 +248,23 @@ func TestNoPipelineIsClosedForTheLargeRepliesOfManyOthers(t *testing.T) {
 
 	var closed error
 	pipes[0].cancel = func(err error) { closed = err }
-	for range 2 * maxKeptBytes / maxCopiedBytes {
-		pipes[0].answer(&pipeline.Outcome{Body: make([]byte, maxCopiedBytes)})
+	answerSmall := func(bytes int) {
+		for range bytes / maxCopiedBytes {
+			pipes[0].answer(&pipeline.Outcome{Body: make([]byte, maxCopiedBytes)})
+		}
 	}
+	if answerSmall(unsentReserve / 2); closed != nil { // S2191
+		t.Errorf("small outcomes have no room of their own: %v", closed)
+	}
+	answerSmall(unsentReserve / 2)
 	if closed != errUnread {
 		t.Errorf("small outcomes have piled up beyond the limit, and the pipeline's error is %v", closed)
+	}
+	for _, p := range pipes {
+		p.discard()
+	}
+	if small := b.unsentSmall.Load(); small != 0 {
+		t.Errorf("%d bytes of small outcomes stay charged", small)
 	}
 }
 
@@ -272,6 +285,16 @@ func TestLargeOutcomesGetHalfOfATurnBesideManySmallOnes(t *testing.T) {
 
 // P2152.
 func TestSlowUploadsLeaveRoomForTheirTokensSmallCalls(t *testing.T) {
+	callBesideSlowUploads(t, 0, time.Minute)
+}
+
+func TestSlowUploadsLeaveRoomForTheirTokensLargerCalls(t *testing.T) {
+	if !knownbug.Open(t, "P2192", `the quick call got .* i/o timeout`) {
+		callBesideSlowUploads(t, 40_000, 3*time.Second)
+	}
+}
+
+func callBesideSlowUploads(t *testing.T, bodyBytes int, patience time.Duration) {
 	g := newTestGrid(t)
 	gateway := g.open(0, Config{})
 	b := gateway.bearer(g.token(token.Claims{Role: token.Call}))
@@ -287,12 +310,12 @@ func TestSlowUploadsLeaveRoomForTheirTokensSmallCalls(t *testing.T) {
 	}
 	eventually(t, "some uploads wait", func() bool { return !b.arriving.TryAcquire(0) || !b.frames.TryAcquire(0) })
 	quick := gateway.slowClient(b, 0, 0)
-	quick.conn.SetDeadline(time.Now().Add(time.Minute))
-	quick.send(1, "add", 0)
+	quick.conn.SetDeadline(time.Now().Add(patience))
+	quick.send(1, "add", bodyBytes)
 	if o, err := quick.next(); err != nil || o.Code != outcome.Replied {
-		t.Errorf("the small call got %v, %v", o.Code, err)
+		t.Errorf("the quick call got %v, %v", o.Code, err)
 	}
-	for _, c := range uploaders {
+	for _, c := range append(uploaders, quick) {
 		c.conn.Close()
 	}
 	eventually(t, "no frame is arriving", func() bool { return b.arriving.TryAcquire(maxArrivingBytes) })
