@@ -12,6 +12,7 @@
 | `TestFrozenWhileTheRegistryIsPaused` | It slows the destination's disks to see a freeze. One freeze reached its limit of 3 s, and the abort failed the test before its fault. | While it looks for a freeze, it accepts an abort for that reason alone. |
 | `TestOnlyADeletionThatSucceedsDropsAStagedCopy`, and `keepBackups` | By reading: they asked `status` once for something that only the registry knows. | They ask until it shows. |
 | `TestShortPausesOfABusyGroupDoNotUseUpTheTimeForAReply` | By reading: its call had 175 s, and its loop takes 160. | The Go client makes the call, and has an hour. Without L1642's fix it got "no reply" after 135 s. |
+| `TestARevivalThatWasCutShortKeepsItsBackupFromPrunes` | By reading: its 3 s could end before the backup was marked. | `keepsFailing`, until the retirement has begun. A second reader found it as strict. |
 
 **What is left.** With its whole grid on one core, beside three busy loops and other grids, `TestFrozenWhileTheRegistryIsPaused` failed 1 of 5 runs: a neighbour's call was refused for overload.
 The tests in `hostile` need the CPU for their 200 calls a second.

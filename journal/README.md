@@ -387,7 +387,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P1840](P1840-replace-forgot-a-dead-hosts-zone.md): `replace` forgot a dead host's zone, and the leader zone.
 - [P2040](P2040-a-flipped-format-stopped-all-backups.md): one flipped bit in a manifest stopped all backups.
 - [P2041](P2041-deploys-kept-a-revival-from-ending.md): deploys kept a revival from ending.
-- [P2153](P2153-a-revival-chose-the-fullest-group.md): a revival that had lost its planned heir chose the fullest group.
+- [P2153](P2153-a-revival-chose-the-fullest-group.md): a revival that had lost its planned heir chose the fullest group (open).
+- [P2190](P2190-deploys-on-an-heir-stopped-a-revival.md): deploys on a planned heir made a revival fail.
 - [P2042](P2042-a-revival-piled-services-on-one-group.md): a revival piled services on one group.
 - [P2043](P2043-a-limit-of-zero-was-none.md): `rebalance` took a limit of 0 for none.
 - [P2044](P2044-a-comma-in-a-size-was-dropped.md): a size with a decimal comma was taken for ten times as much.
@@ -838,6 +839,8 @@ Those that are still open are in [the known issues](../docs/known-issues.md). [b
 - [P2152](P2152-slow-uploads-stopped-their-token.md): slow uploads stopped their token's other Go clients.
 - [S2022](S2022-large-replies-never-crossed-a-slow-link.md): a Go client on a slow link got almost none of its large replies.
 - [S2160](S2160-many-slow-pipelines-were-closed.md): many slow pipelines of one tenant were closed again and again.
+- [S2191](S2191-a-slow-crowd-closed-a-quick-pipeline.md): a crowd of slow clients got a pipeline of small replies closed.
+- [P2192](P2192-slow-uploads-hold-up-larger-calls.md): slow uploads hold up their token's calls of over 32 KiB (open).
 - [S2120](S2120-replies-expire-behind-a-slow-link.md): replies expire if a slow link takes over 5 minutes to make room for them (open).
 - [S1828](S1828-only-its-owner-knows-a-service.md): without the registry, a service that only its owner knows is not found (open).
 - [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.

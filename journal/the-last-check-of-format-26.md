@@ -8,6 +8,8 @@ These ran on one crowded machine, and fixes followed them. So none of them vouch
 | 1,500 wide seeds from 600000 | 22c3a71f | two failed: [S1920](S1920-a-returning-holder-was-asked-late.md), and the one below |
 | 3,307 seeds from 610000 | 22c3a71f | one failed: [S1921](S1921-a-slowed-service-was-never-frozen.md) |
 | 500 seeds with rollouts, from 520000 | 74e9c836 | all passed. 520350 takes 151 s |
+| 1,000 seeds from 720000 | b11da193 | all passed |
+| 200 wide seeds from 730000, and 200 with rollouts from 740000 | 6f1ba742 | all passed |
 | a soak of an hour | 22c3a71f | no call was lost, repeated or reordered. See below for what was late |
 
 **Wide seed 600540 still fails, and its check is unchanged.** It drew a `HoldUp` of 20 ms, and its handlers went on taking up to 0.8 s after the faults had ended. So a service rested three times in a row, as the manual says it may, and its calls waited for over the seed's minute.

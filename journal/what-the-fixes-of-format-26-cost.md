@@ -17,6 +17,12 @@ By the medians, a call takes 7% more CPU, and waits a quarter longer. At e0c8711
 | wait at p50, ms | 31.6, 22.5, 17.5 | 29.8, 28.0, 20.9 |
 | wait at p99, ms | 106, 49.2, 38.7 | 81.4, 50.4, 38.1 |
 
+| the same, seed 9501 | a3ed2929 | f27dbb35 |
+|---|---|---|
+| CPU a call, µs | 140.8, 134.5, 138.6 | 146.7, 142.3, 149.8 |
+| wait at p50, ms | 28.5, 34.8, 17.0 | 32.0, 39.4, 28.3 |
+| wait at p99, ms | 76.3, 82.9, 36.9 | 71.7, 129, 59.4 |
+
 | `hot-group`, seed 9301 | a3ed2929 | 37e82d13 |
 |---|---|---|
 | CPU a call, µs | 747.4, 736.1, 719.4 | 752.0, 743.7, 742.1 |
@@ -42,3 +48,13 @@ By the medians, a call takes 7% more CPU, and waits a quarter longer. At e0c8711
 
 \* The machine is virtual, and in these runs its processors waited for their host for 179 to 533 s in all. In the others that was under 5 s.
 By those others, a call takes 14% more CPU, and the moves a third longer. That rests on one run of a3ed2929.
+
+| `storm`, seed 9502 | a3ed2929 | f27dbb35 |
+|---|---|---|
+| CPU a call, µs | 482.2, 452.0, 441.0 | 494.5, 493.7, 478.5 |
+| the slowest order, s | 9.3, 5.4, 5.2 | 8.2, 5.6, 8.3 |
+| wait at p99, ms | 2,000, 510, 383 | 967, 498, 1,000 |
+| longest stall, s | 4.5, 1.8, 1.2 | 2.3, 1.5, 2.0 |
+| calls rejected, of 3,600,000 | 56,051, 0, 0 | 0, 0, 0 |
+
+By the medians, a call takes 9% more CPU. The processors waited for their host for 4 to 98 s in each run.
