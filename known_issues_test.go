@@ -10,13 +10,9 @@ import (
 	"testing"
 )
 
-// The known issues name exactly the tests that are expected to fail, and each of those bugs has a line in the README and a page in the journal.
+// The known issues name exactly the tests that are expected to fail, and each of those bugs has its number there and a page in the journal.
 func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	issues, err := os.ReadFile("docs/known-issues.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	readme, err := os.ReadFile("README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -39,10 +35,10 @@ func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 			if marked = append(marked, test); !slices.Contains(listed, test) {
 				t.Errorf("%s (%s) is expected to fail, and is not in docs/known-issues.md", test, bug)
 			}
-			if !regexp.MustCompile(`\b` + bug + `\b`).Match(readme) {
-				t.Errorf("%s is not among the README's known issues", bug)
+			if !regexp.MustCompile(`\b` + bug + `\b`).Match(issues) {
+				t.Errorf("%s is not named in docs/known-issues.md", bug)
 			}
-			if pages, _ := filepath.Glob("journal/" + bug + "-*.md"); len(pages) == 0 {
+			if pages, _ := filepath.Glob("journal/bugs/" + bug + "-*.md"); len(pages) == 0 {
 				t.Errorf("%s has no page in the journal", bug)
 			}
 		}

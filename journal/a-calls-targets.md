@@ -2,7 +2,7 @@
 
 The redesign of the call path had five parts, and all are built: [verification with slack](who-executes.md), [one round](one-round.md), [a short hot path](short-hot-path.md), [admission by delay](admission-by-delay.md) and [pacing](pacing-entries.md).
 Three details differ from the plan. The models of caches were [made cheap](cheaper-metering.md) in place of two tiers of metering. The two designs of verification were compared on one machine and in the simulation, not on separate machines.
-And the pause for a frame is [a constant again](packets-of-a-leader.md), since a process can't measure most of a packet's cost. Admission closed [P165](P165-a-great-flood-is-admitted-at-first.md). [the-last-check](the-last-check.md) has the simulation and the check from outside.
+And the pause for a frame is [a constant again](packets-of-a-leader.md), since a process can't measure most of a packet's cost. Admission closed [P165](bugs/P165-a-great-flood-is-admitted-at-first.md). [the-last-check](the-last-check.md) has the simulation and the check from outside.
 
 ## The targets
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A client is a channel between groups that [carries no cut's number](L816-a-backup-had-a-call-and-lacked-the-one-before.md). It may also tell another client, who uses another gateway.
+A client is a channel between groups that [carries no cut's number](bugs/L816-a-backup-had-a-call-and-lacked-the-one-before.md). It may also tell another client, who uses another gateway.
 So no group may answer from after its cut while another can still take a call before its own. Groups can't cut at one instant, so something must wait.
 
 | option | |

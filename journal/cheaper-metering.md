@@ -1,6 +1,6 @@
 # Cheaper metering
 
-**The problem.** Over all replicas, a call spent 21.7 µs in guest code, where it had spent 6.7 before [the models of caches](S2-handlers-that-outlast-their-fuel.md),
+**The problem.** Over all replicas, a call spent 21.7 µs in guest code, where it had spent 6.7 before [the models of caches](bugs/S2-handlers-that-outlast-their-fuel.md),
 and 8.7 µs in entering and resetting the guest. All seven replicas now run every handler.
 
 ## Two tiers were planned, and not built

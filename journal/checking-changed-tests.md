@@ -133,7 +133,7 @@ up to `39e7113`. Five had become less strict, and are tightened. What a row does
 
 | change | is it as strict as before? |
 |---|---|
-| `7964382`, `8f3951d`: the flood test times its handler's steps itself, and unrolls them ([P30](P30-a-flood-that-was-measured-too-early.md)) | Yes. The rate, the duration, the timeout and the demands are the same, and the service can't beat 185 calls a second, as it could before. It was run once. The sizing gave 5.0 to 5.2 million steps, and a search found that 9.4 million fit the fuel. So **a processor 1.8 times as fast would run out**, at under 0.58 ns a step. The test would then fail, and not pass for no reason. |
+| `7964382`, `8f3951d`: the flood test times its handler's steps itself, and unrolls them ([P30](bugs/P30-a-flood-that-was-measured-too-early.md)) | Yes. The rate, the duration, the timeout and the demands are the same, and the service can't beat 185 calls a second, as it could before. It was run once. The sizing gave 5.0 to 5.2 million steps, and a search found that 9.4 million fit the fuel. So **a processor 1.8 times as fast would run out**, at under 0.58 ns a step. The test would then fail, and not pass for no reason. |
 | `f042c00`: replies to a full group are awaited until no call is unanswered | The old test was wrong: two runs kept 398 and 400. **But the new one also passed if none was kept, or status said nothing.** It now demands hundreds in status as well. The case of large replies passed three runs of three. |
 | `2798a8d`: `holders-cut` commits its move before the cuts | It now reaches its last part, and fails if it doesn't. **But holders no longer fell behind before the freeze,** in the order that once found a bug. Only a story did that. The old order is back as `holders-cut-early`, which adds one idle mover to each run. It passed with 2 groups of 3 and the tight tuning. A run with the default tuning, on one core, was stopped unfinished after four minutes. |
 | `2798a8d`, `1692fb8`: `restart-arriving` slows its copy, and aims twice | Stricter. It fails if it misses the copy, where it used to pass. The fault is dealt once, so the second aim repeats no verdict. The copy no longer runs at full speed. |
@@ -199,7 +199,7 @@ Someone who wrote none of these read them. None had to be put back.
 
 | change | is it as strict as before? |
 |---|---|
-| `TestAReplyMayComeFromTheNextOwner` ([H16](H16-a-replicas-key-draws-calls.md)) | It demanded what the bug was. It still demands the reply with no word from the last owner, and the exact attempts. But all its groups are up to date, which [hid a stall](H16-a-replicas-key-draws-calls.md). |
+| `TestAReplyMayComeFromTheNextOwner` ([H16](bugs/H16-a-replicas-key-draws-calls.md)) | It demanded what the bug was. It still demands the reply with no word from the last owner, and the exact attempts. But all its groups are up to date, which [hid a stall](bugs/H16-a-replicas-key-draws-calls.md). |
 | `TestCatchUpEndsThoughItIsSlowerThanMovesArrive` plays four seeds | Yes. The workload and the limits are the same, seed 1 is among them, each must end, and it fails if none misses a copy. |
 | `TestAGroupsNumberIsNotTakenTwice` starts its groups | Yes. It demands the same numbers, and a group that isn't running is now rightly refused. |
 | the large pool's test has a second path | Stricter. The first only gained a header. |
@@ -218,14 +218,14 @@ Someone who wrote none of the code read the changes to `internal/testing/blackbo
 | rejects and lost outcomes around a retirement | Stricter. A client's call is no longer excused, and one end must have been on that group, or moving just then, as the runbook said at `f65167d`. |
 | `expect` stops waiting for a call that is owed no outcome | Yes. It is the judge's own rule, and changes only for a call of `old-calls` that was refused because its session had been idle for over 10 minutes (D4). |
 | a panic is excused only while a disk is damaged; scenarios fail if they miss their aim; `no_reply` must take its 2 minutes | Stricter. |
-| `old-calls` took `expired` after 5 minutes | That was the promise, and [W5](P11-where-the-documents-promised-less.md) is now a wider one. **It demands the outcome after 5:30 and 11:00,** unless disks were filled or the service may have had 16 MiB of outcomes. |
+| `old-calls` took `expired` after 5 minutes | That was the promise, and [W5](bugs/P11-where-the-documents-promised-less.md) is now a wider one. **It demands the outcome after 5:30 and 11:00,** unless disks were filled or the service may have had 16 MiB of outcomes. |
 
 ## Three tests that failed on a crowded machine
 
 - `TestCallsGoOnAfterEachScenario` missed its premise: no stream filled. One caller may have about 14 MiB unanswered, and a callee that was short of CPU had most of that in its mailbox when it was killed.
   If the stream is not full after 5 s, a second service now sends too (`addSenders`). The load before that, and all that is demanded, are as they were.
 - `TestMovingLocalsWherePathsJoinCostsFuel` took 30 ms for what takes 0.13, five times running. It now collects the compiler's garbage first, and measures its thread's CPU time. The limit is the same.
-- `TestAHostThatIsDoneEarlyWaitsForTheNextPlay` is unchanged: see [P48](P48-the-next-play-finds-its-port-taken.md).
+- `TestAHostThatIsDoneEarlyWaitsForTheNextPlay` is unchanged: see [P48](bugs/P48-the-next-play-finds-its-port-taken.md).
 ## The last mends
 
 Someone who wrote none of these checked them. None had to be put back.
@@ -244,7 +244,7 @@ These were changed by the author of the fixes, and listed for a second person to
 
 | change | why |
 |---|---|
-| `TestCutsAloneDoNotLeaveAGroupWithoutAState` | It demanded that holders give up their states, which [S8's fix](S8-waiting-replicas-stop-their-group.md) prevents. It now demands that the first does not, and has a second case that wipes it. It no longer demands that the last one does. |
+| `TestCutsAloneDoNotLeaveAGroupWithoutAState` | It demanded that holders give up their states, which [S8's fix](bugs/S8-waiting-replicas-stop-their-group.md) prevents. It now demands that the first does not, and has a second case that wipes it. It no longer demands that the last one does. |
 | `TestAMoveIsAbortedWhenCutsLeaveOneHolder` | The first holder loses its copy to a wiped disk. The demands are the same. |
 | `TestALoneHolderThatHasDivergedIsNotCopiedToALaggard` | In a group of three the laggard is no longer rebased. A group of five is added, in which it must be. |
 | `TestTheOnlyStateIsCopiedThoughItLacksACopy` | The laggard is cut off before it has verified its copy. The demands are the same. |
@@ -287,7 +287,7 @@ Someone who wrote none of these then checked them, by the events of each story. 
 | the twins' last phase ends after 50 minutes, not 6,000 rounds | Yes, that is the same time. |
 | `TestCallsThatADeadGroupHeldEndWhenItIsRetired` is gone | Yes. Its plot remains, and now allows no lost outcome. |
 | four tests delete the callee, in place of giving it no room for copies | Yes, since only that leaves it with none. |
-| two tests of lost services' calls play two flushes before the calls must be gone | Changed with [L155](L155-a-lost-services-calls-are-dropped.md), whose bug was to drop them sooner. The demands are the same. A second person checked it: see the last section. |
+| two tests of lost services' calls play two flushes before the calls must be gone | Changed with [L155](bugs/L155-a-lost-services-calls-are-dropped.md), whose bug was to drop them sooner. The demands are the same. A second person checked it: see the last section. |
 | four tests delete the callee on full disks, and one expects a deleted service's reply in place of `Lost` | Changed with W6, since only that now leaves a callee with no copy. Each demands that the copies were left behind. A second person checked it: see the last section. |
 | `TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply` has real groups for its callees | The first case has the old pauses, and a few more of them. The reply must now also end afterwards. A second person checked it: see the last section. |
 
@@ -298,14 +298,14 @@ Someone who wrote none of these checked them. Two were mended.
 | change | is it as strict as before? |
 |---|---|
 | the judge's planted violations became those of a thorough run | It was weaker. The thorough checks caught some for the plain ones, which are all that the tests' real runs make: with the plain check of a reject's time undone, all passed. The older ones are planted in a plain run again, and that now fails. |
-| `TestTheDiskOfAnotherGroupDoesNotOverwriteAGroup` ([P77](P77-two-tests-rested-on-speed.md)) | It ignored the answers to its filler, and without that any log is short enough. Each large call must now be rejected by the service. The log went from 15 MB to 2, and both stories fail if the marks' owner is ignored. |
+| `TestTheDiskOfAnotherGroupDoesNotOverwriteAGroup` ([P77](bugs/P77-two-tests-rested-on-speed.md)) | It ignored the answers to its filler, and without that any log is short enough. Each large call must now be rejected by the service. The log went from 15 MB to 2, and both stories fail if the marks' owner is ignored. |
 | the judge's thorough checks (read only) | They only add demands, or narrow an excuse. No test's real run is thorough or deals `full-faults`, so they can't make one fail now and then. The judge's own tests use made-up records. |
 | `TestALoneHolderThatHasDivergedIsNotCopiedToALaggard` | Stricter. Both groups fail if a checkpoint is written and served with no witnesses, and if a replica's own word makes a state witnessed. It passes if only the server's check is undone, since no such checkpoint is written. |
 | `TestTheSourceKeepsACopyThatEveryHolderHasLost` | It is new, and fails if the source is released at the commit. |
 | `TestCrossedDialsEndInOneConnectionAndLoseNothing` | It fails if the loser doesn't wait, or no dial is refused. It no longer shows that the real times of a dial are long enough, which depends on the machine. |
 | `TestAValidModuleIsNotCalledInvalidWhenItsCodeCannotBeMapped` | Stricter. It fails if the system's error is blamed on the module. |
 | `status` and `top` are asked until they show what is wanted | The phrases are the same, but one answer that lacks them is let pass. No promise is made of a single answer on a busy machine. That a restart waits for its node is still shown by `TestARestartWithAProgramThatFailsOnlyAsANodeIsUndone`, which fails if it doesn't. |
-| the rest of [P65](P65-sweeps-by-hand-outran-a-writer.md), [P66](P66-tests-that-rested-on-a-quiet-machine.md), [P76](P76-tests-that-raced-on-real-processes.md) and P77 (read only) | Yes. They wait for a premise, or try again to reach it, and then demand what they did. `flip-late` and the move whose destination fills up have their old rates back before anything is judged. `TestOneTokenCannotUseUpTheGridsAddresses` is stricter. |
+| the rest of [P65](bugs/P65-sweeps-by-hand-outran-a-writer.md), [P66](bugs/P66-tests-that-rested-on-a-quiet-machine.md), [P76](bugs/P76-tests-that-raced-on-real-processes.md) and P77 (read only) | Yes. They wait for a premise, or try again to reach it, and then demand what they did. `flip-late` and the move whose destination fills up have their old rates back before anything is judged. `TestOneTokenCannotUseUpTheGridsAddresses` is stricter. |
 | the tag `slow` | The pattern in `.ci/run` matches every test in the files that have it, the two from `internal/testing/blackbox` among them. |
 
 ## Deleted callees, hitches and lost services' calls
@@ -324,7 +324,7 @@ Someone who wrote none of these checked them. None had to be put back.
 
 ## Stripped services
 
-A delete on full disks no longer leaves a callee without copies ([P11](P11-where-the-documents-promised-less.md), W6), and these tests demanded that it did. The table is their author's account, and a second person's check follows it.
+A delete on full disks no longer leaves a callee without copies ([P11](bugs/P11-where-the-documents-promised-less.md), W6), and these tests demanded that it did. The table is their author's account, and a second person's check follows it.
 
 | change | is it as strict as before? |
 |---|---|
@@ -352,7 +352,7 @@ Each was read by somebody who had not written it, and some were run against plan
 | P111: the thief's frames are kept by their senders | Yes, by reading. |
 
 Someone who wrote none of these read all eight, and broke the code in eight ways. Six were caught, as their author says. Two changes around a move's burial passed the old test and the new alike.
-`TestRetiringAnEmptyGroupLosesNoOutcomeThatIsBeingForwarded` no longer guards the doubts, but two others do. The rest are as strict, though those in `host` count keys and not the bytes that are freed, which hid [S281](S281-a-stripped-service-freed-nothing.md).
+`TestRetiringAnEmptyGroupLosesNoOutcomeThatIsBeingForwarded` no longer guards the doubts, but two others do. The rest are as strict, though those in `host` count keys and not the bytes that are freed, which hid [S281](bugs/S281-a-stripped-service-freed-nothing.md).
 
 ## Revival, admission and small moves
 
@@ -410,8 +410,8 @@ Someone who wrote none of these read them at `fb27ab3b`. Two hid a fault of the 
 
 | change | as strict? | now |
 |---|---|---|
-| A marked flood may delay others 1.25 times as long as any flood, and no longer 500 ms | **No.** The same commit had made both delay them about four times as long | [P640](P640-the-warm-up-lets-a-flood-in.md). The 500 ms are back, with no warm-up. Without the fix of H550 the wait is 1.7 s |
-| A replica that moves outpace gets another minute | **No.** It excused any replica that was late twice, which is how S531 had shown. What is left of that bug had no test | [S641](S641-moves-outpace-a-slow-follower.md). Only a replica with pages of 128 bytes is excused |
+| A marked flood may delay others 1.25 times as long as any flood, and no longer 500 ms | **No.** The same commit had made both delay them about four times as long | [P640](bugs/P640-the-warm-up-lets-a-flood-in.md). The 500 ms are back, with no warm-up. Without the fix of H550 the wait is 1.7 s |
+| A replica that moves outpace gets another minute | **No.** It excused any replica that was late twice, which is how S531 had shown. What is left of that bug had no test | [S641](bugs/S641-moves-outpace-a-slow-follower.md). Only a replica with pages of 128 bytes is excused |
 | `TestAStragglerIsGivenTheGraceForACopy` allows 10 s, not 5 | **No.** The follower had begun to fall 5.4 s behind. That was mended, and the bound stayed | 5 s again. It falls 4.5 s behind, and 16.8 without the rule |
 | A wait counts from the end of a rest of over 10 s | **No.** Any rest put off every wait, with no end. It can apply to 31 of the first 3,000 wide seeds | By 2 minutes at most. That is still weaker than before, but the drawn limit asks for such rests |
 | A staged move whose copy was given up is finished though it isn't ready | **No.** One such copy, anywhere and however long ago, excused every staged move | Only a move to that replica's group, in the minute for which it rests |
@@ -426,9 +426,9 @@ Someone who wrote none of these read them at `fb27ab3b`. Two hid a fault of the 
 | Two tests skip a step off tmpfs | The skip, yes. But the test of a wiped replica passed in silence on any "unsupported" error, also beside a failed restart | It leaves out that one step, and only on images |
 | The outside check excuses a reject for a quota | **No.** Nothing checked that the quota was reached, so one that rejected every write would have passed | The first reject must come within two payloads of it. Other calls' rejects are still judged only by their time |
 | It excuses a flood's call that was refused as `overloaded` | Yes. Only that drill's client has the excuse, and such a call must be in no ledger | |
-| Its flood's calls take a sixth of the work | Easier, and changed after it had failed. The drill is new, and what the dear calls showed is [P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md), which has its test | |
+| Its flood's calls take a sixth of the work | Easier, and changed after it had failed. The drill is new, and what the dear calls showed is [P100](bugs/P100-a-backlog-on-few-cores-outlasts-ten-seconds.md), which has its test | |
 | The demo's workload | Easier: no bursts, no skew among the busy services, shorter handlers, and on 2 cores a sixth less work. Its verdict is the same. It is a showing and no test runs it, so its passing on 2 cores is no sign of a better product | |
-| The guarantees list a limit of D27 | The limit is old: [L22](L22-resend-to-a-lost-service.md) states it, and that page is as it was at d62a20c. The guarantees of that release promised more than it did | |
+| The guarantees list a limit of D27 | The limit is old: [L22](bugs/L22-resend-to-a-lost-service.md) states it, and that page is as it was at d62a20c. The guarantees of that release promised more than it did | |
 | The tag `slow` | Yes. A search of the text finds 49 tests that use the package, and `tools/testpool` chooses all of them. A use in any other function of a test file stops it with an error. It would miss a renamed import, or a use outside test files, and there is none | |
 
 After these changes 14 wide seeds were run, and passed: three that draw long rests, six with two revivals, and five that had once failed. It was not checked that any of them still needs its allowance.
@@ -464,7 +464,7 @@ Someone who wrote none of these read them, from `fb27ab3b` on.
 That reader changed the check from outside in two places. Another found it as strict to count refused probes as one finding. That `flip-last` no longer pauses its move has had no second reading.
 
 A further reader found `TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway` as strict after 6b2b6eff: it wants the same line and the same condition from the other gateway, by the same deadline.
-Its load is narrower. One session sends bursts, where many callers made a lasting flood, whose held calls are [now refused](P550-a-floods-first-calls-wait.md). So it no longer shows what `status` says during a flood at one service.
+Its load is narrower. One session sends bursts, where many callers made a lasting flood, whose held calls are [now refused](bugs/P550-a-floods-first-calls-wait.md). So it no longer shows what `status` says during a flood at one service.
 
 ## L1700, S1504 and the undoing of S1280's fix
 

@@ -1,6 +1,6 @@
 # `swap`, `replace` and `add-group` did their work twice when they were run again
 
-**Found by** a model that read the commands after [L807](L807-an-upgrade-run-again-migrates-twice.md), and had written none of the code.
+**Found by** a model that read the commands after [L807](bugs/L807-an-upgrade-run-again-migrates-twice.md), and had written none of the code.
 
 **How it showed.** After a timeout, `swap` swapped back, `replace` ended the replacement that was catching up, and `add-group` made a second group.
 

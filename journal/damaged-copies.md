@@ -22,7 +22,7 @@ Three writers had to learn to end a table at a copy's borders: checkpoints, rest
 
 **Which spaces are copies?** Those with the record of an intake, which the checkpoint after the takeover deletes. But the record is among the bytes
 that may be damaged, and a list in the checkpoint would lack the copies begun since. So each copy also has an empty file, which has no bits to flip.
-It is removed before the checkpoint that owns the space, so a crash errs toward calling a copy owned. A backup can bring it back, so [it erases nothing by itself](L240-a-backup-over-a-replica-erased-a-service.md).
+It is removed before the checkpoint that owns the space, so a crash errs toward calling a copy owned. A backup can bring it back, so [it erases nothing by itself](bugs/L240-a-backup-over-a-replica-erased-a-service.md).
 
 **Which copy is damaged?** The error often doesn't say, and the process may die before it could be written down. So the repair checks all blocks of all
 copies. If none is damaged, the state is set aside as before. The rest of the store isn't read, since no table is shared; damage there is found again
@@ -40,7 +40,7 @@ Damage that is found after the takeover costs the state, and the first version l
 - **A restart trusted the record that says "verified".** It still does, and starts a reading at once.
 
 Reading the copy once more at the takeover would leave a smaller gap, but would stop the whole group for 0.5 s a gigabyte. And a bit that flips just after that reading
-is no different from one that flips just before it. So the gap stayed, until [L14](L14-damage-before-the-takeover.md) closed it with a reading that nothing but the source's release waits for.
+is no different from one that flips just before it. So the gap stayed, until [L14](bugs/L14-damage-before-the-takeover.md) closed it with a reading that nothing but the source's release waits for.
 
 A service of 48 KiB or less arrives through the log, and is usually taken over before a checkpoint comes, which costs nothing here. A checkpoint that does
 come gives it a record and a table of its own, at up to three more flushes for each such move. Its source offers it like any other, in case it is damaged.

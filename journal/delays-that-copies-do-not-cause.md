@@ -6,7 +6,7 @@
 
 | moves | evidence, from that run's report | cause | change |
 |---|---|---|---|
-| seven small ones, to two groups | mirrors of 8.8 to 10.4 s. Each of the two had a follower that was short of CPU time | A group waits 10 s for a [straggler](S531-a-replica-left-behind-lost-ground.md), whatever it is behind for. | A replica says when it waits at a takeover, and is a straggler only if a third of its time goes there. |
+| seven small ones, to two groups | mirrors of 8.8 to 10.4 s. Each of the two had a follower that was short of CPU time | A group waits 10 s for a [straggler](bugs/S531-a-replica-left-behind-lost-ground.md), whatever it is behind for. | A replica says when it waits at a takeover, and is a straggler only if a third of its time goes there. |
 | the 150 out of the hot group | 12 started in a second, which is what the slowest room allows | Their group was delayed throughout. | The slowest is an eighth at first, as before, and a quarter after 3 s. |
 | the 4 GB | Its mean was the least rate, 32 MiB/s. **It took 47 s more after the traffic had ended.** | By reading: entries with no call in them counted as delayed. | A group with no calls is calm. |
 | | Single means of a group with no moves vary threefold (from the run below). | By reading: the usual wait fell quickly with each short mean, and rose 128 times as slowly. | The usual is a median, and the bound is above nine tenths of the usual means. |

@@ -291,7 +291,7 @@ They ran alternately, three times each, on one virtual machine of 32 cores that 
 So a call takes about a fifth more CPU, and **this machine no longer carries `throughput`'s 250,000 calls a second**, which used to take nearly all of it. It answered 201,000 to 233,000.
 The host denied the third run of the new build three times as much CPU as any other.
 
-[L32](L32-a-diverged-replica-is-believed.md) and the other later fixes cost far more. These runs were made in the same way, with 11f36e0, on a machine that was slower or more crowded:
+[L32](bugs/L32-a-diverged-replica-is-believed.md) and the other later fixes cost far more. These runs were made in the same way, with 11f36e0, on a machine that was slower or more crowded:
 it couldn't carry `throughput` with f65167d either. The host denied the first pair most CPU. Every run passed its checks.
 
 | | f65167d | 11f36e0 |
@@ -343,34 +343,34 @@ On separate machines the extra work falls mostly on followers, but that was not 
 
 | | cost |
 |---|---|
-| [S2](S2-handlers-that-outlast-their-fuel.md) | Go code takes 1.1 to 1.3 times the fuel, and up to twice the time. A service that has ever stored a value of 1 MiB can do far fewer reads and scans in one handler |
-| [S440](S440-empty-functions-outlast-their-fuel.md) | Go handlers that run much code take up to 5% more fuel. A loop over more than about 680 small functions pays for each call as for a miss |
-| [H82](H82-a-replaced-gateways-key-lived-on.md) | replacing a gateway asks every node one question, and takes 0.7 s longer if one is down |
-| [H2](H2-falling-numbers-freeze-a-gateway.md), [H3](H3-one-token-takes-a-gateways-memory.md) | 10 to 15% more of a gateway's CPU |
-| [L32](L32-a-diverged-replica-is-believed.md) | four of seven replicas run each handler, not two. In two lightly loaded groups of 7 a call took 40% more CPU, and the median wait went from 4.5 to 8 ms. After a restart a group waits for a majority's replay, not the first |
-| [P11](P11-where-the-documents-promised-less.md) | a callee keeps a copy of each outcome, which doubles the host's own work for a call between services. An outcome on its way is on disk twice, and a delete doesn't free that copy. A service may take 48 MiB more on the disk, and a freeze a round trip to the registry |
-| [L31](L31-a-retired-group-answers.md) | a gateway that reaches neither the registry nor more than half of the groups sends no call after 10 s, and needs the registry or all groups to start again. `retire --dead` takes 11 s longer |
-| [L18](L18-deferred-reply-runs-out-in-an-outage.md) | an idle group with a deferred reply makes two entries a second |
-| [L19](L19-diverged-leader-changes-a-moving-service.md) | the median freeze went from 2.3 to 3.7 ms |
-| [L6](L6-old-disks-in-a-power-cut.md) | after a power cut that one machine doesn't survive, its group waits for `trust-disks` |
-| [L210](L210-groups-deny-a-deployed-address.md) | while the registry is down, a call to an address that doesn't exist waits for its timeout, and is `unavailable` |
-| [L211](L211-a-drained-group-renews-an-old-gateways-lease.md) | once a gateway has been replaced, retired groups count toward the need for `retire --dead --erased` |
-| [S16](S16-calls-shed-after-an-outage.md) | with 48 groups, calls to one that is down are refused from 3.4 MiB, not 32 |
-| [S8](S8-waiting-replicas-stop-their-group.md) | while a holder of an arriving copy is away, its group's logs grow and other moves to it wait. A paused move may be aborted for that |
-| [S101](S101-large-calls-stop-a-full-group.md) | no reserve is under 64 MiB, so no service can grow on a disk of 128 MiB or less |
-| [L250](L250-calls-rejected-for-their-replies-room.md) | a call whose large reply has no room waits, with its caller's later calls, where it was rejected. Its handler runs once more |
-| [L251](L251-a-call-back-through-an-outage.md) | while any group is down, no forgotten reply ends anywhere. A group with a deferred reply sends every other a small message each second or two |
-| [L301](L301-a-call-back-that-is-set-aside.md) | nor does one end while any call has waited over a second for room for a large reply, which a service can keep up ([S400](S400-a-long-line-keeps-forgotten-replies.md)) |
-| [L241](L241-a-wrong-state-spread-by-catch-up.md), [L280](L280-a-spare-of-another-branch.md) | a catch-up hashes every pair, and a restart loses the log's spare files. Neither was measured |
-| [L230](L230-a-key-is-forgotten-early.md) | the registry's memos may take 128 MiB of disk, not 64 |
-| [L420](L420-a-late-command-undid-the-next.md) | an order, and any other change that could undo another, first waits for one more entry of the registry |
-| [S281](S281-a-stripped-service-freed-nothing.md) | a checkpoint writes and syncs up to two more tables for each service that has written over 1 MiB, and 64 at most. That was not timed |
-| [S410](S410-a-move-waited-twice-for-one-replica.md) | a replica that can't reach a move's source has 10 s, not 20, before it may have to rebuild its state |
-| [S441](S441-short-steps-rested-a-service-as-a-long-one.md) | a service that holds up its group with many short steps rests for at most four times as long |
-| [S420](S420-a-gateway-never-met-an-added-group.md), [S430](S430-a-gateway-never-found-a-replaced-registry.md) | each replica that a grid didn't begin with sends every gateway a probe every 2 s |
-| [P164](P164-a-move-lifted-the-ceiling.md) | a service whose calls are being refused has them refused during its move too |
-| [S211](S211-a-damaged-configuration-spreads.md) | a node whose `node.json` is damaged stays down until the file is put back |
-| [L4](L4-builds-with-other-formats.md) | the protocol and the formats of entries, saved states, the store and the log were all raised. Nothing converts them |
+| [S2](bugs/S2-handlers-that-outlast-their-fuel.md) | Go code takes 1.1 to 1.3 times the fuel, and up to twice the time. A service that has ever stored a value of 1 MiB can do far fewer reads and scans in one handler |
+| [S440](bugs/S440-empty-functions-outlast-their-fuel.md) | Go handlers that run much code take up to 5% more fuel. A loop over more than about 680 small functions pays for each call as for a miss |
+| [H82](bugs/H82-a-replaced-gateways-key-lived-on.md) | replacing a gateway asks every node one question, and takes 0.7 s longer if one is down |
+| [H2](bugs/H2-falling-numbers-freeze-a-gateway.md), [H3](bugs/H3-one-token-takes-a-gateways-memory.md) | 10 to 15% more of a gateway's CPU |
+| [L32](bugs/L32-a-diverged-replica-is-believed.md) | four of seven replicas run each handler, not two. In two lightly loaded groups of 7 a call took 40% more CPU, and the median wait went from 4.5 to 8 ms. After a restart a group waits for a majority's replay, not the first |
+| [P11](bugs/P11-where-the-documents-promised-less.md) | a callee keeps a copy of each outcome, which doubles the host's own work for a call between services. An outcome on its way is on disk twice, and a delete doesn't free that copy. A service may take 48 MiB more on the disk, and a freeze a round trip to the registry |
+| [L31](bugs/L31-a-retired-group-answers.md) | a gateway that reaches neither the registry nor more than half of the groups sends no call after 10 s, and needs the registry or all groups to start again. `retire --dead` takes 11 s longer |
+| [L18](bugs/L18-deferred-reply-runs-out-in-an-outage.md) | an idle group with a deferred reply makes two entries a second |
+| [L19](bugs/L19-diverged-leader-changes-a-moving-service.md) | the median freeze went from 2.3 to 3.7 ms |
+| [L6](bugs/L6-old-disks-in-a-power-cut.md) | after a power cut that one machine doesn't survive, its group waits for `trust-disks` |
+| [L210](bugs/L210-groups-deny-a-deployed-address.md) | while the registry is down, a call to an address that doesn't exist waits for its timeout, and is `unavailable` |
+| [L211](bugs/L211-a-drained-group-renews-an-old-gateways-lease.md) | once a gateway has been replaced, retired groups count toward the need for `retire --dead --erased` |
+| [S16](bugs/S16-calls-shed-after-an-outage.md) | with 48 groups, calls to one that is down are refused from 3.4 MiB, not 32 |
+| [S8](bugs/S8-waiting-replicas-stop-their-group.md) | while a holder of an arriving copy is away, its group's logs grow and other moves to it wait. A paused move may be aborted for that |
+| [S101](bugs/S101-large-calls-stop-a-full-group.md) | no reserve is under 64 MiB, so no service can grow on a disk of 128 MiB or less |
+| [L250](bugs/L250-calls-rejected-for-their-replies-room.md) | a call whose large reply has no room waits, with its caller's later calls, where it was rejected. Its handler runs once more |
+| [L251](bugs/L251-a-call-back-through-an-outage.md) | while any group is down, no forgotten reply ends anywhere. A group with a deferred reply sends every other a small message each second or two |
+| [L301](bugs/L301-a-call-back-that-is-set-aside.md) | nor does one end while any call has waited over a second for room for a large reply, which a service can keep up ([S400](bugs/S400-a-long-line-keeps-forgotten-replies.md)) |
+| [L241](bugs/L241-a-wrong-state-spread-by-catch-up.md), [L280](bugs/L280-a-spare-of-another-branch.md) | a catch-up hashes every pair, and a restart loses the log's spare files. Neither was measured |
+| [L230](bugs/L230-a-key-is-forgotten-early.md) | the registry's memos may take 128 MiB of disk, not 64 |
+| [L420](bugs/L420-a-late-command-undid-the-next.md) | an order, and any other change that could undo another, first waits for one more entry of the registry |
+| [S281](bugs/S281-a-stripped-service-freed-nothing.md) | a checkpoint writes and syncs up to two more tables for each service that has written over 1 MiB, and 64 at most. That was not timed |
+| [S410](bugs/S410-a-move-waited-twice-for-one-replica.md) | a replica that can't reach a move's source has 10 s, not 20, before it may have to rebuild its state |
+| [S441](bugs/S441-short-steps-rested-a-service-as-a-long-one.md) | a service that holds up its group with many short steps rests for at most four times as long |
+| [S420](bugs/S420-a-gateway-never-met-an-added-group.md), [S430](bugs/S430-a-gateway-never-found-a-replaced-registry.md) | each replica that a grid didn't begin with sends every gateway a probe every 2 s |
+| [P164](bugs/P164-a-move-lifted-the-ceiling.md) | a service whose calls are being refused has them refused during its move too |
+| [S211](bugs/S211-a-damaged-configuration-spreads.md) | a node whose `node.json` is damaged stays down until the file is put back |
+| [L4](bugs/L4-builds-with-other-formats.md) | the protocol and the formats of entries, saved states, the store and the log were all raised. Nothing converts them |
 
 ## Where the time goes, and known limits
 

@@ -1,6 +1,6 @@
 # Eras: telling a fresh call from a forgotten one
 
-**The problem** is what was left of [L31](L31-a-full-pool-and-a-wrong-clock.md). A service that forgot very many sessions while clocks were ahead refuses their stamps for ever, and one day fresh calls have those stamps.
+**The problem** is what was left of [L31](bugs/L31-a-full-pool-and-a-wrong-clock.md). A service that forgot very many sessions while clocks were ahead refuses their stamps for ever, and one day fresh calls have those stamps.
 That page shows that nothing which a client chooses alone can help. So a call needs a number that the service has issued, and that is above the number of every call it has forgotten.
 
 | what the number is | |
@@ -33,7 +33,7 @@ No step needs a clock to be right, or to run at the right speed.
 The pipeline keeps its version: the era is optional there, so old clients and old gateways go on working with new ones. The effect on speed was not measured.
 
 **What is left.** In such a time, a client's first call is refused for its era. If a fault loses just that refusal, the client can't know that the call has not run, and reports `expired`. Only a round trip before every first call would
-avoid that. A client that kept withdrawing calls could keep the others' calls refused, until [L960](L960-old-calls-kept-fresh-ones-refused.md).
+avoid that. A client that kept withdrawing calls could keep the others' calls refused, until [L960](bugs/L960-old-calls-kept-fresh-ones-refused.md).
 
 **The tests** are `eras_test.go` in `host`, `router`, `sim` and `client` (on real processes), the second half of the client's model, the random resends of `host`, and the seeds: most sessions use eras, and a trial of the wide seeds puts them among forgotten stamps.
 

@@ -1,6 +1,6 @@
 # Knowing that the next start will find what is written
 
-**The problem.** A write to an open file succeeds wherever that file has gone. A disk that is [mounted late](L802-disk-mounted-late.md), or a folder that is [unpacked again](L803-install-loop-run-again.md), so
+**The problem.** A write to an open file succeeds wherever that file has gone. A disk that is [mounted late](bugs/L802-disk-mounted-late.md), or a folder that is [unpacked again](bugs/L803-install-loop-run-again.md), so
 left replicas confirming calls on files that no path led to.
 
 | option | why not, or why |

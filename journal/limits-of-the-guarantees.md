@@ -43,7 +43,7 @@ row needs a majority to have failed at once, though some of those may be running
 | in a group of 3, one dead replica and one restart | 2 of 3 | The same. |
 | a second replica is lost before a restarted one has been admitted | 2 of 3, or 4 of 7 | The same. It [no longer lasts](recovery.md#counting-in-elections-before-the-state-has-caught-up) until that one's state has caught up. |
 | a replica opens its disk again after finding damage, with a minority down | 4 of 7 | It was first left as it was, [wrongly](#a-second-reading). It now takes a log that is damaged, or whose flush has failed. |
-| after a power cut, two old disks and two late replicas lose calls | all | It was the default, and [now](L6-old-disks-in-a-power-cut.md) takes `--old-disks 1`. The same messages arrive when two machines are dead and no disk is old, so a group can serve in both cases or in neither. |
+| after a power cut, two old disks and two late replicas lose calls | all | It was the default, and [now](bugs/L6-old-disks-in-a-power-cut.md) takes `--old-disks 1`. The same messages arrive when two machines are dead and no disk is old, so a group can serve in both cases or in neither. |
 | fewer than 4 have their data | 4 or more | A call that was on exactly those disks is gone. |
 | a catch-up begins again from nothing | 2 or more | It costs time. Each new start needs a new failure, and the group serves meanwhile. |
 | a replacement waits for 4 of the 6 others | | With 3 failed, itself included, 4 are there. |

@@ -25,6 +25,6 @@ would leave the others' calls without an outcome.
 **The wrong guess** is the second row. A destination is sent all 24 modules at once, and unloaded half of them before they had been compiled. The
 replicas then kept those all the same, and made room by dropping the neighbour's.
 
-[S21](S21-tiny-modules-starve-a-neighbour.md) later gave modules a rank, and has small ones loaded together.
+[S21](bugs/S21-tiny-modules-starve-a-neighbour.md) later gave modules a rank, and has small ones loaded together.
 
 [many-modules](many-modules.md) later made modules smaller and quicker to load, and the budget larger and the operator's to set. These rules now act only beyond it.

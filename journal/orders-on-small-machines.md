@@ -59,6 +59,6 @@ The new build was that of the second row above, so it lacked the four points bel
 
 ## What is left
 
-- In that run of 12.7 s, over a tenth of the moves were mirrored for 8 to 10 s. That is as long as a group waits for a [straggler](S531-a-replica-left-behind-lost-ground.md), which it now does sooner. It was not traced.
+- In that run of 12.7 s, over a tenth of the moves were mirrored for 8 to 10 s. That is as long as a group waits for a [straggler](bugs/S531-a-replica-left-behind-lost-ground.md), which it now does sooner. It was not traced.
 - A destination's leader on two cores takes in 30 to 60 MiB/s, in the time between its entries, while its rate would allow three times that.
 - Every replica sends its leader a status whenever its tasks change, also at a source, where nothing waits for it.

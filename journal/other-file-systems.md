@@ -30,7 +30,7 @@ Eleven of the 15 tests then passed. These didn't:
 | `TestAWipedReplicaOnAFullDiskWaitsAndSaysWhy` | Btrfs reports freed space only after a commit, which it makes every 30 s. A waiting replica writes nothing, so it stayed down that long after it had been given space | A replica that is low on space asks for a commit, up to four times a second. The test takes 5 s. Its second half needs a tmpfs |
 | `TestAGroupThatFillsItsOwnDisksServesAndFreesThem` | It wanted three quarters of the disk free: all that an empty btrfs of that size has | There it wants what was free at first, less a sixteenth, and passes |
 | `TestAServiceThatGrowsDuringItsMoveDoesNotStopTheDestination` | It resizes a disk | Skipped on a loop device |
-| `TestACatchUpOnANearlyFullDiskEndsUnderAFloodOfLargeCalls` | Used space is reported late too, by up to 80 MiB of 1 GiB, even after `fsync`. So the test's filler took all, and not what it meant to | The filler commits. The test passed in one run of two: [S590](S590-a-full-btrfs-is-slow.md) |
+| `TestACatchUpOnANearlyFullDiskEndsUnderAFloodOfLargeCalls` | Used space is reported late too, by up to 80 MiB of 1 GiB, even after `fsync`. So the test's filler took all, and not what it meant to | The filler commits. The test passed in one run of two: [S590](bugs/S590-a-full-btrfs-is-slow.md) |
 
 CI runs two of the tests on btrfs, in `fulldisk/btrfs`.
 

@@ -27,7 +27,7 @@ waits half of that twice. The window (4 MiB) and the time before a poll (about 1
 - A move's row is urgent only for its two ends. Other groups get it with the registry's next round.
 - A group lists its own services, where it scanned every row. It also lists its streams, where it scanned 1,025 slots in each entry: 0.9% of a replica's CPU at a light load, in one profile.
 - A group could hold only an equal part of 160 MiB for another: 1.15 MiB at 140 groups. An acknowledgement now lifts that bound for 250 ms. A figure of credit in each frame
-  would be more exact, but needs new stored state, and what exceeds the receiver's memory [waits on its disk](S16-calls-shed-after-an-outage.md) anyway.
+  would be more exact, but needs new stored state, and what exceeds the receiver's memory [waits on its disk](bugs/S16-calls-shed-after-an-outage.md) anyway.
 - In the simulation, 48 and 140 idle groups of one replica exchanged no frame in 10 s. Each gateway still exchanged two frames a second with each group.
 
 ## Measured

@@ -18,7 +18,7 @@ Someone who had written none of the product ran the whole check in four parts, e
 | 9463 | the build of `--carriers`, 2 groups of 5, 4 minutes of faults | 74,567 | 869 |
 | 9472 | 4 minutes of faults, 3 groups of 7 | 80,997 | 968 |
 
-**Two limits were kept only with the slack.** A call ended 16 s after `restart-loaded`, and one 24 s after `restart-two`, where D43 promises 10 ([P642](P642-sessions-crawl-after-an-outage.md)). In the timed scenarios a lost leader cost 0.81 s at most, a cut link 1.3 s and a restart 2.0 s.
+**Two limits were kept only with the slack.** A call ended 16 s after `restart-loaded`, and one 24 s after `restart-two`, where D43 promises 10 ([P642](bugs/P642-sessions-crawl-after-an-outage.md)). In the timed scenarios a lost leader cost 0.81 s at most, a cut link 1.3 s and a restart 2.0 s.
 On a tmpfs a flush costs nothing, so these runs say nothing of slow disks.
 
 ## Between `a6524238` and `2e4c6c6a`
@@ -28,10 +28,10 @@ These had a tmpfs, 4 cores that were always full, 100 calls a second and `--slac
 | commit | seed | groups | what | result |
 |---|---|---|---|---|
 | a6524238 | 8101 | 2 of 3 | carrying: `autopilot-stages`, `migrations`, `flip-last` | **Failed,** by the check's mistake: it didn't know that the new method defers its reply, which a later owner may then give |
-| a6524238 | 8102 | 2 of 3 | carrying, with the race detector, and pages' memory cleared when it is given back; slack 10 | It found [S730](S730-first-runtimes-raced.md), and no other race. **Failed:** no backup of that slow build ended between the drill's faults |
+| a6524238 | 8102 | 2 of 3 | carrying, with the race detector, and pages' memory cleared when it is given back; slack 10 | It found [S730](bugs/S730-first-runtimes-raced.md), and no other race. **Failed:** no backup of that slow build ended between the drill's faults |
 | 08ff911f | 8103 | 3 of 7 | carrying: the two new drills, loaded restarts, and 150 s of faults with the autopilot | The drills held. **Failed:** calls ended up to 173 s after the restarts. That was P642, before its fix |
 | 08ff911f | 8104 | 2 of 3 | a build in which each flush of a table takes 0.4 s | **Failed,** as it was meant to: see below |
-| 448a3488 | 8106 | 3 of 7 | `bystanders`, `restore`, `minority-stays-down`, `holders-wiped`, `flip-minority-down` | **Failed:** a replica that had been down for 33 s was not ready 3 minutes later. It fetched a state twice, and then stayed 1,000 entries behind while moves kept arriving, as in [S641](S641-moves-outpace-a-slow-follower.md) |
+| 448a3488 | 8106 | 3 of 7 | `bystanders`, `restore`, `minority-stays-down`, `holders-wiped`, `flip-minority-down` | **Failed:** a replica that had been down for 33 s was not ready 3 minutes later. It fetched a state twice, and then stayed 1,000 entries behind while moves kept arriving, as in [S641](bugs/S641-moves-outpace-a-slow-follower.md) |
 | 13856d27 | 8108 | 3 of 7 | `edges`, `overload`, `tenants`, `move-written`, `restart-loaded`, `flip-minority-down`, `revive`, `rollout` | Those held, `restart-loaded` with 24 s of its 30. **Failed:** a call ended 45 s after two loaded restarts at once |
 | 53b48a8c | 8109 | 2 of 3 | all seven scenarios of full disks | held: 140,282 calls, 1,321 moves |
 | ed9f1cc1 | 8111 | 2 of 3 | `overload`, `restart-two`, and `restore` from a backup with patches | held: 64,675 calls, 665 moves |
@@ -67,7 +67,7 @@ Each was run once, to its end. **In 1,160,951 calls and 12,634 moves no answer w
 
 | finding | cause |
 |---|---|
-| `restart-two`, `restart-loaded` | The product's: [P642](P642-sessions-crawl-after-an-outage.md) |
+| `restart-two`, `restart-loaded` | The product's: [P642](bugs/P642-sessions-crawl-after-an-outage.md) |
 | The refused probes | Their group took almost 7 minutes to write 64 MiB, with the small caches of an even seed. Calls waited up to 13 s, mostly for checkpoints, and all seven replicas' writers stood in the kernel's queue for the disk. The Go client returned `overloaded`, which the judge takes for a call that never ends. So each later deadline failed too, and `one-outcome`. It lists only ten findings of a kind, so the record was judged again with those calls as refusals: they had hidden no other |
 | `flip-early` | The copy was so slow that five replicas came to the damage only after 61 s. They fetched it again, and the move was done |
 | `flip-last` | The drill cut the destination from the registry while the move was still copying, and it was aborted after 30 s. Probably the slow copy had been paused before its end |
@@ -83,7 +83,7 @@ Each had 3 groups of 7 and `--slack 3` unless it says otherwise, on a machine th
 
 | commit | seed | what | result |
 |---|---|---|---|
-| 000ee26f | 5391 | the whole check | **Failed,** with no wrong answer. All 12 findings were `flip-last`, which missed its case: its copy stood still at a third while the source was cut off from the registry, and was aborted after 30 s. That was the product's fault: [S560](S560-a-held-copy-stayed-held.md). One recovery from `damage` took 108 s, beside a run of CI, and was not traced |
+| 000ee26f | 5391 | the whole check | **Failed,** with no wrong answer. All 12 findings were `flip-last`, which missed its case: its copy stood still at a third while the source was cut off from the registry, and was aborted after 30 s. That was the product's fault: [S560](bugs/S560-a-held-copy-stayed-held.md). One recovery from `damage` took 108 s, beside a run of CI, and was not traced |
 | 610bd599 | 6203 | the whole check, on 4 cores | Stopped after 6 minutes, in the fifth drill, with no finding until then and no ledger judged. At 1,000 calls a second the cores were full, and `edges` alone took 224 s |
 | 610bd599 | 6205 | the whole check at 100 calls a second, on those cores, often beside a second grid | **Failed,** and was stopped after 47 minutes, at `flip-minority-down`, so no ledger was judged. The drills held. `flip-verified` and `flip-last` missed their cases as in S560. In `flip-late` the copy was held for the operators' small moves: it needed 101 s for 85%, and 90 s after the flip it had not ended, and a replica was not ready. After `restart-loaded` and `restart-two`, calls still waited at the limit of 30 s, which was not traced |
 
@@ -134,9 +134,9 @@ four broke D43, D45, D46 or D58 on the overloaded machine, one showed that W1, W
 | 98016 | recorder, aimed | 2 of 3 | a move of 1 GiB under writes, with both leaders killed | | | held: the freeze took 14 ms |
 
 **The misses of time stand as failures.** That of 98008 and five of the seven of 98006 fell in those two minutes, in which a replica of 98006 also took 70 s to fetch a state. The other two followed `restart-loaded`. 98025 worked off 833 calls without a stall, on cores that were busy or waiting for the disk
-(compare [P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md)). None was run again on a quiet machine, so the load is only the probable cause.
+(compare [P100](bugs/P100-a-backlog-on-few-cores-outlasts-ten-seconds.md)). None was run again on a quiet machine, so the load is only the probable cause.
 
-**So do the two of D58.** The floods shared 2 cores with another grid, and the service did about 100 to 500 calls a second. The gateway took 68,000 and 28,000 calls before it began to refuse, which was over a minute's work. No move made those backlogs grow, so [P164](P164-a-move-lifted-the-ceiling.md) stayed mended.
+**So do the two of D58.** The floods shared 2 cores with another grid, and the service did about 100 to 500 calls a second. The gateway took 68,000 and 28,000 calls before it began to refuse, which was over a minute's work. No move made those backlogs grow, so [P164](bugs/P164-a-move-lifted-the-ceiling.md) stayed mended.
 To find the cause, 98015 was run on 6 cores of its own, and so was `40f2a42`. Both did about 3,000 calls a second, and no call timed out.
 
 **Not checked in these runs:** 47 groups under real load or with cut links, services of over 1 GiB, real power loss, two different builds, the alerts, the benchmark, shares of memory and hostile services (D55, D59), W7 and W11 to W14, and [all that the check never does](../docs/promises.md#what-it-doesnt-check).
@@ -161,8 +161,8 @@ Each was run once, at its full rate, with [`meridian bench`](../docs/bench.md). 
 | `draw outage` | 98105 | 1,582,916 | 0 | 9.7 | every answer right |
 | `draw outage` | 98106 | | | | not run, for lack of time |
 
-**`two-down` and `blip` broke D43.** `blip` offers 210,000 calls a second, which one machine [no longer carries](earlier-figures.md#what-the-fixes-cost), so its backlog had no spare CPU ([P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md)). The cause in `two-down` was not looked for.
-The two failures of D58 above are [P165](P165-a-great-flood-is-admitted-at-first.md), which is mended since.
+**`two-down` and `blip` broke D43.** `blip` offers 210,000 calls a second, which one machine [no longer carries](earlier-figures.md#what-the-fixes-cost), so its backlog had no spare CPU ([P100](bugs/P100-a-backlog-on-few-cores-outlasts-ten-seconds.md)). The cause in `two-down` was not looked for.
+The two failures of D58 above are [P165](bugs/P165-a-great-flood-is-admitted-at-first.md), which is mended since.
 
 ### Two stalls that are unexplained
 
@@ -174,7 +174,7 @@ Each was seen once, in other tests, on a very loaded machine. Nothing was lost.
 ### The runs of `40f2a42`
 
 These 36 runs had the same check and recorder, and much the same faults. Up to six grids shared 8 cores, so times say little.
-**In 740,822 calls, 307,044 calls between services, 11,565 moves and 1,012 faults, no answer was wrong, and no confirmed call was lost. D58 was broken ([P164](P164-a-move-lifted-the-ceiling.md), mended since), and so were D43 and D45, on busy cores.**
+**In 740,822 calls, 307,044 calls between services, 11,565 moves and 1,012 faults, no answer was wrong, and no confirmed call was lost. D58 was broken ([P164](bugs/P164-a-move-lifted-the-ceiling.md), mended since), and so were D43 and D45, on busy cores.**
 
 | seed | by | what | verdict |
 |---|---|---|---|
@@ -227,7 +227,7 @@ Cases that were aimed by hand:
 - W5 is **still so**: of 31 outcomes with rising stamps, 30 of them of 1 MB, the newest 16 were kept after 375 s, and the rest were `expired`.
 - W10 is **still so**: a group of 3 with one replica dead and another restarted waited, said why, and went on after `trust-disks`.
 - **The script's test of D60 failed,** and again in a run to find the cause. It demands that a sound group be called healthy while another is down. Status called it `degraded`, for 8 bytes that waited for the dead group, which are very probably
-  [L251](L251-a-call-back-through-an-outage.md)'s roll call. That is new since `52ab8fa`. D60 forbids only the opposite error, and the dead group was reported rightly. It is mended since ([P140](P140-degraded-for-a-roll-call.md)).
+  [L251](bugs/L251-a-call-back-through-an-outage.md)'s roll call. That is new since `52ab8fa`. D60 forbids only the opposite error, and the dead group was reported rightly. It is mended since ([P140](bugs/P140-degraded-for-a-roll-call.md)).
 - D35 (the size only), D78 (a node doesn't start with another's key) and D80 held.
 
 **Not checked in these runs:** more than 4 groups, services of over 8 MiB, outages of over about 140 s, real power loss, two different builds, the alerts, the benchmark, shares and limits of memory (D55, D59), W7 and W11 to W14, and [all that the check never does](../docs/promises.md#what-it-doesnt-check).
@@ -237,7 +237,7 @@ Most scenarios ran on one size of group only. No run was aimed at the README's [
 
 Two to five grids at a time shared 7 cores, at first also with a test suite. *The check* is this page's, at a rate of 60 or 100. Its records were also read by a second judge, which excuses nothing. *Recorder* is another checker with its own service, load and faults, which it deals
 without waiting for recoveries. It replays each ledger on a model of the store, timers, open calls and deferred replies, and caught 6 of 6 planted violations. Neither of those two is in this repository.
-**In 1,070,805 calls, 17,955 moves and 1,542 faults, no confirmed call was lost, run twice, reordered or answered stale, and no node diverged. An aimed case broke W3 ([L251](L251-a-call-back-through-an-outage.md), mended since), and five runs missed limits of time on busy cores.**
+**In 1,070,805 calls, 17,955 moves and 1,542 faults, no confirmed call was lost, run twice, reordered or answered stale, and no node diverged. An aimed case broke W3 ([L251](bugs/L251-a-call-back-through-an-outage.md), mended since), and five runs missed limits of time on busy cores.**
 
 | seed | by | groups | faults | calls | moves | verdict |
 |---|---|---|---|---|---|---|
@@ -270,7 +270,7 @@ A dead group's backlog reached 32.1 MiB, which is over the 32 of D49 as worded.
 ### The runs of `9f1dafe`
 
 These are the whole check on `9f1dafe`, with a slack of 1, a rate of 200 and a largest service of 16 MiB. Three ran at a time, each on 9 or 10 cores of its own, and *busy* is the median of those cores' use. Each was run once.
-**Every promise held in all five runs of the check: no answer was wrong, no confirmed call was lost, and no node diverged or panicked. Two runs of the benchmark on few cores missed the 10 s of D43 ([P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md)).**
+**Every promise held in all five runs of the check: no answer was wrong, no confirmed call was lost, and no node diverged or panicked. Two runs of the benchmark on few cores missed the 10 s of D43 ([P100](bugs/P100-a-backlog-on-few-cores-outlasts-ten-seconds.md)).**
 
 | seed | groups | faults | busy | calls | moves done | verdict |
 |---|---|---|---|---|---|---|
@@ -314,14 +314,14 @@ These had a slack of 1, a rate of 200 and a largest service of 16 MiB. One ran a
 
 | seed | program | groups | faults | busy | calls | moves done | verdict |
 |---|---|---|---|---|---|---|---|
-| 93004 | `0025be8` | 2 of 5 | the six scenarios of full disks | 88% | 150,224 | 365 | every promise held. But `status --json`, run by hand, panicked ([P85](P85-json-of-a-refused-service.md)) |
+| 93004 | `0025be8` | 2 of 5 | the six scenarios of full disks | 88% | 150,224 | 365 | every promise held. But `status --json`, run by hand, panicked ([P85](bugs/P85-json-of-a-refused-service.md)) |
 | 94002 | `0025be8` | 2 of 5 | 9 scenarios of disks and copies, and `old-disks` | 82% | | | **not judged**: a new part of the check itself panicked, and the record was lost |
 | 94002 | `0025be8` | 2 of 5 | the same, with that mended | 82% | 170,774 | 660 | **failed** `commands` (P85). All else held |
 | 94003 | `0025be8` | 2 of 5 | `full-faults` | 71% | 52,807 | 288 | **failed** `commands` (P85). All else held |
 | 93004 | `d52bcfa` | 2 of 5 | five scenarios of full disks, `holders-cut` and `retire-dead` | 90% | 146,690 | 232 | every promise held |
 | 94004 | `d52bcfa` | 3 of 3 | `bystanders`, `tokens`, `full-faults`, `drain`, and 15 that overlap, 3 min | 58% | 229,406 | 1,671 | every promise held |
 | 94005 | `d52bcfa` | 2 of 7 | those that overlap, 3 min | 61% | 58,958 | 283 | every promise held |
-| 94006 | `d52bcfa` | 3 of 3 | 12 other drills | 76% | 164,563 | 3,124 | **failed** `limits`: an early call was refused after 18 s, not 5, as its service kept moving ([P86](P86-each-move-renews-an-early-calls-wait.md), mended since). All else held |
+| 94006 | `d52bcfa` | 3 of 3 | 12 other drills | 76% | 164,563 | 3,124 | **failed** `limits`: an early call was refused after 18 s, not 5, as its service kept moving ([P86](bugs/P86-each-move-renews-an-early-calls-wait.md), mended since). All else held |
 | 94007 | `50b41f7` | 2 of 5 | `full-faults`, `full-disk`, `full-minority`, `full-restarts` | 74% | 97,219 | 332 | every promise held |
 
 The first was watched in `full-retried`, as that had failed before. The leader's store made no compaction with 200 MiB free, and had 2,409 tables after 100 s, where its healthy peers had 99 (S58, which `d52bcfa` mends). So a majority refused growth
@@ -355,7 +355,7 @@ These are the whole check on `5dc9ce1`, which has all fixes but L57 and S57, wit
 | 93001 | 2 of 7 | 20 scenarios of leaders, links, restarts and clocks | 135,568 | 1,299 | **failed** `progress`: 67 calls still waited 10 s after `restart-loaded`. The last took 28.6 s, in which `restart-two` killed its group again. All other limits held |
 | 93002 | 3 of 7 | all that overlap, 6 min, with the autopilot | 99,859 | 618 | every promise held |
 | 93003 | 2 of 7 | every drill but `flood-mover`, and `retire-dead` | 235,233 | 2,414 | **failed** `progress`: the drill `autopilot` missed its aim, as `rebalance` proposed nothing in 30 s. All else held |
-| 93004 | 2 of 5 | 15 scenarios of disks and copies, and `old-disks` | 341,782 | 1,369 | **failed** `one-outcome`: one resend was told `expired` ([L57](L57-a-resend-joins-a-call-with-another-stamp.md)). All else held |
+| 93004 | 2 of 5 | 15 scenarios of disks and copies, and `old-disks` | 341,782 | 1,369 | **failed** `one-outcome`: one resend was told `expired` ([L57](bugs/L57-a-resend-joins-a-call-with-another-stamp.md)). All else held |
 | 93005 | 12 of 3 | 4 drills, and 30 s of 3 faults | 127,964 | 1,984 | every promise held |
 | 93006 | 3 of 3 | every drill but `old-calls`, with `retire-dead`, `long-pause` and `long-freeze` | 266,516 | 1,827 | **failed** `progress`: a call took 11.1 s after `large-replies`. All else held |
 | 93007 | 2 of 5 | all that overlap, 4 min | 76,447 | 436 | every promise held |
@@ -424,9 +424,9 @@ yet to hear of the latest table. And in 92004 six sessions that had been idle fo
 
 | seed | groups | drills | what broke, beside late copies of upgrades |
 |---|---|---|---|
-| 92019 | 2 of 7 | `old-disks` | `saved`: another call had the place of a confirmed one ([L6](L6-old-disks-in-a-power-cut.md)). The last replica never became ready |
+| 92019 | 2 of 7 | `old-disks` | `saved`: another call had the place of a confirmed one ([L6](bugs/L6-old-disks-in-a-power-cut.md)). The last replica never became ready |
 | 92015 | 2 of 5 | `old-disks` | `recovery`: the group went on without its last replica, and then stuck. The drill did not yet read the ledger at once |
-| 92017 | 2 of 7 | `deposed-export` | `never-stale`, after the cut and after the pause ([L9](L9-export-lacks-confirmed-calls.md)). Also `one-outcome`, for handlers that had trapped |
+| 92017 | 2 of 7 | `deposed-export` | `never-stale`, after the cut and after the pause ([L9](bugs/L9-export-lacks-confirmed-calls.md)). Also `one-outcome`, for handlers that had trapped |
 | 92021 | 2 of 3 | `edges`, `large-replies`, `exit-codes`, `plans`, `tokens` | a refused order moved its service when its key came again, `token revoke` left a token valid, and two roles could do too much. The other three drills had found nothing by then |
 
 **Why a call took 37 s in 91013,** below: its cores were too few. Seed 92013 dealt only `restart-loaded`, overlapping, for 60 s to 2 groups of 7 of `7c6faa3`, at a rate of 150. Both runs of it held, with a slack of 3.
@@ -462,7 +462,7 @@ Only 91011 had every scenario but `holders-cut-early`, which came later. [promis
 that all was well. That looks like a backlog on too few cores: 91025 dealt the same two faults at once on 9 cores, and its calls took 2.6 s after the last.
 But the two runs differ in their timing and their program, and no older build was compared, so it is not proved. The same seed on 10 cores ended on other faults, so it doesn't prove it either.
 
-In 91003 `RetireGroup` with `dead` was also refused with "group 2 is not down", though it was, whenever the request's deadline was under the 5 s for which the grid watches the group. That was [P17](P17-a-check-cut-short-refuses.md), and has been mended since.
+In 91003 `RetireGroup` with `dead` was also refused with "group 2 is not down", though it was, whenever the request's deadline was under the 5 s for which the grid watches the group. That was [P17](bugs/P17-a-check-cut-short-refuses.md), and has been mended since.
 
 Two runs of [`meridian bench`](../docs/bench.md), which has a checker of its own and reads the nodes' logs too, paused minorities during many small moves. Both passed, and both were overloaded.
 
@@ -794,7 +794,7 @@ They are those of [guarantees.md](../docs/guarantees.md), in bold, and of the ot
 | † Timers fire in order, also if full disks have put them off | In no ledger does one pass an earlier one, unless that one's handler traps | `timers` | held |
 | † A deletion excuses nothing before it, keeps the outcomes, and ends the service | A witness that is deleted has no ledger, so its receipts are compared with each other. No call to it is rejected or loses its reply before then, no outcome is dropped early, and no call that is sent after the confirmation runs | `one-history`, `never-stale`, `one-outcome`, `no-needless-reject` | held |
 | † Every order's resend gets the first answer, and a swap is accepted whole or not at all | The moves in both answers | `decisions-stand` | held |
-| † The commands that watch a grid work in any state | `status`, `top`, `slow`, `moves`, `services` and `audit` never crash, and print JSON if they are asked to | `commands` | held. It **failed** before [P85](P85-json-of-a-refused-service.md) was mended |
+| † The commands that watch a grid work in any state | `status`, `top`, `slow`, `moves`, `services` and `audit` never crash, and print JSON if they are asked to | `commands` | held. It **failed** before [P85](bugs/P85-json-of-a-refused-service.md) was mended |
 | No node panics or diverges, and no state is disputed | Every line of every node's log. A node may panic or end only while its disk is damaged | `no-alarm` | held |
 | A service's clock never goes back | The ledger's times, across leaders and moves | `clock` | held |
 | An order sent twice moves nothing twice. The registry's decisions stand | The second sending gets the first one's order. No accepted move is forgotten, no commit or abort is taken back, and the sequence never falls | `decisions-stand` | held |

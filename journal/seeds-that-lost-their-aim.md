@@ -42,7 +42,7 @@ A wide trial backs the grid up, destroys a group at some phase of a move, and re
 calls that overloaded a service for good under tiny limits, and pages larger than a drawn limit on a handler's writes.
 
 The witness numbers its calls from its own state, so a revived one used numbers again. At first the audit let each callee see them go back once, and checked those calls no further. Revival seeds drew no deadlines, and restored grids checked none.
-Now the simulation tells the witness where its numbers begin, and remembers that by the handler's seed, so that a replay gets the same. All four exceptions are gone, and the first 200 seeds found [L600](L600-a-lost-call-ran-after-the-revived-ones.md).
+Now the simulation tells the witness where its numbers begin, and remembers that by the handler's seed, so that a replay gets the same. All four exceptions are gone, and the first 200 seeds found [L600](bugs/L600-a-lost-call-ran-after-the-revived-ones.md).
 
 ## Three excuses that were taken back
 
@@ -70,7 +70,7 @@ That hunt found two that had lost their aim:
 ## Replicas that moves outpace
 
 Two trials waited a minute for all replicas to be ready at once, while the operator kept moving services. Wide seeds 1000204 and 1201017 failed there at `610bd599`, 2 of 700. Every unready replica had drawn
-pages of 128 bytes, and needed many seconds for each copy. Moves [don't wait for such a one](S531-a-replica-left-behind-lost-ground.md), by design, since it would cost each of them 10 s. So the demand was more than is promised.
+pages of 128 bytes, and needed many seconds for each copy. Moves [don't wait for such a one](bugs/S531-a-replica-left-behind-lost-ground.md), by design, since it would cost each of them 10 s. So the demand was more than is promised.
 It stands as it was, unless each unready replica has passed one late takeover in that minute and is late again. Then the operator rests, and they have another minute.
 
 ## Rests that fill a wait
@@ -90,7 +90,7 @@ Wide seeds 21 and 24 had failed on builds that were never kept. At `a32aa662` th
 | | |
 |---|---|
 | 21, promise 1 | 4 of the first 81 runs. Each time a revived service had said `expired`, rightly, 2 to 16 ms before the simulated operator learnt which services were revived. `e9dc6429` had since mended the check. |
-| 21, other failures | 3 took a refused export for an empty one, which `5535d9ba` had mended. 2 were [S603](S603-a-diverged-leaders-seal.md). |
+| 21, other failures | 3 took a refused export for an empty one, which `5535d9ba` had mended. 2 were [S603](bugs/S603-a-diverged-leaders-seal.md). |
 | 24, slow moves | None of 100 runs failed, and the longest took 47 s. Its slowest move took 15 s, of which 11 were the copy, with 17 of the limits on transfers lowered. |
 
 ## A staged copy that was given up

@@ -1,7 +1,7 @@
 # Sharing the API among tenants
 
-**The problem.** Calls were shared fairly, and requests of the API were charged to nobody. Within its own limits one tenant could stop the registry ([H800](H800-listing-tokens-takes-the-registry-down.md)),
-stall a group ([H801](H801-a-view-token-stalls-calls.md)), or push others' records out ([L808](L808-another-tenant-pushes-out-a-key.md)).
+**The problem.** Calls were shared fairly, and requests of the API were charged to nobody. Within its own limits one tenant could stop the registry ([H800](bugs/H800-listing-tokens-takes-the-registry-down.md)),
+stall a group ([H801](bugs/H801-a-view-token-stalls-calls.md)), or push others' records out ([L808](bugs/L808-another-tenant-pushes-out-a-key.md)).
 
 **The rule.** A request has an *account*: its tenant, or its subject if it has none. Operators and the grid's own work have the empty one. It is admitted once, at the gateway.
 Whatever it can reach from there refuses or evicts the account that holds most, and keeps room for the empty one.
@@ -29,7 +29,7 @@ None of these was measured. The scripts of H800 and H801, and the test below, we
 | | large calls on their way to a group | **one bound for each group** |
 | group | the leader's queue of calls for the log | **one bound for all** |
 | | time for handlers | by tenant, then by service: `host/shares.go` |
-| | memory for waiting messages and for records | the largest service is refused first, and each tenant has [its part](K55-a-tenants-subjects-fill-a-service.md#its-services-took-the-groups-memory) |
+| | memory for waiting messages and for records | the largest service is refused first, and each tenant has [its part](bugs/K55-a-tenants-subjects-fill-a-service.md#its-services-took-the-groups-memory) |
 | | a service's sessions and outcomes | by subject and by tenant |
 | | unanswered calls, and the streams to other groups | **by service** |
 | | messages that wait for a row or a proof | with the waiting messages, and on the disk beyond that |
@@ -37,12 +37,12 @@ None of these was measured. The scripts of H800 and H801, and the test below, we
 | replica | the machine lane, for questions | accounts take turns and have a quarter of the time; copies and expired questions are dropped: `replica/questions.go` |
 | | questions that wait for an entry, answers that wait to be verified, and commands that wait for the log | **16 MiB each, for all.** Only the gateways' turns bound a tenant's part |
 | | images for exports | the account that reads most gives one up: `transfer/images.go` |
-| | the queue of modules to compile | **in order of arrival,** bounded by the tenant's half of the budget. Waiting there [aborts nothing](P800-moves-aborted-while-modules-wait.md) |
+| | the queue of modules to compile | **in order of arrival,** bounded by the tenant's half of the budget. Waiting there [aborts nothing](bugs/P800-moves-aborted-while-modules-wait.md) |
 | registry | pending commands | an `admission.Pool`, and a quarter is kept: `registry/shares.go` |
 | | answers for requests and for keys, and the audit trail | `record.Ring` |
 | | addresses, tokens, modules in use, a group's budget for modules | a part of what is left, as before |
 | | modules that no service uses | the sender that has most loses its oldest: `registry/spare_modules.go` |
-| | the history of the table | the last 32 rows of `open`, `close` and `upgrade` for each service ([H1263](H1263-a-tenant-grows-the-tables-history.md)) |
+| | the history of the table | the last 32 rows of `open`, `close` and `upgrade` for each service ([H1263](bugs/H1263-a-tenant-grows-the-tables-history.md)) |
 
 The rows in bold have no share by tenant yet.
 

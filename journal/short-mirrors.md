@@ -70,7 +70,7 @@ What each gains by itself was not measured, unless a figure is given.
 - A copy's verification, and its reading after the takeover, queued behind a running checkpoint. A checkpoint still waits for that reading, but only for the takeovers that it contains.
 - A replica fetched the copies with the best relief first, so those that kept coming passed a larger one for up to 14 s. Mirrored copies now go in turn, and the registry ranks an order's busy services.
 - A copy of up to 1 MiB comes in one page, and so needs one table. One fetch for many services was again not built: the frames cost little beside the tables.
-- The seal waited for a majority's statuses to say that they had frozen the same state ([L19](L19-diverged-leader-changes-a-moving-service.md)). Since results wait for a majority's hashes, that only cost a round trip.
+- The seal waited for a majority's statuses to say that they had frozen the same state ([L19](bugs/L19-diverged-leader-changes-a-moving-service.md)). Since results wait for a majority's hashes, that only cost a round trip.
 - A hot move that had stopped getting on held every large copy at its groups until it was aborted, after 30 s. Now it does for one.
 
 ## Not built
@@ -80,5 +80,5 @@ What each gains by itself was not measured, unless a figure is given.
 
 ## What is left
 
-- A replica that is [left behind](leaving-replicas-behind.md) makes one after another the copies that its peers made side by side. Moves now wait for it, but [not in every case](S531-a-replica-left-behind-lost-ground.md).
+- A replica that is [left behind](leaving-replicas-behind.md) makes one after another the copies that its peers made side by side. Moves now wait for it, but [not in every case](bugs/S531-a-replica-left-behind-lost-ground.md).
 - An order that can't learn its services' sizes in 150 ms is not known to be urgent, so its destinations start slowly.

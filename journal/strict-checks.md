@@ -10,7 +10,7 @@ Runs on real processes had 3 cores of a busy machine.
 
 | | the allowance | now | chosen seeds |
 |---|---|---|---|
-| 7 | Moves stopped for a replica that they outpaced, and it had a second minute | **Gone.** | 25 of those trials among many modules pass. One that was chosen for row 10 fails: [S1280](S1280-a-slow-follower-is-never-ready-amid-moves.md) |
+| 7 | Moves stopped for a replica that they outpaced, and it had a second minute | **Gone.** | 25 of those trials among many modules pass. One that was chosen for row 10 fails: [S1280](bugs/S1280-a-slow-follower-is-never-ready-amid-moves.md) |
 | 8 | A service's long rest put off every wait, by up to 2 minutes | **Replaced.** Every wait has its old limit. A seed with long handlers and a lowered `HoldUp` has a `LongestRest` of 10 s at most, which is more than those earn by default. `TestALongRestHoldsUpOnlyItsService` has a rest of 40 s | With no allowance and no bound, 1 of 25 failed: 58003188, whose `HoldUp` of 24 ms orders rests of 30 s. With the bound 70 pass |
 | 9 | The leap in time came after 20 s, though a replica wasn't ready | **Gone.** | 25 with room for few outcomes pass |
 | 10 | A staged move was finished though it wasn't ready | **Gone.** | 24 of 25 whose sources keep under 65 bytes of changes pass. The other is S1280 |
@@ -25,10 +25,10 @@ The seeds for which rows 9 to 11 were made take other courses today, and nothing
 | check | now |
 |---|---|
 | Rests of 10 s at most | The bound has gone, with no allowance in its place. 13 seeds with a `HoldUp` under 30 ms pass, as does 58003188, which takes another course today. A seed in which two such rests meet one call would still fail. `TestACallToARestingServiceEndsWhateverHappensMeanwhile` adds a kill, a power cut and a move |
-| Small calls in a surge | They take at least 4 ms in every seed. That showed [S1591](S1591-a-backlog-took-minutes-with-a-tiny-budget.md) |
+| Small calls in a surge | They take at least 4 ms in every seed. That showed [S1591](bugs/S1591-a-backlog-took-minutes-with-a-tiny-budget.md) |
 | `flushTwice` restarted the host | Each of its tests runs both with and without those restarts |
 | No test raced a call with a first `open` | `TestACallAfterAFirstOpenIsNotRefusedByAnOlderLookup` |
-| Scenarios had no deeds | All have. That changed their delays, and showed [S1592](S1592-an-image-for-a-peer-starves-a-full-follower.md). Two scenarios had rested on their seed: one cut a link up to 5 ms late, and one didn't expect its callee to reject a call on purpose |
+| Scenarios had no deeds | All have. That changed their delays, and showed [S1592](bugs/S1592-an-image-for-a-peer-starves-a-full-follower.md). Two scenarios had rested on their seed: one cut a link up to 5 ms late, and one didn't expect its callee to reject a call on purpose |
 
 ## Other tests
 
@@ -46,7 +46,7 @@ The seeds for which rows 9 to 11 were made take other courses today, and nothing
 ## The waits after faults
 
 Rows 3 and 4 were that the check from outside had gone from a slack of 1 or 2 to 3 and a tmpfs, and that P642's symptom had lost its number and its test.
-The symptom has both again, as [S963](S963-a-loaded-restart-outlasts-ten-seconds.md), whose page has runs with a slack of 1 on a disk. The simulation holds loaded restarts to the promised 10 s.
+The symptom has both again, as [S963](bugs/S963-a-loaded-restart-outlasts-ten-seconds.md), whose page has runs with a slack of 1 on a disk. The simulation holds loaded restarts to the promised 10 s.
 
 But on real processes CI allowed 100 s, and never ran `restart-two` or timed a lost leader. Its part `waits` now runs five such scenarios alone, with groups of 3 and no tmpfs of their own.
 These are the seconds of four runs with a slack of 2, on 3 cores of a machine whose load was over 100. The first failed.
@@ -67,7 +67,7 @@ So CI has a slack of 3, which is still weaker than the promise. A smaller one ma
 |---|---|
 | A rollout's longest wait | The part `rollouts` runs last and alone, and allows 3 s. From the last release it was 0.8 and 1.2 s. From the first, with 23 nodes on 3 cores, it was 2.95 and 2.5 s |
 | `TestLeadersAreKilledAtEveryStep` | That part runs its 18 cases. Each takes about 5 minutes of CPU. Twelve were run once, with no error: all but `staged/lost`, `started/lost`, `opened/restarted`, `fenced/restarted` and the two of `exec` |
-| The flooded catch-up on btrfs | Still not run: see [S590](S590-a-full-btrfs-is-slow.md) |
+| The flooded catch-up on btrfs | Still not run: see [S590](bugs/S590-a-full-btrfs-is-slow.md) |
 | Scenarios play one seed | They still do. `-shift N` plays them all with another |
 
 ## Tests that failed now and then
@@ -114,7 +114,7 @@ A model that had written none of the changes read them.
 | `TestAHandshakeThatMetAPauseIsNoLongRoundTrip`, whose helper changed | Yes. It fails if a ping doesn't shorten the round trip |
 | The client's model at a token's rate | Nearly the same workload: a flow is held 55,825 times, and was 57,963 times. Its checks are unchanged |
 | `killAtSteps` | Yes, by reading: every kill must still happen. One whose watcher is late now comes after the rollout, where it used to fail the test |
-| [P2100](P2100-tests-that-rested-on-one-answer.md): `keepsFailing`, `shows`, `downAndRestore` and the pauses of a busy group | Yes, by reading. Every run of a refused command must fail |
+| [P2100](bugs/P2100-tests-that-rested-on-one-answer.md): `keepsFailing`, `shows`, `downAndRestore` and the pauses of a busy group | Yes, by reading. Every run of a refused command must fail |
 | P2100: `mayStop` | For a wrong yes, a lasting no and P950's timeout, by reading. A no that passes is accepted, as documented |
 | P2100: the flipped bit, and the freeze | Yes, by reading, once the fault is made. A run that can't make it is skipped or tries again |
 

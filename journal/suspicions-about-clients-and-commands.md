@@ -6,20 +6,20 @@ Models that tested the product, and had written none of it, left these with no s
 
 | the suspicion | where |
 |---|---|
-| A linked program is not flushed | [S970](S970-a-linked-program-was-not-flushed.md) |
-| A closed replica reports no free space | [P971](P971-a-full-disk-ended-its-alert.md) |
-| `import` from a pipe | [P972](P972-an-import-from-a-pipe.md) |
-| A `Call` of over 2 MiB | [P973](P973-a-very-large-call-was-left-in-doubt.md) |
-| `canceled` at a handover | [P974](P974-canceled-at-a-handover.md) |
-| A proxy's 404 | [P975](P975-a-go-proxys-404-passed-for-a-gateways.md), [L891](L891-a-missing-error-page-is-taken-for-a-refusal.md) |
-| `timeoutMs: Infinity` never ends | [S816](S816-typescript-client-hangs-in-a-silent-reply.md) |
-| A session is forgotten soon after a deferred reply | [P890](P890-a-session-is-forgotten-soon-after-a-deferred-reply.md) |
-| The TypeScript client is told `overloaded` for a wait of over 1 s | [S1581](S1581-a-typescript-call-was-refused-for-a-short-wait.md) |
-| Origins are not saved | [P814](P814-a-restarted-gateway-forgets-the-origins.md) |
-| The API's `Call` ignores `Meridian-Received`, and is told of gaps | [S805](S805-api-calls-are-never-acknowledged.md) |
-| A name's third address is never tried | [S810](S810-one-dead-name-server.md) |
-| Nothing names a lack of inodes | [S828](S828-no-free-inode.md) |
-| The install loop is run again, and undoes edits | [L803](L803-install-loop-run-again.md) |
+| A linked program is not flushed | [S970](bugs/S970-a-linked-program-was-not-flushed.md) |
+| A closed replica reports no free space | [P971](bugs/P971-a-full-disk-ended-its-alert.md) |
+| `import` from a pipe | [P972](bugs/P972-an-import-from-a-pipe.md) |
+| A `Call` of over 2 MiB | [P973](bugs/P973-a-very-large-call-was-left-in-doubt.md) |
+| `canceled` at a handover | [P974](bugs/P974-canceled-at-a-handover.md) |
+| A proxy's 404 | [P975](bugs/P975-a-go-proxys-404-passed-for-a-gateways.md), [L891](bugs/L891-a-missing-error-page-is-taken-for-a-refusal.md) |
+| `timeoutMs: Infinity` never ends | [S816](bugs/S816-typescript-client-hangs-in-a-silent-reply.md) |
+| A session is forgotten soon after a deferred reply | [P890](bugs/P890-a-session-is-forgotten-soon-after-a-deferred-reply.md) |
+| The TypeScript client is told `overloaded` for a wait of over 1 s | [S1581](bugs/S1581-a-typescript-call-was-refused-for-a-short-wait.md) |
+| Origins are not saved | [P814](bugs/P814-a-restarted-gateway-forgets-the-origins.md) |
+| The API's `Call` ignores `Meridian-Received`, and is told of gaps | [S805](bugs/S805-api-calls-are-never-acknowledged.md) |
+| A name's third address is never tried | [S810](bugs/S810-one-dead-name-server.md) |
+| Nothing names a lack of inodes | [S828](bugs/S828-no-free-inode.md) |
+| The install loop is run again, and undoes edits | [L803](bugs/L803-install-loop-run-again.md) |
 | A disk from before two rollouts, and a build that can't run | [their page](old-disks-across-rollouts.md) |
 | A gateway that is not fenced refuses `--withdraw` | `rolloutStep` lets that through |
 | In TypeScript, `text` drops a byte order mark, and half of a character in a method throws `URIError` | `oddText` of `TestTheTypeScriptClientAgainstAModel` |
@@ -50,7 +50,7 @@ None of these loses a call or gives a wrong reply.
 - A hub that has not heard of a new group may call a rollout done. A gateway now learns the members before it stages one.
 - `busy` for a group that has lost its majority. It didn't show with 30 small calls: `TestNoCallRunsThatWasRefusedForAGroupWithoutItsMajority`, in `sim`. A flood was not tried.
 - Each seen once, and not traced: a rollout of over 100 s, a follower that caught up for 45 s, a bare majority that waited out a slow disk, and the lead offered to a follower that got no entries.
-- Pages that shared a token with Go pipelines got only `rate_limited`, 20 to 45 s after some faults. Two callers still did after the fix of [P946](P946-resends-used-up-a-rate.md). A pipeline that is slowed leaves none of the rate to others, and resends after quick refusals count toward it. That cause was not isolated.
+- Pages that shared a token with Go pipelines got only `rate_limited`, 20 to 45 s after some faults. Two callers still did after the fix of [P946](bugs/P946-resends-used-up-a-rate.md). A pipeline that is slowed leaves none of the rate to others, and resends after quick refusals count toward it. That cause was not isolated.
 - Each seen once by a model that tested clients, and not traced:
   - `status` called a healthy group down, through a gateway whose links to it had been cut.
   - A pipeline on a slow link was closed every 30 s, since one deadline covers a whole batch. All replies came.

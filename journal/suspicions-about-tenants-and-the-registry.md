@@ -13,19 +13,19 @@ A model that had written none of the code listed these by reading a3ed2929 and i
 | A plan in JSON ignores a misspelt `source` | A move may have only the keys that a dry run prints | `TestAPlanInJSONRefusesAMisspeltSource` |
 | An import that meets a quota doesn't name it | The gateway passes on the refusal's own words | none |
 | All tenants wait in one line to compile, explain or tally | [Turns by tenant](sharing-among-tenants.md) | `TestAPlaceGoesToTheAccountThatHoldsFewest` |
-| A copy is aborted behind four from another group | The rule of [P801](P801-a-copy-that-waits-is-aborted.md) | only for a wait for the rate |
-| A large move with `--rate` waits behind a staged copy | [P803](P803-ordered-move-waits-for-staging.md) | `TestRules` |
+| A copy is aborted behind four from another group | The rule of [P801](bugs/P801-a-copy-that-waits-is-aborted.md) | only for a wait for the rate |
+| A large move with `--rate` waits behind a staged copy | [P803](bugs/P803-ordered-move-waits-for-staging.md) | `TestRules` |
 
 ## Ruled out, by reading
 
 - **After `close`, a cut-off group's services can still call** (K58). The command then fails, and names that group. Nothing has been confirmed, and the manual says that it returns when every group knows.
   Checking in the callee's group would not close the gap, since that group can be the one that is cut off. `TestACloseIsNotConfirmedWhileAnotherGroupIsCutOff` holds this.
 - **"No room for another unanswered call" names the wrong cause** (K14). In a3ed2929 both SDKs already go on: "or no word from the registry on a new address". `status` says which it is.
-- **`retire --dead` always picks the first open group,** as `drain` did in [S827](S827-drain-never-ends.md). That heir copies nothing, so there is no move to abort.
-- **A deploy is refused after a minute behind a large order's modules.** Since [P800](P800-moves-aborted-while-modules-wait.md) that minute counts from the group's last compiled module.
+- **`retire --dead` always picks the first open group,** as `drain` did in [S827](bugs/S827-drain-never-ends.md). That heir copies nothing, so there is no move to abort.
+- **A deploy is refused after a minute behind a large order's modules.** Since [P800](bugs/P800-moves-aborted-while-modules-wait.md) that minute counts from the group's last compiled module.
 
 ## True, and not changed
 
 - `ListMoves` tells an order of other tenants from an unused number. That shows how many orders there have been, as the gaps in a tenant's own numbers do, and the manual says so.
 - A move's size rises to what its copy has fetched, and counts so toward what may be staged. The seal puts it right. No refusal has been seen.
-- A quota of bytes can be passed in several groups at once: see [K57](K57-a-burst-passes-a-quota-of-bytes.md).
+- A quota of bytes can be passed in several groups at once: see [K57](bugs/K57-a-burst-passes-a-quota-of-bytes.md).

@@ -79,7 +79,7 @@ One run of each, at 575bd942. No answer was wrong in either.
 | the stall | 10.1 s | 176 s |
 | moves | nine tenths in 9.3 s, and the 4 GB in 84 s | 372 done, 128 aborted |
 
-So the rate is carried: leaders' machines used about 1.15 cores. The worst waits of both runs began when the hot group's leader gave way, which led to [S630](S630-a-hand-over-swamped-its-leader.md).
+So the rate is carried: leaders' machines used about 1.15 cores. The worst waits of both runs began when the hot group's leader gave way, which led to [S630](bugs/S630-a-hand-over-swamped-its-leader.md).
 
 A try to show that on the two loaded groups failed. It had four of the hot group's seven away for 8 s. With the fix and without, some calls were still waiting 54 s after the outage (1,159 and 448 of 7.3 million), their number falling slowly,
 when my time limit ended both runs with no verdict. That tail is not traced. Explaining the moves' longest waits took 22% of the gateways' CPU there.
@@ -99,13 +99,13 @@ One run of each, at 7e114c03, built with the profile. The round trip was 2 ms. 4
   I ended the run at second 171, with waits of 152 s, so **it has no verdict.**
 
 So S630 was not the whole cause. A guess: a drive call waits for sixteen callees, so one group's backlog holds a large share of all calls; that backlog lies in the other groups' streams, where admission sees too little of it; and the
-gateways then resend what they hold. [P642](P642-sessions-crawl-after-an-outage.md) may be part of it. The two loaded groups with an outage show a slow tail for a tenth of the cost, and are the place to start.
+gateways then resend what they hold. [P642](bugs/P642-sessions-crawl-after-an-outage.md) may be part of it. The two loaded groups with an outage show a slow tail for a tenth of the cost, and are the place to start.
 
 The clusters up to here took 724 core-hours.
 
 ## The sixth question
 
-The logs of those runs led to [S740](S740-held-slices-were-sent-over-and-over.md) and [S741](S741-a-backlog-in-streams-was-not-seen.md), which the simulation shows. On one machine bytes cost too little for either to matter.
+The logs of those runs led to [S740](bugs/S740-held-slices-were-sent-over-and-over.md) and [S741](bugs/S741-a-backlog-in-streams-was-not-seen.md), which the simulation shows. On one machine bytes cost too little for either to matter.
 Do their fixes shorten the recovery of a hot group on 2-core machines? The two loaded groups answer that, with the old build beside the new. The same machines can run `eight-groups`, to show what the slowest moves wait for.
 
 The first cluster gave one run, with no verdict: my time limit killed it, and its disks were left behind and made the other three fail. The second gave one run of each build.
@@ -117,7 +117,7 @@ Three of the hot group's seven were killed for 25 s, a fourth was paused for 3 s
 | refused, of 7.3 million | 1,406,573 | 484,241 |
 | longest wait when the three came back | 10.0 s | 4.0 s |
 
-The later build also has S680, a bound on explaining, and changes to the copies' pace, so what each fix gains by itself is not known. The last row led to [S742](S742-returning-followers-took-their-leaders-machine.md).
+The later build also has S680, a bound on explaining, and changes to the copies' pace, so what each fix gains by itself is not known. The last row led to [S742](bugs/S742-returning-followers-took-their-leaders-machine.md).
 The old build did not collapse here, so this doesn't show that the collapse is gone.
 
 ## The seventh question

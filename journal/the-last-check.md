@@ -18,12 +18,12 @@ The product's code has not changed since 2e4c6c6a. The other rows are of earlier
 The backup held deferred replies that would never be given, and no client waited for them. The seed had drawn a `ReplyTick` of 100 ms, so three services made 32 entries a second. After their two minutes the replies ended, and the group logged nothing for the next five.
 In just that case the followers must now keep up within 250 ms, and be level once those replies have had their time (`awaitFollowers`).
 
-The first guess was that a resting service kept the group logging. That was a bug too ([S690](S690-a-resting-service-kept-its-group-logging.md)), and with its fix the seed passed, but only by taking another course. With the fix in the restored grid alone, it failed as before.
+The first guess was that a resting service kept the group logging. That was a bug too ([S690](bugs/S690-a-resting-service-kept-its-group-logging.md)), and with its fix the seed passed, but only by taking another course. With the fix in the restored grid alone, it failed as before.
 
 **Seed 1062 ran in three ways:** 9 of 110 runs differed. They parted while a copy was being scrubbed, since the number of steps depended on the tables that Pebble had compacted by then.
 Drawing no step under 512 KiB only hid that. See [replays](replays.md).
 
-**`TestACrowdOfLongHandlersDoesNotHoldUpANeighbour` failed once** in a whole run of the tests, beside the soak and the check from outside: a wait of 10.3 s, against 10.1. That was [S681](S681-a-crowd-outlasted-its-groups-wariness.md).
+**`TestACrowdOfLongHandlersDoesNotHoldUpANeighbour` failed once** in a whole run of the tests, beside the soak and the check from outside: a wait of 10.3 s, against 10.1. That was [S681](bugs/S681-a-crowd-outlasted-its-groups-wariness.md).
 
 **Two searches that found nothing.**
 

@@ -87,7 +87,7 @@ The small moves raised their groups' entries from 5 to 8 ms to between 15 and 17
 | | its design | under faults |
 |---|---|---|
 | small moves share their work | Waves were built, and then replaced by [copies that need no checkpoint](short-mirrors.md). They share flushes, but each has its own fetch. | seeds, and the [check from outside](runs-of-the-outside-check.md) |
-| no move waits for its slowest replica | [leaving-replicas-behind](leaving-replicas-behind.md). It does wait for [a straggler](S531-a-replica-left-behind-lost-ground.md), and in a group of three. | `sim/copy_grace_test.go`, `sim/straggler_test.go`; see [S641](S641-moves-outpace-a-slow-follower.md) |
+| no move waits for its slowest replica | [leaving-replicas-behind](leaving-replicas-behind.md). It does wait for [a straggler](bugs/S531-a-replica-left-behind-lost-ground.md), and in a group of three. | `sim/copy_grace_test.go`, `sim/straggler_test.go`; see [S641](bugs/S641-moves-outpace-a-slow-follower.md) |
 | verify first, mirror last | [verify-first](verify-first.md). On the full grid the mirror of 4 GB lasted 222 ms, but that of the service with 20,000 calls/s **2.3 s**, against a target of 1. | `TestRoundsAndStagingGiveAnExactCopy`, in the model |
 | staged moves | [staged-moves](staged-moves.md) | the same; five scenarios of the simulation; `staged`, from outside |
 | the autopilot | [an-autopilot-that-is-ready](an-autopilot-that-is-ready.md) | `autopilot-stages`, from outside. It doesn't run in the simulation |

@@ -33,7 +33,7 @@ The gain is larger where handlers work: `hot-group.toml` fell from 705 to 301 µ
 **The price.** A follower's own state is tested only in its turn as scribe, half a second in every three. Below about 1% of a core in
 handlers, the frames cost more than they save, so a quiet group names no scribe.
 
-**Since mended.** A majority now runs every handler, and only the rest read: see [L32](L32-a-diverged-replica-is-believed.md). What follows is as it was before.
+**Since mended.** A majority now runs every handler, and only the rest read: see [L32](bugs/L32-a-diverged-replica-is-believed.md). What follows is as it was before.
 
 Two replicas that go wrong alike spread their state, though they are a minority. Seed 2140568 found that, once in
 about 12,000 seeds: in a group of five the leader and the scribe were both made to diverge, and the simulation gave both the same wrong

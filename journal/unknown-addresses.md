@@ -1,7 +1,7 @@
 # Letting the registry settle unknown addresses
 
 **The problem.** A handler's call is judged at once, by its group's table. So that no service is told wrongly that an address is unknown, a deploy waited for every group
-([L21](L21-deployed-address-is-unknown.md)). One dead group of 48 then stopped all deploys.
+([L21](bugs/L21-deployed-address-is-unknown.md)). One dead group of 48 then stopped all deploys.
 
 | option | |
 |---|---|

@@ -46,7 +46,7 @@ The backlog for each call fell from 192 bytes to 42.
 ## The reading after the takeover
 
 It now goes in steps of 16 MiB, so other moves' verifications pass it. **A checkpoint still waits for it.** After that checkpoint, damage that all replicas' copies had before the
-takeover would cost the group its state ([L14](L14-damage-before-the-takeover.md)). It is also why a move of 4 GB is called done a second after its service runs at the destination.
+takeover would cost the group its state ([L14](bugs/L14-damage-before-the-takeover.md)). It is also why a move of 4 GB is called done a second after its service runs at the destination.
 
 It now reads two tables at a time where there are more than two cores: 1 GiB took 195 and 172 ms in place of 260 and 252. Between single replicas on 4 busy cores, in memory, a staged move of 3.7 GiB was committed
 0.28 s after its order and done after 1.4 s, so **that target is still missed**. More readers would take the cores of the calls that have just arrived. Unstaged, that move took 16.6 s, with the lane that builds tables busy for half of it.

@@ -49,5 +49,5 @@ So a cut that has a call's effect and not its cause shows as a call "which its c
 **Tenants and revived services have a record of their own,** with the usual clients and operators. In the main record each would have needed an excuse, such as "rejected for a quota" or "may be lost", which would have weakened it for all other services.
 
 **Wrong guesses.** The flood's calls first took 3 million steps each. On 4 cores that were shared by 45 processes a call then lasted 0.2 s, and the accepted calls needed 54 s and 137 s to end, in two runs. That is
-[P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md), and not what the drill is for, so its calls now take a sixth of that, and its pace rises until one is refused.
+[P100](bugs/P100-a-backlog-on-few-cores-outlasts-ten-seconds.md), and not what the drill is for, so its calls now take a sixth of that, and its pace rises until one is refused.
 `revive` first failed to read its services back: for a minute they tell a call without an era `expired`, as the manual says.

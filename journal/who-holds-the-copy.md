@@ -60,5 +60,5 @@ to wait for a replica that keeps missing copies, where the moves themselves used
 - **A wrong copy can't simply be dropped**, since its writes are mixed with others in the cache and in a running checkpoint. The replica erases it
   and replays its log from the last checkpoint, without leaving consensus. It does so only at the takeover: a wrong digest usually means that the
   source has diverged, and that move is about to be aborted.
-- **A single copy is fetched from the source,** and [from a peer](S8-waiting-replicas-stop-their-group.md) only between the seal and the end of the move. A replica that
+- **A single copy is fetched from the source,** and [from a peer](bugs/S8-waiting-replicas-stop-their-group.md) only between the seal and the end of the move. A replica that
   returns after the source has freed its copy therefore takes a peer's whole state, as it would if it were behind the log.

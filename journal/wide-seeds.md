@@ -26,7 +26,7 @@ its handlers don't fail, and its network may deliver a frame twice, so that no g
 | a move commits while its holders are behind a short log, and then its source and the leader go down | the others answer reads |
 | a group is destroyed after a backup, and its services are revived amid moves, upgrades and migrations | each has what it had confirmed before the backup, with code that fits, finishes what it waited for, and runs no call again |
 
-Their gateways have the [lease](L31-a-retired-group-answers.md). The gateway's side of `retire --dead` can't run in the simulation, so [`presumed_dead.go`](../internal/testing/sim/presumed_dead.go) takes the same steps.
+Their gateways have the [lease](bugs/L31-a-retired-group-answers.md). The gateway's side of `retire --dead` can't run in the simulation, so [`presumed_dead.go`](../internal/testing/sim/presumed_dead.go) takes the same steps.
 
 In half of them some handlers trap, after up to three writes. In a quarter some last up to 0.9 s.
 
@@ -51,7 +51,7 @@ The checks were narrowed several times after they had failed. Each was then held
 
 | narrowing | verdict |
 |---|---|
-| a move may be aborted if its destination's leader has cut links | It hid [S140](S140-a-leader-hears-too-few-copiers.md), and has gone. The trial now aims at that case, and moves a service to every group |
+| a move may be aborted if its destination's leader has cut links | It hid [S140](bugs/S140-a-leader-hears-too-few-copiers.md), and has gone. The trial now aims at that case, and moves a service to every group |
 | a paused move's full destination need only answer reads | Timers may wait for space, so that is right. But a reject for full disks passed as an answer. Now a read must get its reply, there and on disks that stay full, until the reserves are down to where the runbook says `busy`. At first that had no such end, and seeds 122 and 15040162 failed: a simulated disk never gets a table's space back, so some 130 checkpoints use up its 1 MiB. Only `internal/testing/e2e/fulldisk` shows that reads go on for long |
 | no low limits on records while links stay cut | Gone |
 | an export asks the registry for the owner | Right: a gateway does |
@@ -91,7 +91,7 @@ L15's mutant also takes out the callees' copies of outcomes. With those in place
 
 ## What it found
 
-[S75](S75-one-cut-link-parts-two-groups.md), in four forms, within its first 110 seeds. Later [S140](S140-a-leader-hears-too-few-copiers.md) and [S141](S141-a-lost-services-late-call-waits-for-ever.md).
+[S75](bugs/S75-one-cut-link-parts-two-groups.md), in four forms, within its first 110 seeds. Later [S140](bugs/S140-a-leader-hears-too-few-copiers.md) and [S141](bugs/S141-a-lost-services-late-call-waits-for-ever.md).
 
 Seed 3172 found a bug that two changes made together, before either was merged. A handler that was cut short put its caller's record back as it had been, though the copies of
 outcomes that this record names had been erased. They were erased again, so the service's digest was wrong for good, and no move of it could be verified.
@@ -103,17 +103,17 @@ One ordinary seed in 1,000, 75000311 at `7c6faa3`, missed its minute, and nothin
 It was slow and not stuck: given more patience at that commit, it ends after 103 s, and all 2,222 calls pass the audit. It made 370 entries a second, and a handler pays off its time at 1 µs an entry, so that is the rate that its limits ask for.
 
 Wide seed 25101021 missed its minute at `0d0c220`, and so did 26100279 at `6d8bde0`. Their limits let one move run at a time, and a live replica of the destination can't reach the source. So each of three moves in a row waited out
-`CopyGrace` twice, which is 20 s. That was [S410](S410-a-move-waited-twice-for-one-replica.md).
+`CopyGrace` twice, which is 20 s. That was [S410](bugs/S410-a-move-waited-twice-for-one-replica.md).
 
-Ordinary seed 501 missed its minute at `95a9e25`. Like 75000311, it gives an entry a few µs for handlers. That was [P145](P145-an-overrun-took-a-minute-to-repay.md).
+Ordinary seed 501 missed its minute at `95a9e25`. Like 75000311, it gives an entry a few µs for handlers. That was [P145](bugs/P145-an-overrun-took-a-minute-to-repay.md).
 
-Wide seed 123 missed its minute at `a311eef`, in CI. That was [S441](S441-short-steps-rested-a-service-as-a-long-one.md).
+Wide seed 123 missed its minute at `a311eef`, in CI. That was [S441](bugs/S441-short-steps-rested-a-service-as-a-long-one.md).
 Then 3,930 ordinary seeds from 28000000 passed at `19da451`. At `f52d6e4`, 7,016 ordinary ones from 29000000 and 500 wide ones from 29100000 had a failure each:
-29006066 is [S461](S461-silence-between-two-probes.md), and wide 29100072 is [S460](S460-a-full-service-refuses-reads-on-full-disks.md), which is open.
+29006066 is [S461](bugs/S461-silence-between-two-probes.md), and wide 29100072 is [S460](bugs/S460-a-full-service-refuses-reads-on-full-disks.md), which is open.
 
 Wide seed 7100193 is said to have failed once, but it passes at each of the 14 commits of that hour that were tried, so its own failure was not seen again. Its setup was then played with 80 other courses, and 3 missed their limits, by a fault of the check.
 That setup has room for no saved outcome, so the check skipped the lifetime of records each second for as long as any call waited. A call whose reply is never given kept that going. Each skip deposes the leaders, and
-[an outage doesn't count](L18-deferred-reply-runs-out-in-an-outage.md) toward the 2 minutes for a reply, which so took over 3. Given more patience all three ended, with no promise broken. Now no time is skipped for such a call once it has run
+[an outage doesn't count](bugs/L18-deferred-reply-runs-out-in-an-outage.md) toward the 2 minutes for a reply, which so took over 3. Given more patience all three ended, with no promise broken. Now no time is skipped for such a call once it has run
 (`TestNoTimeIsSkippedForAReplyThatIsNeverGiven`), and all three pass with the old limits.
 
 **Wrong guesses.** The check was wrong six times. It exported by a cached route, where a gateway asks the registry. It didn't know that a deleted service of a dead group gets an heir with no move.

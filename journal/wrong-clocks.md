@@ -113,7 +113,7 @@ The others were reasoned through, and not built:
 behind, a group that was down stays behind, which before it did not. That ends when the clock is put right, and `status` says so. The
 opposite mistake lasts 16 times as long as it was large. For the same reason a group that took a wrong time keeps it until the gateways
 are right too: `TestAForgottenCallDoesNotRunAgainWhenAllClocksGoBack` failed at first, because the simulation's healing put only the replicas'
-clocks right. Steps of under 10 s are still taken on the replicas' word, so many of those can add up. That became [L826](L826-replicas-wrong-clocks-fail-calls.md), and is mended.
+clocks right. Steps of under 10 s are still taken on the replicas' word, so many of those can add up. That became [L826](bugs/L826-replicas-wrong-clocks-fail-calls.md), and is mended.
 
 **Wrong guesses.** I expected a tie between two gateways to need no rule. Either choice lets one clock decide, so a tie goes to the
 replicas only if all of them agree. And I thought it enough for a new leader to wait, up to 3 s, for the first gateway's clock. The story with

@@ -25,7 +25,7 @@ func SinceSeenRunning(ctx context.Context, p place.Place, m *Manifest, now time.
 // RestoreWait returns how long it takes until all stamps of the old grid's calls have passed. The operator's word that
 // it has long been down counts only if it fits. Even then the grid doesn't rely on it: see machine.Restore.
 //
-// The wait has a bound, since the wrong clock may be the old grid's. See journal/L1320-a-restore-cannot-tell-when-its-grid-stopped.md.
+// The wait has a bound, since the wrong clock may be the old grid's. See journal/bugs/L1320-a-restore-cannot-tell-when-its-grid-stopped.md.
 func RestoreWait(sinceSeen time.Duration, longDown bool) time.Duration {
 	if longDown && sinceSeen >= grid.MaxStampLead {
 		return 0

@@ -17,7 +17,7 @@ const (
 )
 
 // A window bounds how many pages a backup asks for at once, of all groups together. They share the gateway's link with each other,
-// and with clients' calls. Its zero value allows one. See journal/S1541-a-backup-flooded-a-slow-link.md.
+// and with clients' calls. Its zero value allows one. See journal/bugs/S1541-a-backup-flooded-a-slow-link.md.
 type window struct {
 	roundTrip time.Duration // of the quickest request that brought no page. That much of a page's time is no sign of a full link
 

@@ -71,7 +71,7 @@ func tokenCreateCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&life, "life", 30*24*time.Hour, "how long it lasts")
 	// A rate keeps one client from taking a gateway's time; what that gains the others was not measured. Off, since no one rate
 	// suits all clients, and calls above it are refused. Set it for a client that is not trusted. See
-	// journal/H14-no-flag-for-a-rate.md.
+	// journal/bugs/H14-no-flag-for-a-rate.md.
 	cmd.Flags().Uint32Var(&rate, "rate", 0, "calls and requests a second, at each gateway; 0 is no limit")
 	cmd.Flags().Uint32Var(&inFlight, "in-flight", 0, "calls without an outcome, at each gateway; 0 is 524,288")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("role", completeRoles))
@@ -143,7 +143,7 @@ Revoking a tenant's token also revokes those that it has made.`,
 	}
 	// Gains a way to revoke a token that the registry doesn't list; that was not measured. Off, since a mistyped id would then
 	// be "revoked" while the token goes on working. Turn it on if you have only such a token's id. See
-	// journal/H5-revoke-revokes-nothing.md.
+	// journal/bugs/H5-revoke-revokes-nothing.md.
 	cmd.Flags().BoolVar(&unlisted, "unlisted", false, "take an id that is not listed, and so can't be checked")
 	return cmd
 }

@@ -43,7 +43,7 @@ an export. A service that has any is refused, unless --data-only says to do with
 		}),
 	}
 	// Gains an export of a service that has timers or calls under way; that was not measured. Off, since the file then lacks
-	// those. Turn it on if the data alone is what you need. See journal/L24-export-drops-timers.md.
+	// those. Turn it on if the data alone is what you need. See journal/bugs/L24-export-drops-timers.md.
 	cmd.Flags().BoolVar(&dataOnly, "data-only", false, "export even if that leaves out timers and calls under way")
 	return cmd
 }

@@ -22,7 +22,7 @@ func addSharedFlags(root *cobra.Command) {
 	f.String("token", "", "token for the gateways (default $MERIDIAN_TOKEN, or the local grid's)")
 	// Gains a way in through a gateway that has yet to learn which tokens are revoked; no time was measured. Off, since it needs
 	// the grid's key, which few machines should hold. Turn it on if the gateways are new and the registry is down. See
-	// journal/H15-a-new-gateway-lets-revoked-tokens-in.md.
+	// journal/bugs/H15-a-new-gateway-lets-revoked-tokens-in.md.
 	f.Bool("pass", false, "instead of a token, use the key in --dir, which a new gateway accepts even while the registry is down")
 	f.String("ca", "", "PEM file of the authority that signed the gateways' certificates (default $MERIDIAN_CA)")
 	f.Duration("timeout", time.Minute, "how long to wait for the grid to answer a request")

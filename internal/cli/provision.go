@@ -102,7 +102,7 @@ func addOldDisksFlag(cmd *cobra.Command, chosen **int) {
 		"With fewer it waits for fewer replicas, and can lose confirmed calls"
 	// A lower number gains availability after a power cut: with 1, five replicas of seven are enough after 2 s, and otherwise
 	// all must be back. Off, since two old disks of seven then lost confirmed calls. Lower it only where no disk is ever
-	// restored or rolled back, and nobody is at hand for trust-disks. See journal/L6-old-disks-in-a-power-cut.md.
+	// restored or rolled back, and nobody is at hand for trust-disks. See journal/bugs/L6-old-disks-in-a-power-cut.md.
 	cmd.Flags().Func("old-disks", usage, func(value string) error {
 		n, err := strconv.Atoi(value)
 		*chosen = &n
@@ -438,7 +438,7 @@ If it times out or is interrupted, run it again within a day: it goes on with th
 	addZoneLossFlag(cmd, &given.AllowZoneLoss)
 	// Gains a way to replace a replica while no gateway or registry answers; the time saved was not measured. Off, since without
 	// the check a group can lose a replica that it can't spare. Turn it on only if those are down, and you know that the rest of
-	// the group is a sound majority. See journal/L10-replace-ends-a-needed-replica.md.
+	// the group is a sound majority. See journal/bugs/L10-replace-ends-a-needed-replica.md.
 	cmd.Flags().Bool("unchecked", false, "go on if no gateway or no registry answers")
 	return cmd
 }
@@ -534,7 +534,7 @@ other gateways then let nobody in until they have it too.`,
 		},
 	}
 	// Gains the end of every token at once; that was not measured. Off, since all clients are locked out until they have new
-	// ones. Give it when the key to tokens may have leaked. See journal/H13-ended-tokens-come-back.md.
+	// ones. Give it when the key to tokens may have leaked. See journal/bugs/H13-ended-tokens-come-back.md.
 	cmd.Flags().BoolVar(&yes, "yes", false, "go on, though every client then needs a new token")
 	return cmd
 }

@@ -103,7 +103,7 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 	f := cmd.Flags()
 	addBackupIDFlag(cmd, &id)
 	// Gains up to a minute. Off, since clients that use no eras have their calls expire in that minute.
-	// See journal/L1320-a-restore-cannot-tell-when-its-grid-stopped.md.
+	// See journal/bugs/L1320-a-restore-cannot-tell-when-its-grid-stopped.md.
 	f.BoolVar(&noWait, "no-wait", false, "start at once if the last backup is over a minute old. Calls with no era then expire for a minute")
 	f.IntVar(&local.Gateways, "gateways", 1, "gateways of a grid on this machine")
 	f.BoolVar(&local.Detach, "detach", true, "leave a grid on this machine running, and return")

@@ -177,7 +177,7 @@ ever confirmed. If a call changes it meanwhile, the command fails, and the servi
 	}
 	cmd.Flags().StringSliceVar(&flagged, "address", nil, "another way to give the address, as for deploy")
 	// Gains a deletion that succeeds without its group; that was not measured. Off, since a group that is only out of touch has
-	// not yet heard of the deletion. Turn it on only for a group that is gone for good. See journal/P8-export-and-delete.md.
+	// not yet heard of the deletion. Turn it on only for a group that is gone for good. See journal/bugs/P8-export-and-delete.md.
 	cmd.Flags().BoolVar(&dead, "dead", false, "the services' group is gone for good: succeed without its confirmation")
 	cmd.Flags().StringVar(&file, "export", "", "first save the service to this `file`, and delete it only if it has not changed since")
 	cmd.Flags().BoolVar(&dataOnly, "data-only", false, "with --export: do without its timers and calls under way")

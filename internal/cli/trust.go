@@ -55,7 +55,7 @@ are running now, and not one that starts, or starts again, later. GROUP may be "
 	}
 	// Gains a group that goes on with a plain majority after a power cut, where it would wait for ever for a dead machine; no
 	// time was measured. Off, since vouching for an old disk loses confirmed calls. Give it only if the missing machines won't
-	// return, and no running disk was restored. See journal/recovery.md and journal/L6-old-disks-in-a-power-cut.md.
+	// return, and no running disk was restored. See journal/recovery.md and journal/bugs/L6-old-disks-in-a-power-cut.md.
 	cmd.Flags().BoolVar(&sure, "yes", false, "I know that the running replicas' disks are current")
 	cmd.Flags().BoolVar(&all, "all", false, "every group that is down")
 	return cmd

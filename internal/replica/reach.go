@@ -15,7 +15,7 @@ import (
 //
 // But a leader's questions wait behind its slices, and a follower's don't. So in a backlog any follower gets through sooner, and
 // would be as late once it led. A leader therefore waits far longer if its link has just been shown to work: because it got through
-// as a follower, or because an answer has come after all. See journal/S962-the-lead-went-round-for-late-answers.md.
+// as a follower, or because an answer has come after all. See journal/bugs/S962-the-lead-went-round-for-late-answers.md.
 
 const (
 	// provenFor is for how many times LeastTenure such a sign counts.

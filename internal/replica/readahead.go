@@ -18,7 +18,7 @@ import (
 //
 // The disk then holds copies of which the state knows nothing yet, as it may after any restart. A copy is begun only if its source has
 // started the mirror, and so the group has accepted it. The entries that take it over or drop it are then sure to follow.
-// See journal/S641-moves-outpace-a-slow-follower.md.
+// See journal/bugs/S641-moves-outpace-a-slow-follower.md.
 
 // laterCopies is what the applier has read beyond its machine.
 type laterCopies struct {

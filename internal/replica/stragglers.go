@@ -13,7 +13,7 @@ import (
 // frozen until it has caught up, or as long again has passed.
 //
 // One that stands still is not waited for. Nor is one that is behind for another reason, such as a lack of CPU time,
-// since holding up moves gains it nothing. See journal/S531-a-replica-left-behind-lost-ground.md.
+// since holding up moves gains it nothing. See journal/bugs/S531-a-replica-left-behind-lost-ground.md.
 
 // A lag lasts from when a replica is left behind until it has passed every takeover that it was late for.
 type lag struct {

@@ -25,7 +25,7 @@ import (
 // Followers tell their leader of each hash that they reach. The leader puts what is verified in the next entry, which tells
 // every replica, in any later replay too, whether it has diverged. A follower that can't wait for that asks its peers.
 //
-// journal/L32-a-diverged-replica-is-believed.md has the costs, and what no such rule can do.
+// journal/bugs/L32-a-diverged-replica-is-believed.md has the costs, and what no such rule can do.
 
 // An entryHash is the hash after an entry. Its index is 0 if there is none.
 type entryHash struct{ index, hash uint64 }

@@ -10,7 +10,7 @@ import (
 
 // While a store is behind, each service may still write at some rate (host.ChargeWrite). Many together would outrun a slow disk,
 // until the replica is overfull and applies nothing. So writes get dearer as the room for them shrinks. Only those who write then wait.
-// See journal/S965-calls-wait-for-a-slow-checkpoint.md.
+// See journal/bugs/S965-calls-wait-for-a-slow-checkpoint.md.
 
 // writePrice returns by how much this replica would have the charge for writes multiplied, or 0 if it has room enough.
 // A lack of disk space has its own rules.

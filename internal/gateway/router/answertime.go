@@ -6,7 +6,7 @@ import (
 )
 
 // A group with slow disks or busy cores takes long over every call, however few it is sent. That time is no queue, and
-// sending less doesn't shorten it. So the windows (window.go, large.go) allow for it. See journal/S961-a-backlog-crawled-to-a-slow-group.md.
+// sending less doesn't shorten it. So the windows (window.go, large.go) allow for it. See journal/bugs/S961-a-backlog-crawled-to-a-slow-group.md.
 
 // An answerTime has a group's quickest answer since the last survey, and that of the interval before; 0 for none.
 type answerTime struct{ recent, older time.Duration }

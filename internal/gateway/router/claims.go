@@ -10,7 +10,7 @@ import (
 // gets: it may lengthen a queue to DelayTolerance. If a claimed call would wait longer in an overload, its subject has overdrawn.
 // Until OverloadMemory after that wait, it has only one claim at a time, and its other calls are judged as new ones, or wait (parked.go).
 //
-// Their refusal is as true as any: it speaks of one attempt, and leaves a call in doubt. See journal/H550-every-call-claims-to-be-old.md.
+// Their refusal is as true as any: it speaks of one attempt, and leaves a call in doubt. See journal/bugs/H550-every-call-claims-to-be-old.md.
 
 // claims has the subjects that have calls open on a claim, or have overdrawn.
 type claims map[uint32]*claimant

@@ -10,7 +10,7 @@ import (
 // a resend. So the router remembers the highest number that it has left in doubt in each flow. A call with that number or a lower
 // one is old work, like one that comes out of order: it waits for room (parked.go), and is not refused for want of it.
 //
-// That buys a hostile client no more than a high number does. See journal/S1221-a-resend-is-refused-again-and-again.md.
+// That buys a hostile client no more than a high number does. See journal/bugs/S1221-a-resend-is-refused-again-and-again.md.
 
 // doubts keeps each number for one to two times OverloadMemory. Only a call that was sent to its group adds one.
 type doubts struct {

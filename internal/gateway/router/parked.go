@@ -11,7 +11,7 @@ import (
 //
 // A parked call is no delay, and holds no place in a window or under a cap. It joins the end of the queue when the call before it has
 // left that, and there is room. Its group then judges it like a new call, so no order of numbers gets it past a backlog.
-// See journal/P642-sessions-crawl-after-an-outage.md.
+// See journal/bugs/P642-sessions-crawl-after-an-outage.md.
 
 // takeRoom reports whether a call that is not in its service's queue may join that as old work. Old work has more room than new
 // calls, so enough of it would keep all of those out. Hence it takes turns with them: see load.owesTurn.

@@ -11,7 +11,7 @@ import (
 // load is what the router knows of a service's backlog: the calls that are held, and those in the window.
 //
 // An acknowledgement alone is no part of it. That runs no handler, and each reply may bring one. If they counted, a queue that
-// drains would seem to stand, and a level one to grow. See journal/S1580-acknowledgements-counted-as-a-backlog.md.
+// drains would seem to stand, and a level one to grow. See journal/bugs/S1580-acknowledgements-counted-as-a-backlog.md.
 type load struct {
 	heldWork int // the held calls, without acknowledgements
 

@@ -68,7 +68,7 @@ type Options struct {
 	Detach bool
 	// Partly lets Start succeed though some nodes aren't ready, if any replica runs. Trouble then says which.
 	// It gains a grid that serves despite one bad node; no time was measured. It is off because a test or a benchmark needs all
-	// of its nodes. Turn it on for an operator's grid, as up does. See journal/P5-one-bad-node-or-program.md.
+	// of its nodes. Turn it on for an operator's grid, as up does. See journal/bugs/P5-one-bad-node-or-program.md.
 	Partly bool
 	// Proxied makes the nodes reach each other through this process, for CutLinks. Such a grid works only until Stop.
 	// It gains cuts of single links, with any build. It is off because each frame then takes one more hop, whose time was not

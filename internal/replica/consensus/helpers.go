@@ -17,7 +17,7 @@ import (
 // The helper may lack the entries, or a good link. So the leader sends them itself for a while if the receiver doesn't gain, and then tries another.
 //
 // A grid.FrameBackfill holds the receiver's index, the index and term of the append's last entry, and the receiver's envelope without entries.
-// The helper makes a grid.FrameAppends of it. See journal/S964-returning-followers-stall-a-busy-leader.md.
+// The helper makes a grid.FrameAppends of it. See journal/bugs/S964-returning-followers-stall-a-busy-leader.md.
 
 // help is a leader's record of who sends one follower its old entries.
 type help struct {

@@ -15,7 +15,7 @@ const (
 // Unrest has the times at which a replica has seen its group's latest leaders take office, the last first.
 //
 // All peers send again to a new leader, which makes it slow for a while, whoever it is. A backoff that is passed on doesn't
-// outlive an election, or a hand-over for another reason. So each replica also counts for itself. See journal/S630-a-hand-over-swamped-its-leader.md.
+// outlive an election, or a hand-over for another reason. So each replica also counts for itself. See journal/bugs/S630-a-hand-over-swamped-its-leader.md.
 type Unrest [calmLeaders + 3]time.Duration
 
 // Note takes a time after 0.

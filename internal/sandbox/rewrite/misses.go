@@ -11,7 +11,7 @@ import (
 // result. No fixed price fits both. So the module keeps a model of a direct-mapped cache, and pays for its misses in that.
 //
 // The model counts from a run's first load, since an entry may have thousands of short runs. It adds no branches, which
-// would multiply the compiler's work. journal/S2-handlers-that-outlast-their-fuel.md has what it costs.
+// would multiply the compiler's work. journal/bugs/S2-handlers-that-outlast-their-fuel.md has what it costs.
 const (
 	// The model's tags are in memory at Tags. The host clears them after each run.
 	Tags      = SavedGlobals + 8*maxMutableGlobals
