@@ -53,3 +53,15 @@ func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 		}
 	}
 }
+
+func TestEachKnownBugsNumberNamesOnePage(t *testing.T) {
+	pages, _ := filepath.Glob("journal/bugs/*-*.md")
+	first := map[string]string{}
+	for _, page := range pages {
+		number, _, _ := strings.Cut(filepath.Base(page), "-")
+		if other, taken := first[number]; taken {
+			t.Errorf("%s has the number of %s: give it another", page, other)
+		}
+		first[number] = page
+	}
+}

@@ -16,7 +16,7 @@ var (
 )
 
 func TestEveryLinkInTheDocumentsLeadsToAFileAndAHeading(t *testing.T) {
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md", "internal/testing/*/*.md", "tools/*/*.md"} {
 		pages, _ := filepath.Glob(pattern)
 		for _, page := range pages {
 			for _, link := range localLink.FindAllStringSubmatch(readPage(t, page), -1) {

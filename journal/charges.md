@@ -55,7 +55,7 @@ deletion. That is a short search. A ratio over a whole attack can also hide a ba
 What is the same on all replicas has a price: the old values that a handler replaces, outcomes that are read, sent again or
 dropped, and records that are made, looked at or copied. Housekeeping stops after 2 ms of that, and goes on in a later step. So
 does the deletion of a service, which copies its records to a new space a page at a time (`host/deletion.go`). Dropping only its
-data's range would have been quicker, but bulk reads don't understand deleted ranges. That is now done [on full disks](bugs/P11-where-the-documents-promised-less.md), with slower reads.
+data's range would have been quicker, but bulk reads don't understand deleted ranges. That is now done [on full disks](bugs/P14-where-the-documents-promised-less.md), with slower reads.
 
 A cache miss can't have a price. A flat one that covered it would have doubled a calm call's charge. So a handler's first
 eight keys cost 0.5 µs and the others 5, and all cost 5 in a service that is too large for the cache. One handler can then touch

@@ -218,7 +218,7 @@ Someone who wrote none of the code read the changes to `internal/testing/blackbo
 | rejects and lost outcomes around a retirement | Stricter. A client's call is no longer excused, and one end must have been on that group, or moving just then, as the runbook said at `f65167d`. |
 | `expect` stops waiting for a call that is owed no outcome | Yes. It is the judge's own rule, and changes only for a call of `old-calls` that was refused because its session had been idle for over 10 minutes (D4). |
 | a panic is excused only while a disk is damaged; scenarios fail if they miss their aim; `no_reply` must take its 2 minutes | Stricter. |
-| `old-calls` took `expired` after 5 minutes | That was the promise, and [W5](bugs/P11-where-the-documents-promised-less.md) is now a wider one. **It demands the outcome after 5:30 and 11:00,** unless disks were filled or the service may have had 16 MiB of outcomes. |
+| `old-calls` took `expired` after 5 minutes | That was the promise, and [W5](bugs/P14-where-the-documents-promised-less.md) is now a wider one. **It demands the outcome after 5:30 and 11:00,** unless disks were filled or the service may have had 16 MiB of outcomes. |
 
 ## Three tests that failed on a crowded machine
 
@@ -324,7 +324,7 @@ Someone who wrote none of these checked them. None had to be put back.
 
 ## Stripped services
 
-A delete on full disks no longer leaves a callee without copies ([P11](bugs/P11-where-the-documents-promised-less.md), W6), and these tests demanded that it did. The table is their author's account, and a second person's check follows it.
+A delete on full disks no longer leaves a callee without copies ([P14](bugs/P14-where-the-documents-promised-less.md), W6), and these tests demanded that it did. The table is their author's account, and a second person's check follows it.
 
 | change | is it as strict as before? |
 |---|---|

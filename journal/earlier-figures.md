@@ -348,8 +348,8 @@ On separate machines the extra work falls mostly on followers, but that was not 
 | [H82](bugs/H82-a-replaced-gateways-key-lived-on.md) | replacing a gateway asks every node one question, and takes 0.7 s longer if one is down |
 | [H2](bugs/H2-falling-numbers-freeze-a-gateway.md), [H3](bugs/H3-one-token-takes-a-gateways-memory.md) | 10 to 15% more of a gateway's CPU |
 | [L32](bugs/L32-a-diverged-replica-is-believed.md) | four of seven replicas run each handler, not two. In two lightly loaded groups of 7 a call took 40% more CPU, and the median wait went from 4.5 to 8 ms. After a restart a group waits for a majority's replay, not the first |
-| [P11](bugs/P11-where-the-documents-promised-less.md) | a callee keeps a copy of each outcome, which doubles the host's own work for a call between services. An outcome on its way is on disk twice, and a delete doesn't free that copy. A service may take 48 MiB more on the disk, and a freeze a round trip to the registry |
-| [L31](bugs/L31-a-retired-group-answers.md) | a gateway that reaches neither the registry nor more than half of the groups sends no call after 10 s, and needs the registry or all groups to start again. `retire --dead` takes 11 s longer |
+| [P14](bugs/P14-where-the-documents-promised-less.md) | a callee keeps a copy of each outcome, which doubles the host's own work for a call between services. An outcome on its way is on disk twice, and a delete doesn't free that copy. A service may take 48 MiB more on the disk, and a freeze a round trip to the registry |
+| [L34](bugs/L34-a-retired-group-answers.md) | a gateway that reaches neither the registry nor more than half of the groups sends no call after 10 s, and needs the registry or all groups to start again. `retire --dead` takes 11 s longer |
 | [L18](bugs/L18-deferred-reply-runs-out-in-an-outage.md) | an idle group with a deferred reply makes two entries a second |
 | [L19](bugs/L19-diverged-leader-changes-a-moving-service.md) | the median freeze went from 2.3 to 3.7 ms |
 | [L6](bugs/L6-old-disks-in-a-power-cut.md) | after a power cut that one machine doesn't survive, its group waits for `trust-disks` |

@@ -98,7 +98,7 @@ the few in `sim` and `host`, of D50, D53 and W12 to W14. *Held* doesn't mean tha
 | D45 | A group whose replicas have all restarted serves within 3 s. | guarantees.md, Bounds | Time a probe. | `restart-*` | **broken** in the last runs, on an overloaded machine: 3.2 s. It held at `95a9e25`: 1.3 s at most. It was **broken** at `40f2a42` too (3.3 s), and at [`52ab8fa`](runs-of-the-outside-check.md#the-runs-of-52ab8fa), on busy cores: 3.2 to 5.5 s |
 | D46 | A cut between a leader and another group, or a gateway, costs under 3 s. | guarantees.md, Bounds | Cut one link, and time a probe. | `cut-leader-group`, `cut-gateway-*`, `cut-one-way` | **broken** in the last runs, for cuts from a gateway, while the machine's disk was saturated: 4.6 to 15.3 s. Before them it held: 2.2 s at most |
 | D47 | Calls and moves finish while a minority stays down. | guarantees.md; deploy.md | Leave a minority of each group dead. | `minority-stays-down` | held |
-| D48 | Calls flow while the registry or another group is down, except to a service that was frozen just then. | runbook.md; security.md | Kill it, and call the others. | `bystanders` | held for the registry, and for one group. **No longer so** when the registry and half of the groups are down together: gateways then stop calls, which is a cost of the fix of L31. Nor for a caller whose call brings a large reply to a service whose group is down with 64 MiB waiting: a known issue ([S295](bugs/S295-a-caller-waits-for-a-third-services-room.md)), and a cost of the fix of L250 |
+| D48 | Calls flow while the registry or another group is down, except to a service that was frozen just then. | runbook.md; security.md | Kill it, and call the others. | `bystanders` | held for the registry, and for one group. **No longer so** when the registry and half of the groups are down together: gateways then stop calls, which is a cost of the fix of L34. Nor for a caller whose call brings a large reply to a service whose group is down with 64 MiB waiting: a known issue ([S295](bugs/S295-a-caller-waits-for-a-third-services-room.md)), and a cost of the fix of L250 |
 | D49 | A group that is down costs each other group at most 32 MiB. Only calls to it are refused for that, in the caller's handler. | guarantees.md, Bounds | Flood a dead group. Read the backlog, and call other groups. | `bystanders` | **broken** to the letter: 32.1 to 32.4 MiB, which is within what guarantees.md adds for the first second, and did then. Calls to other groups flowed |
 | D50 | A replica that diverges is found and rebuilt, and a disputed state is not copied. | guarantees.md, Bounds | It can't be caused from outside. Search the nodes' logs for `diverged` after every run. | every run reads the logs. Only `sim` can cause it: `TestADivergedReplicaIsRebuiltAndSaysSo`, `TestADisputedStateIsNotCopied` | not checked: no replica diverged |
 | D51 | No promise depends on a clock. Wrong clocks cost only what the table says. | guarantees.md, Wrong clocks | Step the clocks of replicas and gateways, and check B1 to B5. | `step-clocks`, `clock-behind`, `clocks-*` | held |
@@ -163,7 +163,7 @@ The requirements' wording stands. Each of these is a broken promise whenever it 
 | W3 | B1, B14: a fault costs only time | The 2 minutes of a deferred reply run on while the group that it waits for is down or cut off, so an outage turns a reply into "no reply" (follows from guarantees.md, Bounds) | `long-pause`, `long-freeze` | **broken** at `52ab8fa`, for a reply that was to come by a call back ([L251](bugs/L251-a-call-back-through-an-outage.md)), which is mended since. At `95a9e25` it held through outages of 135 s, also for that case. It held in the last runs too. It is **still so** for many short pauses (L18), which is a known issue. It was so too while a call that leads to the call back was set aside elsewhere ([L301](bugs/L301-a-call-back-that-is-set-aside.md)), which is mended since |
 | W4 | B1 | "An outcome whose handler traps is lost" (guarantees.md, last line). A timer whose handler traps is dropped too. Nobody is told | every run | held: each such timer and outcome ran in the end |
 | W5 | B1, B14 | An outcome is kept for 5 minutes. A client that is cut off for longer gets `expired`, which is neither a reply nor a reject (guarantees.md 1) | `old-calls` | mended until the room is needed (16 MiB a service, less on full disks): all 75 resends after up to 11:00 got their outcomes. Beyond that it is **still so** |
-| W6 | B1 | A fourth outcome, `Lost`, after `retire --dead`. A resend to a deleted service of that group is told "deleted" even if it ran (runbook.md). This is beyond the loss of a minority | `retire-dead` | narrowed: the callee keeps a copy of each outcome, now also on full disks and after it is deleted ([P11](bugs/P11-where-the-documents-promised-less.md)), which is left to the tests. It is **still so** if the callee was itself on that group, for which no fix is possible. No outcome was `Lost` here |
+| W6 | B1 | A fourth outcome, `Lost`, after `retire --dead`. A resend to a deleted service of that group is told "deleted" even if it ran (runbook.md). This is beyond the loss of a minority | `retire-dead` | narrowed: the callee keeps a copy of each outcome, now also on full disks and after it is deleted ([P14](bugs/P14-where-the-documents-promised-less.md)), which is left to the tests. It is **still so** if the callee was itself on that group, for which no fix is possible. No outcome was `Lost` here |
 | W7 | B14 | Accepted calls between services are shed after an outage, if more than five groups had filled their backlogs (overload.md). The full grid has 47 | `e2e`: `TestCallsThatManyGroupsHeldThroughAnOutageAreNotRejected` | mended (S16): such calls wait on the disk, unless that is full. Left to the test. No call was shed here |
 | W8 | B7, B16 | Damage to an arriving copy that is first found after the takeover is damage to the whole state, "which only a minority may suffer" (guarantees.md, Bounds), though the source still has a sound copy | `flip-last` | held |
 | W9 | B15: catches up before it votes | After most of a group has restarted, replicas vote before they have caught up. With 5 or 6 in touch, two old disks can lose a confirmed call (guarantees.md, rows 2 and 3) | `old-disks` | held |

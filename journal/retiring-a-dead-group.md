@@ -24,7 +24,7 @@ group is destroyed.
 
 **Replicas that come back** may still run a service that was deleted while they were down. Groups take nothing from a closed
 stream, gateways ignore the group within a second of hearing from the registry, and the replicas stop when they hear from it
-themselves. A gateway that can't reach the registry [asks the other groups](bugs/L31-a-retired-group-answers.md).
+themselves. A gateway that can't reach the registry [asks the other groups](bugs/L34-a-retired-group-answers.md).
 
 **A wrong guess.** At first one look decided that the group was down. The end-to-end test then retired as dead a live group that
 had just been added, and that the gateway had not yet reached. It is now watched for 5 s.

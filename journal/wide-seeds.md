@@ -26,7 +26,7 @@ its handlers don't fail, and its network may deliver a frame twice, so that no g
 | a move commits while its holders are behind a short log, and then its source and the leader go down | the others answer reads |
 | a group is destroyed after a backup, and its services are revived amid moves, upgrades and migrations | each has what it had confirmed before the backup, with code that fits, finishes what it waited for, and runs no call again |
 
-Their gateways have the [lease](bugs/L31-a-retired-group-answers.md). The gateway's side of `retire --dead` can't run in the simulation, so [`presumed_dead.go`](../internal/testing/sim/presumed_dead.go) takes the same steps.
+Their gateways have the [lease](bugs/L34-a-retired-group-answers.md). The gateway's side of `retire --dead` can't run in the simulation, so [`presumed_dead.go`](../internal/testing/sim/presumed_dead.go) takes the same steps.
 
 In half of them some handlers trap, after up to three writes. In a quarter some last up to 0.9 s.
 
@@ -61,7 +61,7 @@ The checks were narrowed several times after they had failed. Each was then held
 
 One is new. A client that goes on with its session to a service that was lost with its group may be told `unknown_session`, and gives that session up, as the Go client does (seed 15011687). The call has not run.
 
-A group that reports a dispute is still helped by an operator who knows which replica is wrong, and a scribe still never diverges like its leader: the stories of L31 and L32 hold those cases.
+A group that reports a dispute is still helped by an operator who knows which replica is wrong, and a scribe still never diverges like its leader: the stories of L33 and L32 hold those cases.
 
 ## It can fail
 
@@ -81,8 +81,8 @@ Only seeds that begin with the fitting trial were tried, which is every tenth.
 | S140 | `lead-on-with-too-few-copiers` | 131 | a move is aborted |
 | | `give-up-a-state-at-the-takeover` | 109 | a service answers no read |
 | | `scribe-speaks-alone` | 68 | replicas differ at an index |
-| L31 | `call-without-a-lease`, `lease-from-any-group` | 87, 47 | a retired group answers |
-| L31 | `call-a-denounced-group`, `call-a-condemned-group` | 7, 67 | the same |
+| L34 | `call-without-a-lease`, `lease-from-any-group` | 87, 47 | a retired group answers |
+| L34 | `call-a-denounced-group`, `call-a-condemned-group` | 7, 67 | the same |
 
 Ordinary seeds had ceased to catch the two that have no bug. A wrong scribe misleads only a follower that gets the entry after the transcript. And a replica that gives up its state too soon is held up
 only while the source and the other holders stay away. No seed had those faults together.

@@ -174,11 +174,11 @@ If one of them does run again, calls can be answered from stale copies.`,
 	}
 	// Gains a way to retire a group that can't be drained; its check costs 11 s, and the gain was not measured. Off, since the
 	// outcomes that only that group held are then given up. Turn it on only if the group is down for good. See
-	// journal/retiring-a-dead-group.md and journal/bugs/L31-a-retired-group-answers.md.
+	// journal/retiring-a-dead-group.md and journal/bugs/L34-a-retired-group-answers.md.
 	cmd.Flags().BoolVar(&dead, "dead", false, "the group is down for good, and owns no service")
 	// Gains a way to retire a dead group when too few others are left to warn the gateways off it; that was not measured. Off,
 	// since a machine that did run again could answer from stale state. Turn it on only when their disks are erased. See
-	// journal/bugs/L31-a-retired-group-answers.md.
+	// journal/bugs/L34-a-retired-group-answers.md.
 	cmd.Flags().BoolVar(&erased, "erased", false, "with --dead: no machine that is gone will ever run again")
 	return cmd
 }

@@ -4,7 +4,7 @@
 
 **The cause.** A gateway begins with the groups that the grid began with, and learns of the others from those, or from the registry.
 
-**The fix.** If they have all been retired, it begins with the groups whose addresses it has saved. Such a grid retires a dead group only with `--erased`, so no retired one is believed ([L31](L31-a-retired-group-answers.md)).
+**The fix.** If they have all been retired, it begins with the groups whose addresses it has saved. Such a grid retires a dead group only with `--erased`, so no retired one is believed ([L34](L34-a-retired-group-answers.md)).
 
 **What is left.** A group whose number was given out, and that never joined, counts as one that is down. So there the gateway still waits for the registry.
 

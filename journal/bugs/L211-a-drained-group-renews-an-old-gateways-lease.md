@@ -3,7 +3,7 @@
 **How it showed.** On real processes, with three groups. Group 2 was cut off from the registry, and group 1 was drained and retired. A gateway was cut off with those two, and was replaced while it still ran.
 A service of group 2 was deleted, and `retire 2 --dead` succeeded. Through the old gateway the deleted service went on replying.
 
-**The cause.** Such a gateway can't be told anything, so `retire --dead` refuses if the groups that don't know could [renew its lease](L31-a-retired-group-answers.md). It left out the retired ones, since a gateway has heard of those, or has stopped.
+**The cause.** Such a gateway can't be told anything, so `retire --dead` refuses if the groups that don't know could [renew its lease](L34-a-retired-group-answers.md). It left out the retired ones, since a gateway has heard of those, or has stopped.
 That is true only after `--dead`. A plain retirement waits for no gateway, and its group runs on until it hears from the registry.
 
 **The fix.** Every group that doesn't know is counted, retired or not. The command above is now refused.

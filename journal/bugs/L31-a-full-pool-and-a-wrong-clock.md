@@ -8,7 +8,7 @@ and that share is 0 once neighbours have filled it, though the service still has
 
 **The fix.** It is short when its sessions take half of what it may really have (`shortOfSessions`, in `host/sweep.go`).
 
-**A service that is truly short** must forget or refuse, and after 12 hours any service takes a wrong time for the true one (P11's W13). What shut out fresh calls was that forgetting a session raised
+**A service that is truly short** must forget or refuse, and after 12 hours any service takes a wrong time for the true one (P14's W13). What shut out fresh calls was that forgetting a session raised
 one watermark for all. Now a forgotten session leaves a *mark* in the service's space: its name and its newest stamp, 51 bytes on disk and none in memory ([`host/sessions/history.go`](../../internal/statemachine/host/sessions/history.go)). A mark
 stops only its own session. A call that is told `expired` for its age leaves one too. The watermark rises only when a mark has to go for its room, lowest stamp first, or when the service is deleted.
 
@@ -41,7 +41,7 @@ looks for one in the store. It changes what an entry does (`entryFormat`), and a
 **Attacked.** Broken, and mended. A service's timers and calls take from the same allowance as its sessions, but were left out. One whose timers had used that up was refused its 129th session and still wasn't short,
 so after an outage it would have told new clients `busy` for up to a day. They count now (`host`: `TestAServiceWhoseOtherRecordsLeaveNoRoomForgetsItsSessionsAfterAnOutage`). Such a service is truly short from 65 sessions on.
 
-The marks held under random resends ([P11](P11-where-the-documents-promised-less.md) has what else those found). But they hid the first bug from its own story, which passed with that fix taken out. It now leaves no room for marks.
+The marks held under random resends ([P14](P14-where-the-documents-promised-less.md) has what else those found). But they hid the first bug from its own story, which passed with that fix taken out. It now leaves no room for marks.
 
 **The spans, attacked.** They held. A stamp is noted before anything can come of its call, every step saves the head, and a head is only ever copied through its encoding. What is forgotten is always part of what the watermark would have been.
 No call ran twice in 400 seeds of random resends, nor in 200 with at most three spans. No replica differed in 220 new seeds of the twins, which move, delete and cut trials short.

@@ -29,7 +29,7 @@ So a replica learns that it has diverged at the next entry, and in any replay. T
 
 **The only state.** Every disk now holds a state that a majority had. A replica that is asked for a newer one, and finds no witnesses, drops its memory, replays up to the last witnessed entry, and serves that.
 A replica is only ever asked for a stable state, and an entry is stable only once a later one says that it is witnessed. So whoever is asked can find that in the log, even after a restart.
-Replicas that wait for a copy no longer give up their states before the takeover is stable: they fetch [the copy from a peer](S8-waiting-replicas-stop-their-group.md). The receiver runs the rest itself, and so is a real witness. [A dispute](L31-a-dispute-is-settled-by-a-guess.md) ends in the same way.
+Replicas that wait for a copy no longer give up their states before the takeover is stable: they fetch [the copy from a peer](S8-waiting-replicas-stop-their-group.md). The receiver runs the rest itself, and so is a real witness. [A dispute](L33-a-dispute-is-settled-by-a-guess.md) ends in the same way.
 
 **The tests.** Those above; `TestAMinorityThatGoesWrongAlikeGivesNoWrongAnswer`, `TestALoneStateIsCopiedOnlyAsFarAsAMajorityHasHadIt` and `TestAReplicaAnswersNoQuestionFromAStateWithoutWitnesses`; and
 `machine`: `TestTheTraceCoversEveryAnswer`. In half of the seeds a diverged replica now gives other replies and makes other calls, so that the audit would find any that got out.

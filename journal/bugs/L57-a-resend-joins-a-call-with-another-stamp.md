@@ -4,7 +4,7 @@
 A resend to the first gateway was then told `expired`, though the outcome was kept. Nothing was lost or run twice.
 
 **The cause.** A gateway joins calls with the same session and number, whatever their stamps. The first attempt was still held there by a freeze, so the resend was told what came of that one.
-Since the fix of [P11](P11-where-the-documents-promised-less.md)'s W5, a service takes stamps that are over 5 minutes apart for different calls.
+Since the fix of [P14](P14-where-the-documents-promised-less.md)'s W5, a service takes stamps that are over 5 minutes apart for different calls.
 
 **The fix.** The gateway keeps them apart too (`stampsApart`, in `router/call.go`). It refuses the later one as `unavailable` until the earlier has ended, and clients retry that.
 

@@ -4,7 +4,7 @@
 With seven crews, one `meridian delete` of several services could write seven times what full disks could spare, and leave no room for the checkpoint that frees their data.
 
 **The cause.** A burial checked and claimed its space in its first step. A crew doesn't see what the others claim in the same round. For large replies that was an old flaw, and the last fix of
-[P11](P11-where-the-documents-promised-less.md)'s W6 did the same for copies of outcomes.
+[P14](P14-where-the-documents-promised-less.md)'s W6 did the same for copies of outcomes.
 
 **The fix.** The space is claimed between rounds, one service after another: at the delete, or in the merge if the burial had been put off ([`host/deletion.go`](../../internal/statemachine/host/deletion.go)).
 

@@ -3,7 +3,7 @@
 **How it showed.** Two callees had 13 MB of outcomes held up in a group that was down, and their own disks were full. Each caller made two small calls a second. In under 20 s the state grew by 55 MiB, and the group had no quorum
 until it was given space. Nothing was lost.
 
-**The cause.** A callee asks its caller which outcomes it lacks ([P11](P11-where-the-documents-promised-less.md), W6). The places of its copies have no gaps, so each copy that was still needed was written anew at the back.
+**The cause.** A callee asks its caller which outcomes it lacks ([P14](P14-where-the-documents-promised-less.md), W6). The places of its copies have no gaps, so each copy that was still needed was written anew at the back.
 There it counted as not yet asked about, so on full disks the next outcome asked again.
 
 **The fix.** A copy that is needed stays where it is ([`host/calls/retained.go`](../../internal/statemachine/host/calls/retained.go)). One that isn't goes from the front or the back, or the last copy takes its place. So an answer writes at most one copy for each that it drops.

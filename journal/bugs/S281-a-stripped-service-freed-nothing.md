@@ -4,7 +4,7 @@
 
 **How it showed.** A service of 50 MiB had moved in, with 8 MB of copies of outcomes for a caller whose group was down. The disks filled until clients were told `busy`, and it was deleted. No byte came back, and the group went on refusing all calls. Nothing was lost.
 
-**The cause.** Its copies didn't fit, so it was stripped ([P11](P11-where-the-documents-promised-less.md), W6). That frees only the tables that hold no kept key. The move had written two: one began with the copies, and the other ended with the records.
+**The cause.** Its copies didn't fit, so it was stripped ([P14](P14-where-the-documents-promised-less.md), W6). That frees only the tables that hold no kept key. The move had written two: one began with the copies, and the other ended with the records.
 A compaction would have freed them, but had no space. The tests counted keys and tables, not bytes.
 
 **The fix.** An intake ends its table when 1 MiB of keys with the same first byte have followed others, and again where those keys end ([`store/ranges.go`](../../internal/storage/store/ranges.go)). So only about 1 MiB at each end of a service's data shares a table with anything else.

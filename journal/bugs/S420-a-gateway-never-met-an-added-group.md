@@ -8,7 +8,7 @@ They did even with a relay, in a grid of two first groups of which one had been 
 **The fix.** Each replica of a later group sends every gateway a probe, every 2 s (`introduce`, in `node/groups.go`). The gateway reads its address in its certificate, so it takes nobody's word, and probes that group from then on.
 That gives the group no vote on a lease. [Replacements](S430-a-gateway-never-found-a-replaced-registry.md) do the same.
 
-**What is left.** Such a gateway still needs [the word of all first groups](L31-a-retired-group-answers.md) that are not retired, before it sends any call.
+**What is left.** Such a gateway still needs [the word of all first groups](L34-a-retired-group-answers.md) that are not retired, before it sends any call.
 
 **The test.** `TestAGatewayMeetsAnAddedGroupWithoutTheRegistry`, in `internal/gateway/admin`, on real processes.
 

@@ -214,7 +214,7 @@ func (r *falseDeath) awaitHeard(list func(*control.Report) []uint32) (informed i
 	return informed
 }
 
-// awaitGateways is for when the groups that may never know could give a lease. An old disk then breaks the promise (L31), so none goes back beyond this.
+// awaitGateways is for when the groups that may never know could give a lease. An old disk then breaks the promise (L34), so none goes back beyond this.
 func (r *falseDeath) awaitGateways() {
 	r.s.count("retirement waited for the gateways")
 	for _, w := range r.s.gateways {

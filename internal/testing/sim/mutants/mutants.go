@@ -337,7 +337,7 @@ var wideMutants = []mutant{
 		"	if len(able) == 0 {",
 		"	if true {",
 	}}},
-	{"call-without-a-lease", []edit{{ // L31, and the next three
+	{"call-without-a-lease", []edit{{ // L34, and the next three
 		"internal/gateway/router/lease.go",
 		"(!l.held || l.denounced(g))",
 		"l.denounced(g)",

@@ -1,4 +1,6 @@
-# P8: a backup of `authority/` was not enough for `replace`, and `up` printed the operator's token into a pipe
+# P15: a backup of `authority/` was not enough for `replace`, and `up` printed the operator's token into a pipe
+
+Older commits call this P8.
 
 **How it showed.** `replace` on the backup that deploy.md asks for failed with "open operator.token: no such file". And `up` printed the console's
 address, which holds a token for five years, into whatever log took its output.

@@ -1,4 +1,6 @@
-# L31: a retired group that came back answered from a stale copy
+# L34: a retired group that came back answered from a stale copy
+
+Older commits call this L31.
 
 **How it showed.** It was first found by reading. On real processes: a service of a dead group is deleted, the group is retired, and all nodes are
 killed. Then only that group and a gateway start. The deleted counter replied 6.

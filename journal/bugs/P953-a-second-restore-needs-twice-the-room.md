@@ -1,4 +1,6 @@
-# P951: a restore that was run again needed twice the room
+# P953: a restore that was run again needed twice the room
+
+Older commits call this P951.
 
 **How it showed.** After Ctrl-C in a restore's wait, each further try failed with "no space left on device".
 

@@ -1,4 +1,6 @@
-# P8: `/readyz` never said that a gateway was stopping
+# P16: `/readyz` never said that a gateway was stopping
+
+Older commits call this P8.
 
 **How it showed.** Polled every 5 ms, it went from 200 straight to a refused connection, and a request had a broken pipe. So no load balancer could keep deploy.md's "No call fails".
 

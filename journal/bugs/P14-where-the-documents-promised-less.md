@@ -1,4 +1,6 @@
-# P11: where the documents promised less than the design asked
+# P14: where the documents promised less than the design asked
+
+Older commits call this P11.
 
 **How it showed.** A list of all promises found 15 places, W1 to W15, in which a document gave as a limit what is really a broken promise. Most became bugs with pages of their own.
 These are the rest. The tests that are called open are in `internal/testing/sim/weakened_test.go`, and are expected to fail.

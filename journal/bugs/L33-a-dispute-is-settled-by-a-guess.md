@@ -1,4 +1,6 @@
-# L31: a dispute is settled by a guess
+# L33: a dispute is settled by a guess
+
+Older commits call this L31.
 
 **How it showed.** By reading, and now in a story. In a group of 3 the leader diverges while one replica is behind the log. The operator follows the runbook,
 and wipes the replica whose state is not the leader's. That was the only sound one. The runbook also said that nothing on its page could lose a confirmed call.
