@@ -123,8 +123,9 @@ func TestADryRunIsAPlanInBothForms(t *testing.T) {
 func TestAPlanMayHaveNoMovesButMustSaySo(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                     "no list of moves",
-		`{"move": []}`:         "no list of moves",
-		"{\n\"moves\": [],\n}": "line 3",
+		`{"move": []}`:         `a key that plans don't: "move"`,
+		`{"order": 0}`:         "no list of moves",
+		"{\n\"moves\": [],\n}": "line 2",
 		`{"moves": []}`:        "<nil>",
 		string(planText(new(apiv1.OrderResponse))): "<nil>",
 	} {
@@ -137,6 +138,23 @@ func TestAPlanMayHaveNoMovesButMustSaySo(t *testing.T) {
 func TestAPlanInJSONRefusesAMisspeltSource(t *testing.T) {
 	if _, err := parsePlan([]byte(`{"moves": [{"address": "a", "sorce": 0, "destination": 1}]}`)); !strings.Contains(fmt.Sprint(err), `"sorce"`) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// N1.
+func TestAPlanThatWouldLoseAMoveIsRefused(t *testing.T) {
+	const inTOML, inJSON = "\naddress = 'a'\ndestination = 1\n", `[{"address": "a", "destination": 1}]`
+	for text, want := range map[string]string{
+		"[[moves]]" + inTOML + "[[Moves]]" + inTOML:                       `"Moves" and "moves" differ only in case`,
+		"[[moves]]" + inTOML + "Address = 'b'":                            `"moves.Address" and "moves.address"`,
+		`{"moves": ` + inJSON + `, "moves": ` + inJSON + `}`:              `"moves" is given twice`,
+		`{"moves": ` + inJSON + `, "Moves": ` + inJSON + `}`:              `plans don't: "Moves"`,
+		`{"moves": ` + inJSON + `, "moves2": ` + inJSON + `}`:             `plans don't: "moves2"`,
+		`{"moves": [{"address": "a", "address": "b", "destination": 1}]}`: `"address" is given twice`,
+	} {
+		if _, err := parsePlan([]byte(text)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q gave %v, want %s", text, err, want)
+		}
 	}
 }
 

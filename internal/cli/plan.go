@@ -7,11 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "meridian/api/v1"
@@ -31,36 +32,31 @@ type plannedMove struct {
 	Destination *uint32 `toml:"destination" json:"destination"`
 }
 
-// UnmarshalJSON takes the other keys of a dry run's move too, but no key that may be a misspelt source.
+// UnmarshalJSON takes the other keys of a dry run's move too.
 func (m *plannedMove) UnmarshalJSON(text []byte) error {
+	type fields plannedMove
+	return decodePartOf(new(apiv1.Move), text, (*fields)(m))
+}
+
+// decodePartOf decodes those keys of a printed message that v has. It refuses a key that the message lacks, since that may be one of v's, misspelt.
+func decodePartOf(printed proto.Message, text []byte, v any) error {
 	var keys map[protoreflect.Name]json.RawMessage
-	if err := json.Unmarshal(text, &keys); err != nil {
+	if err := textfile.JSON(text, &keys); err != nil {
 		return err
 	}
-	for key := range keys {
-		if new(apiv1.Move).ProtoReflect().Descriptor().Fields().ByName(key) == nil {
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		if printed.ProtoReflect().Descriptor().Fields().ByName(key) == nil {
 			return fmt.Errorf("it has a key that plans don't: %q", key)
 		}
 	}
-	type fields plannedMove
-	return json.Unmarshal(text, (*fields)(m))
+	return json.Unmarshal(text, v)
 }
 
 func parsePlan(text []byte) (p plan, err error) {
 	if bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
-		err = json.Unmarshal(text, &p)
+		err = decodePartOf(new(apiv1.OrderResponse), text, &p)
 	} else {
-		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&p)
-	}
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return p, fmt.Errorf("it has a key that plans don't:\n%s", unknown.String())
-	}
-	if wrong, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := wrong.Position()
-		return p, fmt.Errorf("line %d: %w", line, err)
-	}
-	if wrong, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return p, fmt.Errorf("line %d: %w", 1+bytes.Count(text[:wrong.Offset], []byte("\n")), err)
+		err = textfile.TOML(text, &p)
 	}
 	if err != nil {
 		return p, err

@@ -1,6 +1,6 @@
 # Bugs
 
-One page for each, grouped by root cause. The letter says how it showed. L: data was lost, or an answer was wrong. S: something stopped. H: a hole in security. P: another broken promise. K and U mark bugs that the documents or this journal had already described.
+One page for each, grouped by root cause. The letter says how it showed. L: data was lost, or an answer was wrong. S: something stopped. H: a hole in security. P: another broken promise. N: a wrong result that was found by using a release. K and U mark bugs that the documents or this journal had already described.
 Those that are still open are in [the known issues](../../docs/known-issues.md). [bugs](../bugs.md) lists further ones in brief, with what found each and its test.
 
 ## Results were believed before a majority had the same
@@ -690,6 +690,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## Slips and omissions with no common cause
 
+- [N1](N1-a-capital-letter-dropped-a-plans-moves.md): a key that was given twice, in two cases, dropped a plan's earlier moves.
 - [L26](L26-cache-size-changes-answers.md): a small `cache_bytes` brought back an overwritten value, and a large one panicked.
 - [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
 - [L801](L801-rehearsal-cut-live-tables.md): a rollout cut the live tables of a state that was mounted by itself.

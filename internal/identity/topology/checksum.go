@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+
+	"meridian/internal/protocol/textfile"
 )
 
 // checksum is that of compact JSON, so that a file's layout is free.
@@ -39,7 +41,7 @@ func ReadSealed(path string, v any) error {
 	if json.Compact(&content, file.Content) != nil || checksum(content.Bytes()) != file.Checksum {
 		return fmt.Errorf("%s is damaged: it doesn't match its checksum", path)
 	}
-	if err := decode(file.Content, v); err != nil {
+	if err := textfile.JSON(file.Content, v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
@@ -70,7 +72,7 @@ func (t Topology) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements json.Unmarshaler.
 func (t *Topology) UnmarshalJSON(text []byte) error {
 	var saved savedTopology
-	if err := decode(text, &saved); err != nil {
+	if err := textfile.JSON(text, &saved); err != nil {
 		return err
 	}
 	bare, err := json.Marshal(saved.bareTopology)

@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -146,26 +145,16 @@ type ClockOffset struct {
 // Duration returns the offset.
 func (o ClockOffset) Duration() time.Duration { return time.Duration(o.Millis) * time.Millisecond }
 
-// ReadJSON decodes a file, and refuses keys that v doesn't have.
+// ReadJSON decodes a file, and refuses keys that are repeated, or that v doesn't have.
 func ReadJSON(path string, v any) error {
 	data, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}
-	if err := decode(data, v); err != nil {
+	if err := textfile.JSON(data, v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
-}
-
-func decode(data []byte, v any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(v)
-	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("line %d: %w", 1+bytes.Count(data[:min(syntax.Offset, int64(len(data)))], []byte("\n")), err)
-	}
-	return err
 }
 
 // WriteJSON is WriteFile of v's encoding.

@@ -1,11 +1,12 @@
 package localgrid
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"meridian/internal/identity/topology"
 )
 
 // ManifestFile is the name of a Manifest in its grid's folder.
@@ -33,16 +34,11 @@ type Entry struct {
 
 // ReadManifest reads the manifest of the grid in dir. If there is none, the error is an os.ErrNotExist.
 func ReadManifest(dir string) (*Manifest, error) {
-	path := filepath.Join(dir, ManifestFile)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
+	m := new(Manifest)
+	if err := topology.ReadJSON(filepath.Join(dir, ManifestFile), m); errors.Is(err, os.ErrNotExist) {
 		return nil, noGridError(dir)
 	} else if err != nil {
 		return nil, err
-	}
-	m := new(Manifest)
-	if err := json.Unmarshal(data, m); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return m, nil
 }

@@ -5,14 +5,9 @@
 package workload
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"meridian/internal/protocol/textfile"
 )
@@ -113,31 +108,14 @@ func Read(path string) (*Workload, error) {
 // Parse reads a workload, fills in its defaults and checks it. It refuses keys that it doesn't know.
 func Parse(text []byte) (*Workload, error) {
 	w := new(Workload)
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(w); err != nil {
-		return nil, locate(err)
+	if err := textfile.TOML(text, w); err != nil {
+		return nil, err
 	}
 	w.fillDefaults()
 	if err := w.check(); err != nil {
 		return nil, err
 	}
 	return w, nil
-}
-
-// locate adds the line and the key to an error of the decoder.
-func locate(err error) error {
-	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		var all []error
-		for _, e := range strict.Errors {
-			line, _ := e.Position()
-			all = append(all, fmt.Errorf("line %d: unknown key %s", line, strings.Join(e.Key(), ".")))
-		}
-		return errors.Join(all...)
-	}
-	if e, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := e.Position()
-		return fmt.Errorf("line %d: %w", line, err)
-	}
-	return err
 }
 
 func (w *Workload) fillDefaults() {
