@@ -33,6 +33,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 
 ### Moves: copying without delaying calls
 
+- [rules-of-pacing](rules-of-pacing.md): all that paced a move in 4810e2f4, on one page.
 - [delays-that-copies-do-not-cause](delays-that-copies-do-not-cause.md): what the full grid's slow moves waited for, and how a leader tells a copy's delays from its machine's.
 - [one-rate](one-rate.md): pacing copies by the callers' waits, and what a wave shares at its two ends.
 - [quiet-moves](quiet-moves.md): why callers noticed moves when the freeze was short.
@@ -85,6 +86,8 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 
 ### Overload and fairness
 
+- [rules-of-a-gateways-limits](rules-of-a-gateways-limits.md): how tokens and tenants shared a gateway and the API in 4810e2f4.
+- [rules-of-overload](rules-of-overload.md): all rules for sharing and refusing in 4810e2f4, on one page.
 - [overload](overload.md): finishing old work first, and moving a backlog back to where it comes from.
 - [backlog-at-the-gateway](backlog-at-the-gateway.md): one window for each service, and refusing early and evenly.
 - [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
@@ -209,6 +212,8 @@ Each has a page in [bugs/](bugs/README.md), whose index groups them by root caus
 - [trying-fixes-tenants-and-zones](trying-fixes-tenants-and-zones.md): an outside trial of the fixes of wrong answers, of tenants, zones and rollouts.
 
 ## Older words
+
+[words-of-the-code](words-of-the-code.md) explains the terms that the glossary leaves out.
 
 | then | now |
 |---|---|

@@ -391,7 +391,7 @@ three rounds, each of about 1.5 ms for the next entry, 1.5 to 2 to commit it and
   [were not quite flat](runs-of-the-outside-check.md#steady-runs).
 - **There is no upgrade between formats**. A disk or a peer with others is refused, and the error says which side is the older.
 - The limits of recovery are in [guarantees.md](../docs/guarantees.md), those of the door in [security.md](../docs/security.md), and what the outside check leaves out in
-  [promises.md](../docs/promises.md#what-it-doesnt-check).
+  [promises.md](../internal/testing/blackbox/README.md#what-it-doesnt-check).
 
 ## Overload, before admission by delay
 

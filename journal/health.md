@@ -58,7 +58,7 @@ Only services that were refused have counters, so a calm call costs nothing more
 
 ## Calls that wait long
 
-**The problem.** In runs 61017 and 61018 of the [check from outside](../docs/promises.md), `status` listed nothing for 10 and 21 s while
+**The problem.** In runs 61017 and 61018 of the [check from outside](../internal/testing/blackbox/README.md), `status` listed nothing for 10 and 21 s while
 calls waited. That followed from the rule above: the services answered 5 to 180 calls a second throughout, so nothing was stalled. The 153
 `healthy` readings with a wait of 46 s were the same fault, and we had counted them as a success.
 

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 **The problem.** The simulation and the benchmark were written by people who know the design, and so share its blind spots.
-[The outside check](../docs/promises.md) knows only the documents, and has to judge 150,000 calls under faults from what
+[The outside check](../internal/testing/blackbox/README.md) knows only the documents, and has to judge 150,000 calls under faults from what
 clients saw.
 
 **Options.** Porcupine for everything was only reasoned about: its search grows with the calls in doubt, of which a fault

@@ -67,7 +67,7 @@ answered about 6,500 calls a second, at 150 µs each against 25 µs when all is 
 
 ## On a quiet machine, and under heavy traffic
 
-The [outside check](../docs/promises.md) restarts one group, or two at once, while 7 MiB a second flow each way. Its groups still took over 3 s, and the first guess,
+The [outside check](../internal/testing/blackbox/README.md) restarts one group, or two at once, while 7 MiB a second flow each way. Its groups still took over 3 s, and the first guess,
 that this was the loaded machine, was wrong. Each row is one run of two rounds of `restart-loaded` and `restart-two`, so six restarts of a group, on a quiet Xeon,
 with the rows above it in place.
 

@@ -7,7 +7,7 @@ Everything that the requirements and the documents promised at `f65167d`, and ho
 A *ledger* is a test service's own record of every message that it has handled, in which each entry is hashed with all before it. Its replies give their position and hash.
 
 The results are of [the last runs](runs-of-the-outside-check.md#the-last-runs) of the check from outside, and of those since `5dc9ce1` before them, on real processes on one machine, with groups of 3, 5 and 7. They speak of those runs alone.
-*Checked by* names the check's [scenarios, drills and faults](../docs/promises.md#the-timed-scenarios), and then tests, with their packages. Those run on real processes, but for
+*Checked by* names the check's [scenarios, drills and faults](../internal/testing/blackbox/README.md#the-timed-scenarios), and then tests, with their packages. Those run on real processes, but for
 the few in `sim` and `host`, of D50, D53 and W12 to W14. *Held* doesn't mean that no aimed test can break it: see the README's
 [known issues](../docs/known-issues.md). Of the last runs, that of leaders, links and restarts had no *slack*: its limits of time were as promised. The check's others had a slack of 2. Their machine was overloaded.
 

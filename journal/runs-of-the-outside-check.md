@@ -1,6 +1,6 @@
 # Runs of the outside check
 
-All runs of [the check from outside](../docs/promises.md) that were recorded, newest first. "This page" below means that description, of which this record was a part.
+All runs of [the check from outside](../internal/testing/blackbox/README.md) that were recorded, newest first. "This page" below means that description, of which this record was a part.
 
 ## The runs of `2e4c6c6a`
 
@@ -139,7 +139,7 @@ four broke D43, D45, D46 or D58 on the overloaded machine, one showed that W1, W
 **So do the two of D58.** The floods shared 2 cores with another grid, and the service did about 100 to 500 calls a second. The gateway took 68,000 and 28,000 calls before it began to refuse, which was over a minute's work. No move made those backlogs grow, so [P164](bugs/P164-a-move-lifted-the-ceiling.md) stayed mended.
 To find the cause, 98015 was run on 6 cores of its own, and so was `40f2a42`. Both did about 3,000 calls a second, and no call timed out.
 
-**Not checked in these runs:** 47 groups under real load or with cut links, services of over 1 GiB, real power loss, two different builds, the alerts, the benchmark, shares of memory and hostile services (D55, D59), W7 and W11 to W14, and [all that the check never does](../docs/promises.md#what-it-doesnt-check).
+**Not checked in these runs:** 47 groups under real load or with cut links, services of over 1 GiB, real power loss, two different builds, the alerts, the benchmark, shares of memory and hostile services (D55, D59), W7 and W11 to W14, and [all that the check never does](../internal/testing/blackbox/README.md#what-it-doesnt-check).
 `restart-two` and `clocks-stay-ahead` were not run. Most scenarios ran on one size of group only. No run was aimed at the README's [known issues](../docs/known-issues.md), nor at the bugs that were mended since `40f2a42`, but for P164. Those rest on their own tests, and on the attacks that their pages record.
 
 ### The last workloads
@@ -230,7 +230,7 @@ Cases that were aimed by hand:
   [L251](bugs/L251-a-call-back-through-an-outage.md)'s roll call. That is new since `52ab8fa`. D60 forbids only the opposite error, and the dead group was reported rightly. It is mended since ([P140](bugs/P140-degraded-for-a-roll-call.md)).
 - D35 (the size only), D78 (a node doesn't start with another's key) and D80 held.
 
-**Not checked in these runs:** more than 4 groups, services of over 8 MiB, outages of over about 140 s, real power loss, two different builds, the alerts, the benchmark, shares and limits of memory (D55, D59), W7 and W11 to W14, and [all that the check never does](../docs/promises.md#what-it-doesnt-check).
+**Not checked in these runs:** more than 4 groups, services of over 8 MiB, outages of over about 140 s, real power loss, two different builds, the alerts, the benchmark, shares and limits of memory (D55, D59), W7 and W11 to W14, and [all that the check never does](../internal/testing/blackbox/README.md#what-it-doesnt-check).
 Most scenarios ran on one size of group only. No run was aimed at the README's [known issues](../docs/known-issues.md), nor at L250, S271, S280 or S281, which rest on their own tests.
 
 ### The runs of `52ab8fa`
@@ -403,7 +403,7 @@ These came before, on `6fe6ca8`, with a slack of 3, a rate of 100 and a largest 
 
 ### The first runs with the drills
 
-These were the first with [the drills](../docs/promises.md#the-drills). Each was run once, with a slack of 3, a rate of 100 and a largest service of 4 MiB, on 2 to 5 cores that other runs often shared.
+These were the first with [the drills](../internal/testing/blackbox/README.md#the-drills). Each was run once, with a slack of 3, a rate of 100 and a largest service of 4 MiB, on 2 to 5 cores that other runs often shared.
 So their times say little. **No answer was wrong, no confirmed call was lost, and no node diverged or panicked.**
 
 | seed | program | groups | faults | calls | moves done | verdict |
@@ -724,7 +724,7 @@ disks are filled, on a machine at a load of 35 to 160.
 
 ## Steady runs
 
-These had [`--steady`](../docs/promises.md#a-steady-run).
+These had [`--steady`](../internal/testing/blackbox/README.md#a-steady-run).
 
 The run of 30 minutes at `602955a` had 32 cores, but not to itself: from its third minute a second check, and for a time a simulation, ran beside it, at a load
 of 21 to 63. That probably lengthens its times.
@@ -752,7 +752,7 @@ for one of 6.5 s in a move that met no fault, which is unexplained. In the run o
 ## The verdicts, by check
 
 They are those of [guarantees.md](../docs/guarantees.md), in bold, and of the other pages. The names are those of the check's report.
-*Held* means in [the last runs](#the-last-runs), which also say which of them failed and why, and how the promises of progress fared. All other promises are [not checked here](../docs/promises.md#what-it-doesnt-check).
+*Held* means in [the last runs](#the-last-runs), which also say which of them failed and why, and how the promises of progress fared. All other promises are [not checked here](../internal/testing/blackbox/README.md#what-it-doesnt-check).
 
 | the promise | the check | name | result |
 |---|---|---|---|

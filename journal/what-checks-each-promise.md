@@ -1,6 +1,6 @@
 # What checks each promise on real processes
 
-**The problem.** [The check from outside](../docs/promises.md) was written for the first release. The documents have since promised rollouts, backups, tenants, staged moves and more.
+**The problem.** [The check from outside](../internal/testing/blackbox/README.md) was written for the first release. The documents have since promised rollouts, backups, tenants, staged moves and more.
 Someone who wrote none of the product listed today's promises, and compared them with what is checked. For D87 to D100 no client's record was judged while processes failed:
 the simulation held them, and tests on real processes that each try one case. A restored grid had never been compared with ledgers, and no drill made a gateway refuse for overload.
 
@@ -10,7 +10,7 @@ the simulation held them, and tests on real processes that each try one case. A 
 
 | | the promise | checked by |
 |---|---|---|
-| B1 to B16, D1 to D80 | those of the requirements and the first release | record, as [its table](../docs/promises.md#the-check-of-each-promise) says for each. D50 (divergence) and unflushed writes: simulation. D55 and D59 (shares, memory): tests in `e2e/hostile` |
+| B1 to B16, D1 to D80 | those of the requirements and the first release | record, as [its table](../internal/testing/blackbox/README.md#the-check-of-each-promise) says for each. D50 (divergence) and unflushed writes: simulation. D55 and D59 (shares, memory): tests in `e2e/hostile` |
 | B1 to B5 | they hold while followers carry a leader's frames, as in a busy grid of over 24 groups | record: **`--carriers`**, a build in which four lines are changed. The fourth makes groups gather turns and fetch footprints, as among many modules |
 | D7, D13, D58 | a call that is refused for overload never runs, also among resends of calls in doubt; the backlog drains | record: **`overload`** |
 | D20 | `DeferUntil` keeps a reply until its timeout's handler has run | record: **`migrations`**; test: `TestATimeoutGivesItsReplyAfterAMoveARestartAndAnUpgrade` |

@@ -2,7 +2,7 @@
 
 Open. No answer is wrong.
 
-**Found by** a model that read [the manual](../../docs/modules.md#compiled-code), which gives it as a limit.
+**Found by** a model that read [the manual](../../docs/sizing.md#compiled-code), which gives it as a limit.
 
 **The cause.** A majority has restarted without its compiled code. Each must run the entries since its checkpoint again, in order and to the same hashes. So no new call runs until every module of those entries is compiled.
 

@@ -4,7 +4,7 @@
 //
 // One generator drives both, and checks every answer: a failed call or a wrong one ends the run, with no
 // figures. Each system is started anew for each part of each repeat, and only one runs at a time.
-// docs/peer.md has the method.
+// README.md has the method.
 package main
 
 import (

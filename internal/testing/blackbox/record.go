@@ -250,7 +250,7 @@ func (v Violation) String() string { return string(v.Promise) + ": " + v.Evidenc
 
 func (v Violation) Error() string { return v.String() }
 
-// A Promise is named as in docs/promises.md.
+// A Promise is named as in README.md.
 type Promise string
 
 // The promises that a run can find broken.

@@ -1,5 +1,5 @@
 // Package blackbox checks Meridian's promises from the outside. It was written from the documents and the public
-// API alone, and shares no code with what it checks; docs/promises.md says how it checks each.
+// API alone, and shares no code with what it checks; README.md says how it checks each.
 //
 // Run starts a grid of real processes. Plain HTTP clients call its services while moves are ordered and cancelled,
 // and processes, links and disks fail, and all that the clients send and get goes into a Record. Then every fault

@@ -2,7 +2,7 @@
 //
 //	go run ./internal/testing/blackbox/check --duration 5m --seed 7
 //
-// It exits with 1 if a promise broke, and then keeps the grid's logs and disks, and the record. See docs/promises.md.
+// It exits with 1 if a promise broke, and then keeps the grid's logs and disks, and the record. See internal/testing/blackbox/README.md.
 package main
 
 import (
