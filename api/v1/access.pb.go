@@ -480,7 +480,7 @@ func (x *ListTokensResponse) GetTokens() []*Token {
 	return nil
 }
 
-// The registry keeps 100,000 records, and then drops the oldest of whoever has most: see docs/security.md. So numbers may be missing.
+// The registry keeps 100,000 records, and then drops the oldest of whoever has most: see docs/limits.md. So numbers may be missing.
 type AuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Limit         uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`   // the default is 100 and the most is 10,000

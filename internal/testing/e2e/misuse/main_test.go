@@ -27,7 +27,7 @@ import (
 	"meridian/internal/sandbox/guestbuild"
 )
 
-// mostResident is the memory at which a node is killed, and its test fails. docs/deploy.md gives a node 4 GiB.
+// mostResident is the memory at which a node is killed, and its test fails. docs/sizing.md gives a node 4 GiB.
 const mostResident = 3 << 30
 
 func TestMain(m *testing.M) { gridtest.Main(m) }
