@@ -20,12 +20,15 @@ import (
 // deciding has the folders whose code decides what an entry does. The fingerprint in internal/sandbox holds the limits and the engine.
 var deciding = strings.Fields("internal/statemachine internal/sandbox internal/protocol internal/platform/admission")
 
-const sameMeaningFile = "deploy/same-meaning"
+const (
+	sameMeaningFile = "deploy/same-meaning"
+	entryFormat     = "internal/statemachine/machine entryFormat" // the name of its declaration
+)
 
 // Builds with one format replay each other's logs, so a change to what an entry does would give confirmed calls other results. No test
 // can run every entry. So under a released format that code may differ from the release's only where someone has vouched for it.
 func TestAReleasedFormatKeepsItsMeaning(t *testing.T) {
-	release, present := declarationsOf(t, "deploy/release-commit"), declarationsIn(t, ".")
+	release, present := declarationsAt(t, pinned(t, "deploy/release-commit")), declarationsIn(t, ".")
 	vouched, _ := os.ReadFile(sameMeaningFile) // there is none while nothing needs it
 	changes := slices.DeleteFunc(changedMeanings(release, present), func(line string) bool { return strings.Contains(string(vouched), line) })
 	if len(changes) > 0 {
@@ -34,14 +37,30 @@ func TestAReleasedFormatKeepsItsMeaning(t *testing.T) {
 	}
 }
 
-// The repair has the format of a3ed2929, and changes how a host is loaded.
+// a95f1c3b has the format of a3ed2929, and changes how a host is loaded.
 func TestAChangeUnderAReleasedFormatIsNamed(t *testing.T) {
 	var names []string
-	for _, line := range changedMeanings(declarationsAt(t, "a3ed2929"), declarationsOf(t, "deploy/repair-commit")) {
+	for _, line := range changedMeanings(declarationsAt(t, "a3ed2929"), declarationsAt(t, "a95f1c3b")) {
 		names = append(names, strings.Fields(line)[1])
 	}
 	if got := fmt.Sprint(names); got != "[Host.loadReporting Host.loadTenancy Load]" {
 		t.Errorf("the changes are %s", got)
+	}
+}
+
+// A format has no fingerprint and no recording while it is still changing. From its release on it has both, and they never change.
+func TestTheReleasedFormatsStayRecorded(t *testing.T) {
+	const fingerprints, recordings = "internal/sandbox/testdata/fingerprints", "internal/testing/e2e/upgrade/testdata/recorded"
+	commit := pinned(t, "deploy/release-commit")
+	format := strings.TrimPrefix(declarationsAt(t, commit)[entryFormat], "const entryFormat = ")
+	for _, pattern := range []string{fingerprints + "/" + format + ".txt", recordings + "/" + format + ".*.zip"} {
+		if found, _ := filepath.Glob(pattern); len(found) != 1 {
+			t.Errorf("the last release has the format %s, so there must be one %s: see CONTRIBUTING.md", format, pattern)
+		}
+	}
+	changed, err := exec.Command("git", "diff", "--name-only", "--no-renames", "--diff-filter=a", commit, "--", fingerprints, recordings+"/*.zip").Output()
+	if err != nil || len(changed) > 0 {
+		t.Errorf("these were released, and have changed since (%v):\n%s", err, changed)
 	}
 }
 
@@ -50,8 +69,7 @@ type declarations map[string]string
 
 // changedMeanings returns a line for each declaration that differs, with a digest of its new form. It returns none if the formats differ.
 func changedMeanings(before, after declarations) (lines []string) {
-	const format = "internal/statemachine/machine entryFormat"
-	if before[format] != after[format] {
+	if before[entryFormat] != after[entryFormat] {
 		return nil
 	}
 	both := maps.Clone(before)
@@ -64,12 +82,12 @@ func changedMeanings(before, after declarations) (lines []string) {
 	return lines
 }
 
-func declarationsOf(t *testing.T, pin string) declarations {
+func pinned(t *testing.T, pin string) string {
 	commit, err := os.ReadFile(pin)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return declarationsAt(t, strings.TrimSpace(string(commit)))
+	return strings.TrimSpace(string(commit))
 }
 
 func declarationsAt(t *testing.T, commit string) declarations {

@@ -13,18 +13,15 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/versions"
 	"meridian/internal/replica/formats"
+	"meridian/internal/statemachine/convert"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/storage/store"
 )
 
-// earliestRevivable is the first format of entries since which a service's records, and what they mean, have stayed the same.
-const earliestRevivable = 25
-
-// CanRevive reports whether this build can take services from a backup with these formats as they are. The first format is that of
-// entries, of which a backup has none. The others are of layouts.
+// CanRevive reports whether this build can take services from a backup with these formats. A revival reads only services' spaces and
+// modules, which need no conversion.
 func CanRevive(from versions.Set) bool {
-	own := formats.Current
-	return len(from) > 0 && earliestRevivable <= from[0] && from[0] <= own[0] && slices.Equal(from[1:], own[1:])
+	return slices.Equal(from, formats.Current) || convert.Reads(from)
 }
 
 // A Service is where a backup has one service's pairs. The zero Service has none.

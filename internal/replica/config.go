@@ -12,6 +12,7 @@ import (
 	"meridian/internal/replica/consensus"
 	"meridian/internal/replica/formats"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/convert"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/diskspace"
@@ -66,10 +67,10 @@ type Config struct {
 	Memory *Memory
 	// Upgrade, if set, is the process's agent, with which the replica takes part in rollouts.
 	Upgrade *upgrade.Agent
-	// Convert reads the checkpoint at which an earlier build has stopped. It is nil if no layout has changed.
-	Convert machine.Converter
-	// Formats, if set, take the place of this build's, and the first of them that of its entries. So a simulation plays later builds.
+	// Formats, if set, take the place of this build's, the first of them that of its entries, and Convert that of its converter.
+	// So a simulation plays later builds.
 	Formats versions.Set
+	Convert machine.Converter
 	Reloads bool // see machine.Build
 
 	Limits *limits.Set // nil for the defaults
@@ -106,7 +107,7 @@ func DecodeMemory(encoded []byte) Memory { return consensus.DecodeMemory(encoded
 
 func (c *Config) build() *machine.Build {
 	if c.Formats == nil {
-		return &machine.Build{Formats: formats.Current, Convert: c.Convert, Reloads: c.Reloads}
+		return &machine.Build{Formats: formats.Current, Convert: convert.State, Reloads: c.Reloads}
 	}
 	return &machine.Build{Formats: c.Formats, Convert: c.Convert, Reloads: c.Reloads, EntryFormat: byte(c.Formats[0])}
 }

@@ -40,8 +40,10 @@ func TestTheFingerprintOfTheEntryFormat(t *testing.T) {
 	}
 	const command = "\n\n\tgo test ./internal/sandbox -run Fingerprint -record"
 	text, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatalf("%v\nRecord the fingerprint of a new entry format with:%s", err, command)
+	if errors.Is(err, fs.ErrNotExist) { // meaning_test.go sees to it that a released format has one
+		t.Skipf("format %d is still changing. Record it for its release with:%s", machine.Formats[0], command)
+	} else if err != nil {
+		t.Fatal(err)
 	}
 	recorded := strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' || r == '\r' })
 	if changes := missingFrom(lines, recorded, "was") + missingFrom(recorded, lines, "now"); changes != "" {

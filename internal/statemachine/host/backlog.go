@@ -172,11 +172,11 @@ func (s *service) waitsForStream() bool {
 }
 
 func (h *Host) appendNotices(b []byte) []byte {
-	b = wire.Uint(wire.Uint(b, h.recheckAt), len(h.noticed))
+	b = wire.Uint(b, len(h.noticed))
 	for _, id := range h.noticed {
 		n := h.rows[id].notice
-		b = wire.Flagged(wire.Uint(wire.Uint(wire.Uint(b, id), n.drainedAt), n.until), n.full, uint64(n.trail.hops))
-		b = wire.Uint(wire.Uint(wire.Uint(b, n.noRoomUntil), n.each), n.bookedUntil)
+		b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, id), n.drainedAt), n.until), n.full)
+		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, n.noRoomUntil), n.each), n.bookedUntil), n.trail.hops)
 		if t := &n.trail; t.hops != 0 {
 			b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, t.group), t.drainedAt), t.since), t.at)
 		}
@@ -185,14 +185,12 @@ func (h *Host) appendNotices(b []byte) []byte {
 }
 
 func (h *Host) readNotices(r *wire.Reader) {
-	h.recheckAt = grid.Time(r.Uint())
 	for range r.Count() {
 		if id := grid.ServiceID(r.Uint()); h.mustKnow(id, r) {
 			n := h.noticeOf(id)
 			n.drainedAt, n.until = grid.Time(r.Uint()), grid.Time(r.Uint())
-			full, hops := r.Flagged()
-			n.full, n.noRoomUntil, n.each, n.bookedUntil = full, grid.Time(r.Uint()), time.Duration(r.Uint()), grid.Time(r.Uint())
-			if hops != 0 {
+			n.full, n.noRoomUntil, n.each, n.bookedUntil = r.Bool(), grid.Time(r.Uint()), time.Duration(r.Uint()), grid.Time(r.Uint())
+			if hops := r.Uint(); hops != 0 {
 				n.trail = trail{uint8(hops), grid.GroupID(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())}
 			}
 		}

@@ -5,9 +5,8 @@ import (
 	"slices"
 
 	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/wire"
-	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/layout"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/store"
@@ -207,25 +206,24 @@ func (e *destinationEnd) LateCopies() (digest uint64) {
 	return digest
 }
 
-// save is called when a checkpoint is begun, and so the one before it is on the disk. The batches that are held are
+// batchesToSave is called when a checkpoint is begun, and so the one before it is on the disk. The batches that are held are
 // saved, since a replica must be able to reach from its own disk any index that it has once applied.
-func (c *localCopy) save(h *Host, b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Bool(b, c.state == copyFetching), c.until), c.newest)
+func (c *localCopy) batchesToSave(h *Host) [][]byte {
 	if c.state == copyFetching {
-		return h.savedParts.AppendMessages(b, c.batches)
+		return c.batches
 	}
 	if c.whole = c.whole && c.state == copyUnverified && !h.moves.RoundsAboveBytes.Exceeded(c.heldBytes); !c.whole {
 		c.batches = slices.Delete(c.batches, 0, c.saved)
 	}
 	c.saved = len(c.batches)
-	return h.savedParts.AppendMessages(b, nil)
+	return nil
 }
 
 // loadCopy reads what save has written. Only the copy's own record can say that it is complete, or verified: it may
 // have been erased since, or come from another replica than the saved state did.
-func (e *destinationEnd) loadCopy(a *arrival, r *wire.Reader) {
-	fetching := r.Bool()
-	a.copy = localCopy{until: r.Uint(), newest: r.Uint(), batches: mailbox.ReadMessages(r)}
+func (e *destinationEnd) loadCopy(a *arrival, saved *layout.LocalCopy, batches [][]byte) {
+	fetching := saved.GetFetching()
+	a.copy = localCopy{until: saved.GetUntil(), newest: saved.GetNewest(), batches: batches}
 	for _, pairs := range a.copy.batches {
 		a.copy.heldBytes += int64(len(pairs))
 	}

@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/layout"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 )
@@ -174,16 +175,13 @@ func (w *shard) scanKept(s *service, from []byte, visit func(key, value []byte) 
 	}
 }
 
-func (b *deletion) append(to []byte) []byte {
-	if to = wire.Bool(to, b != nil); b == nil {
-		return to
-	}
-	return wire.Bool(appendSum(wire.Bytes(to, b.from), b.sum), b.strips)
+func (d *deletion) save() *layout.Deletion {
+	return &layout.Deletion{From: d.from, Sum: layout.SumOf(d.sum), Strips: d.strips}
 }
 
-func readDeletion(r *wire.Reader) *deletion {
-	if !r.Bool() {
+func loadDeletion(saved *layout.Deletion) *deletion {
+	if saved == nil {
 		return nil
 	}
-	return &deletion{slices.Clone(r.Bytes()), readSum(r), r.Bool()}
+	return &deletion{from: saved.From, sum: saved.Sum.Load(), strips: saved.Strips}
 }

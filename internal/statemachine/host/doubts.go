@@ -2,12 +2,12 @@ package host
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/layout"
 )
 
 // A callee that answers an inquiry with Lost knows only that it has sent the real outcome. That may still be on its way, by
@@ -190,54 +190,49 @@ func (h *Host) describeDoubts() []string {
 	return nil
 }
 
-func (d *doubts) append(b []byte) []byte {
-	b = wire.Uint(wire.Bool(wire.Uint(b, d.flushing), d.second), len(d.all))
+func (d *doubts) save() *layout.Doubts {
+	saved := &layout.Doubts{Flushing: int64(d.flushing), Second: d.second, Asked: convertIDs[uint32](d.asked), Answered: convertIDs[uint32](d.answered)}
 	for _, one := range d.all {
-		if b = wire.Uint(wire.Uint(wire.Uint(b, one.caller), one.callee), one.number); one.inquiry != "" {
-			b = wire.Bytes(append(b, 0), []byte(one.inquiry)) // no epoch is 0
-		}
-		b = wire.Uint(b, one.epoch)
+		saved.All = append(saved.All, &layout.Doubt{
+			Caller: uint32(one.caller), Callee: uint32(one.callee), Number: one.number, Epoch: uint32(one.epoch), Inquiry: []byte(one.inquiry),
+		})
 	}
-	for _, groups := range [...][]grid.GroupID{d.asked, d.answered} {
-		b = wire.Uint(b, len(groups))
-		for _, group := range groups {
-			b = wire.Uint(b, group)
-		}
-	}
-	b = wire.Uint(b, len(d.owed))
 	for _, f := range d.owed {
-		b = wire.Uint(wire.Bool(wire.Uint(b, f.asker), f.marks != nil), len(f.marks))
-		for _, group := range slices.Sorted(maps.Keys(f.marks)) {
-			b = wire.Uint(wire.Uint(b, group), f.marks[group])
+		marks := map[uint32]uint64{}
+		for group, mark := range f.marks {
+			marks[uint32(group)] = mark
 		}
+		saved.Owed = append(saved.Owed, &layout.OwedFlush{Asker: uint32(f.asker), HasMarks: f.marks != nil, Marks: marks})
 	}
-	return b
+	return saved
 }
 
-func readDoubts(r *wire.Reader) (d doubts) {
-	d.flushing, d.second = int(r.Uint()), r.Bool()
-	for range r.Count() {
-		one := inDoubtCall{caller: grid.ServiceID(r.Uint()), callee: grid.ServiceID(r.Uint()), number: r.Uint(), epoch: grid.Epoch(r.Uint())}
-		if one.epoch == 0 {
-			one.inquiry, one.epoch = string(r.Bytes()), grid.Epoch(r.Uint())
-		}
-		d.all = append(d.all, one)
+func loadDoubts(saved *layout.Doubts) doubts {
+	d := doubts{
+		flushing: int(saved.GetFlushing()), second: saved.GetSecond(),
+		asked: convertIDs[grid.GroupID](saved.GetAsked()), answered: convertIDs[grid.GroupID](saved.GetAnswered()),
 	}
-	for _, groups := range [...]*[]grid.GroupID{&d.asked, &d.answered} {
-		for range r.Count() {
-			*groups = append(*groups, grid.GroupID(r.Uint()))
-		}
+	for _, one := range saved.GetAll() {
+		d.all = append(d.all, inDoubtCall{
+			caller: grid.ServiceID(one.Caller), callee: grid.ServiceID(one.Callee), number: one.Number, epoch: grid.Epoch(one.Epoch), inquiry: string(one.Inquiry),
+		})
 	}
-	for range r.Count() {
-		f, known := owedFlush{grid.GroupID(r.Uint()), map[grid.GroupID]uint64{}}, r.Bool()
-		for range r.Count() {
-			group := grid.GroupID(r.Uint())
-			f.marks[group] = r.Uint()
-		}
-		if !known {
-			f.marks = nil
+	for _, owed := range saved.GetOwed() {
+		f := owedFlush{asker: grid.GroupID(owed.Asker)}
+		if owed.HasMarks {
+			f.marks = map[grid.GroupID]uint64{}
+			for group, mark := range owed.Marks {
+				f.marks[grid.GroupID(group)] = mark
+			}
 		}
 		d.owed = append(d.owed, f)
 	}
 	return d
+}
+
+func convertIDs[To, From ~uint16 | ~uint32](ids []From) (converted []To) {
+	for _, id := range ids {
+		converted = append(converted, To(id))
+	}
+	return converted
 }

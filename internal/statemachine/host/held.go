@@ -5,7 +5,6 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/mailbox"
 )
 
@@ -173,16 +172,4 @@ func carriedBy(message []byte) [][]byte {
 		return m.GetHeld().GetMessages()
 	}
 	return [][]byte{message}
-}
-
-func (e *destinationEnd) appendHeldCopies(c *heldCopies, b []byte) []byte {
-	return e.host.savedParts.AppendMessages(wire.Bool(wire.Uint(b, c.source), c.ended), c.waiting.messages)
-}
-
-func (e *destinationEnd) readHeldCopies(move grid.MoveID, r *wire.Reader) {
-	c := &heldCopies{source: grid.GroupID(r.Uint()), ended: r.Bool()}
-	for _, message := range mailbox.ReadMessages(r) {
-		e.keepCopy(c, message)
-	}
-	e.heldCopies[move] = c
 }

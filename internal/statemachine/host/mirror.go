@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"meridian/internal/protocol/control"
-	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/store"
 )
@@ -86,34 +85,6 @@ func (d *departure) catchUpRecords() {
 		value, present := s.shard.store.Get(s.space, []byte(key))
 		d.recordChange([]byte(key), value, present, store.Sum{})
 	}
-}
-
-func (m *mirror) append(b []byte) []byte {
-	b = wire.Bytes(wire.Uint(wire.Uint(wire.Uint(b, m.first), m.next), m.storedBytes), m.open)
-	b = wire.Uint(appendSum(appendSum(b, m.delta), m.notedDelta), m.recordsFrom)
-	if b = wire.Bool(b, m.noted != nil); m.noted != nil {
-		b = wire.Uint(b, len(m.noted))
-		for _, key := range slices.Sorted(maps.Keys(m.noted)) {
-			b = wire.Bytes(b, []byte(key))
-		}
-	}
-	return b
-}
-
-func readBatches(r *wire.Reader, space store.SpaceID) *mirror {
-	return &mirror{space: space, first: r.Uint(), next: r.Uint(), storedBytes: int64(r.Uint()), open: slices.Clone(r.Bytes()), delta: readSum(r)}
-}
-
-func readMirror(r *wire.Reader, space store.SpaceID) *mirror {
-	m := readBatches(r, space)
-	m.notedDelta, m.recordsFrom = readSum(r), r.Uint()
-	if r.Bool() {
-		m.noted = map[string]struct{}{}
-		for range r.Count() {
-			m.noted[string(r.Bytes())] = struct{}{}
-		}
-	}
-	return m
 }
 
 // closeBatch returns the open batch, whose pairs are valid until the next write.

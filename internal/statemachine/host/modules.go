@@ -15,8 +15,10 @@ type moduleHash = [sha256.Size]byte
 // modulePartBytes is the size of the parts that a module is stored in, so that none is a giant in the cache.
 const modulePartBytes = 256 << 10
 
-func readModuleHash(r *wire.Reader) (hash moduleHash) {
-	copy(hash[:], r.Bytes())
+func readModuleHash(r *wire.Reader) moduleHash { return toModuleHash(r.Bytes()) }
+
+func toModuleHash(b []byte) (hash moduleHash) {
+	copy(hash[:], b)
 	return hash
 }
 

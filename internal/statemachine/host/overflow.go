@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/mailbox"
+	"meridian/internal/statemachine/layout"
 )
 
 // An outcome can't be had again, so it is never changed. One that has no room in its service's mailbox waits on the disk,
@@ -112,18 +113,18 @@ func (h *Host) forwardsOverflow() bool {
 	return false
 }
 
-func (h *Host) appendOverflows(b []byte) []byte {
-	b = wire.Uint(b, len(h.overflows))
-	for _, id := range slices.Sorted(maps.Keys(h.overflows)) {
-		b = wire.Uint(wire.Uint(wire.Uint(b, id), h.overflows[id].first), h.overflows[id].next)
+func (h *Host) saveOverflows() map[uint32]*layout.Overflow {
+	saved := map[uint32]*layout.Overflow{}
+	for id, o := range h.overflows {
+		saved[uint32(id)] = &layout.Overflow{First: o.first, Next: o.next}
 	}
-	return b
+	return saved
 }
 
-func (h *Host) readOverflows(r *wire.Reader) {
-	for range r.Count() {
-		if id := grid.ServiceID(r.Uint()); h.mustKnow(id, r) {
-			h.overflows[id] = overflow{r.Uint(), r.Uint()}
+func (h *Host) loadOverflows(saved map[uint32]*layout.Overflow, r *wire.Reader) {
+	for id, o := range saved {
+		if h.mustKnow(grid.ServiceID(id), r) {
+			h.overflows[grid.ServiceID(id)] = overflow{first: o.First, next: o.Next}
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/layout"
 )
 
 // A group may have more modules than its budget allows, and its replicas may have lost their compiled code. If each
@@ -208,17 +208,18 @@ func (h *Host) makeRoom(needed int) {
 	}
 }
 
-func (rs *residences) append(b []byte) []byte {
-	b = wire.Uint(b, len(rs.byHash))
+func (rs *residences) save() (saved []*layout.Residence) {
 	for _, r := range rs.byAge() {
-		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, r.hash[:]), r.codeBytes), r.state), r.since), r.rank)
+		saved = append(saved, &layout.Residence{Hash: r.hash[:], CodeBytes: int64(r.codeBytes), State: uint32(r.state), Since: int64(r.since), Rank: int64(r.rank)})
 	}
-	return b
+	return saved
 }
 
-func (h *Host) readResidences(r *wire.Reader) {
+func (h *Host) loadResidences(saved []*layout.Residence) {
 	h.loadModuleBudget()
-	for range r.Count() {
-		h.addResidence(&residence{readModuleHash(r), int(r.Uint()), min(residenceState(r.Uint()), reloading), grid.Time(r.Uint()), grid.Time(r.Uint())})
+	for _, r := range saved {
+		h.addResidence(&residence{
+			hash: toModuleHash(r.Hash), codeBytes: int(r.CodeBytes), state: min(residenceState(r.State), reloading), since: grid.Time(r.Since), rank: grid.Time(r.Rank),
+		})
 	}
 }

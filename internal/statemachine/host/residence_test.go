@@ -9,6 +9,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/layout"
 )
 
 func TestModulesThatDoNotFitTakeTurnsAndNoHandlerWaitsForALoad(t *testing.T) {
@@ -54,9 +55,9 @@ func TestModulesThatDoNotFitTakeTurnsAndNoHandlerWaitsForALoad(t *testing.T) {
 	}
 	g.expect(fmt.Sprint(loadedInAnEntry, len(ran)), fmt.Sprint(0, modules+1))
 	g.atMost("modules in memory", len(g.host.programs.modules), budget/grid.ModuleMemory(2<<20)+1)
-	before := g.host.residences.append(nil)
+	before := control.Append(nil, &layout.Host{Residences: g.host.residences.save()})
 	g.restart()
-	g.expect(g.host.residences.append(nil), fmt.Sprint(before))
+	g.expect(control.Append(nil, &layout.Host{Residences: g.host.residences.save()}), fmt.Sprint(before))
 }
 
 func TestAModuleThatWasOnlyIdleKeepsItsRankAndSmallOnesAreLoadedTogether(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/layout"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
@@ -30,12 +31,12 @@ func (c diskCredit) usage() diskspace.Usage {
 	return diskspace.Usage{Available: c.limit - c.written, Reserve: c.reserve, Compaction: c.compaction}
 }
 
-func (c diskCredit) append(b []byte) []byte {
-	return wire.Int(wire.Int(wire.Int(wire.Int(b, c.written), c.limit), c.reserve), c.compaction)
+func (c diskCredit) save() *layout.DiskCredit {
+	return &layout.DiskCredit{Written: c.written, Limit: c.limit, Reserve: c.reserve, Compaction: c.compaction}
 }
 
-func readDiskCredit(r *wire.Reader) diskCredit {
-	return diskCredit{r.Int(), r.Int(), r.Int(), r.Int()}
+func loadDiskCredit(c *layout.DiskCredit) diskCredit {
+	return diskCredit{written: c.GetWritten(), limit: c.GetLimit(), reserve: c.GetReserve(), compaction: c.GetCompaction()}
 }
 
 // Written returns the total against which a replica states its control.DiskCredit.

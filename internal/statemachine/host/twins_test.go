@@ -410,7 +410,7 @@ func (p *play) entry(g *twins) {
 // describe returns what the state hash doesn't cover, much of which is derived anew after a restart.
 func (r *twin) describe() string {
 	h := r.host
-	b := fmt.Appendln(nil, h.disk, h.waitingMemory(), h.recordPool(), h.unansweredPool(), h.stranded, h.overrun, h.slowUntil, h.condemned, h.overflows, h.doubts.append(nil), h.roll, h.watch)
+	b := fmt.Appendln(nil, h.disk, h.waitingMemory(), h.recordPool(), h.unansweredPool(), h.stranded, h.overrun, h.slowUntil, h.condemned, h.overflows, control.Append(nil, h.doubts.save()), h.roll, h.watch)
 	for s := range h.services {
 		b = fmt.Appendf(b, "%x", s.head.appendValue(nil))
 		b = fmt.Appendln(b, "", s.id, s.debt, s.inTurns, s.wokenTurns, s.mail.Bytes(), s.outgoing.Unanswered(), s.account.Held(budgets.Timers), s.tickets.ForClients(), s.timers.Failed(), s.account.Held(budgets.Retries), s.retries.BodyBytes(),

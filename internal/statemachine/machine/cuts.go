@@ -1,11 +1,15 @@
 package machine
 
 import (
+	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/layout"
 	"meridian/internal/storage/store"
 )
 
@@ -105,21 +109,23 @@ func (e *Env) NoteRestore(at grid.Time, unwaited time.Duration, series grid.EraS
 }
 
 func (e *Env) saveCuts() {
-	value := wire.Uint(wire.Uint(wire.Uint(nil, e.Streams.Cut), e.restored.wall), e.restored.steady)
-	if e.restored.series != 0 {
-		value = wire.Uint(wire.Uint(wire.Bool(value, e.restored.founder), e.restored.unwaited), e.restored.series)
-	} else if e.restored.founder {
-		value = wire.Bool(value, true)
-	}
-	e.Store.Set(cutSpace, cutKey, value)
+	r := &e.restored
+	e.Store.Set(cutSpace, cutKey, control.Append(nil, &layout.Cuts{
+		Last: e.Streams.Cut, RestoredWall: int64(r.wall), RestoredSteady: int64(r.steady),
+		Founder: r.founder, Unwaited: int64(r.unwaited), EraSeries: uint64(r.series),
+	}))
 }
 
-func (e *Env) loadCuts() {
-	if value, ok := e.Store.Get(cutSpace, cutKey); ok {
-		r := wire.Read(value)
-		e.Streams.Cut, e.restored = r.Uint(), restoration{wall: grid.Time(r.Uint()), steady: grid.Time(r.Uint()), founder: r.More() && r.Bool()}
-		if r.More() {
-			e.restored.unwaited, e.restored.series = time.Duration(r.Uint()), grid.EraSeries(r.Uint())
-		}
+func (e *Env) loadCuts() error {
+	var saved layout.Cuts
+	value, _ := e.Store.Get(cutSpace, cutKey)
+	if err := proto.Unmarshal(value, &saved); err != nil {
+		return fmt.Errorf("%w: the record of cuts: %w", store.ErrDamaged, err)
 	}
+	e.Streams.Cut = saved.Last
+	e.restored = restoration{
+		wall: grid.Time(saved.RestoredWall), steady: grid.Time(saved.RestoredSteady),
+		founder: saved.Founder, unwaited: time.Duration(saved.Unwaited), series: grid.EraSeries(saved.EraSeries),
+	}
+	return nil
 }

@@ -190,7 +190,7 @@ type Loader func(env *Env, saved []byte) (Logic, error)
 // FirstIndex is the index of the entry that a new group's empty state stands for.
 const FirstIndex = 1
 
-const stateFormat = 7
+const stateFormat = 8
 
 // Open is Build.Open for a build that succeeds no other.
 func Open(group grid.GroupID, s *store.Store, l *limits.Shared, load Loader) (*Machine, error) {
@@ -217,7 +217,9 @@ func (m *Machine) load(index uint64, state []byte, load Loader) (err error) {
 			return fmt.Errorf("%w: checkpoint: %w", store.ErrDamaged, r.Err())
 		}
 	}
-	m.env.loadCuts()
+	if err := m.env.loadCuts(); err != nil {
+		return err
+	}
 	m.logic, err = load(&m.env, state)
 	m.foreseer, _ = m.logic.(Foreseer)
 	return err

@@ -41,7 +41,7 @@ import (
 	"meridian/internal/storage/store"
 )
 
-const stateFormat = 6
+const stateFormat = 7
 
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{stateFormat}

@@ -4,8 +4,11 @@ package routes
 import (
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/layout"
 )
 
 // A Row is what the registry has said of one service.
@@ -19,16 +22,19 @@ type Row struct {
 
 // Append encodes the row.
 func (r *Row) Append(b []byte) []byte {
-	b = wire.Bool(wire.Uint(wire.Uint(b, r.Owner), r.Epoch), r.Deleted)
-	return append(wire.Flagged(b, r.Lost, uint64(r.Revivals)), r.Address...)
+	return control.Append(b, &layout.Row{
+		Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.Deleted, Lost: r.Lost, Revivals: r.Revivals, Address: r.Address,
+	})
 }
 
 // ReadRow reads what Append wrote.
-func ReadRow(b []byte) Row {
-	r := wire.Read(b)
-	route, deleted := grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, r.Bool()
-	lost, revivals := r.Flagged()
-	return Row{route, deleted, lost, uint32(revivals), string(r.Rest())}
+func ReadRow(b []byte) (Row, error) {
+	var saved layout.Row
+	err := proto.Unmarshal(b, &saved)
+	return Row{
+		Route:   grid.Route{Owner: grid.GroupID(saved.Owner), Epoch: grid.Epoch(saved.Epoch)},
+		Deleted: saved.Deleted, Lost: saved.Lost, Revivals: saved.Revivals, Address: saved.Address,
+	}, err
 }
 
 // An Index finds services by address, and counts them by owner. The rows themselves lie beside what else the host knows of each

@@ -1,0 +1,133 @@
+// Package convert turns the checkpoint of an earlier release into one of this build's, so that all other code reads one layout.
+// It serves a rollout, the rehearsal of one, and the restore of a backup.
+//
+// It has its own readers of the released layouts, which never change, and it shares no constant with the code that it converts for.
+//
+// It leaves alone what is in a service's space, since a service's digest covers that, and messages on their way. Their layouts
+// only ever gain tags, kinds and fields. The recordings in testing/e2e/upgrade hold every release to all of this.
+package convert
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/layout"
+	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/storage/store"
+)
+
+// A version is that of one part's layout, as the releases have it and as this package writes it.
+type version struct{ old, new byte }
+
+var machineFormat, hostFormat, registryFormat = version{7, 8}, version{19, 20}, version{6, 7}
+
+// Released has the formats of the releases whose checkpoints State reads. They differ in what an entry does.
+var Released = [][]int{{25, 7, 19, 6, 6, 4}, {26, 7, 19, 6, 6, 4}}
+
+// Reads reports whether State can convert from these formats.
+func Reads(from []int) bool {
+	return slices.ContainsFunc(Released, func(set []int) bool { return slices.Equal(set, from) })
+}
+
+// State is a machine.Converter.
+func State(from []int, group grid.GroupID, s *store.Store, saved []byte) (converted []byte, digest uint64, err error) {
+	r := wire.Read(saved)
+	if r.Uint() != uint64(machineFormat.old) {
+		return nil, 0, fmt.Errorf("the checkpoint is not one of the formats %v", from)
+	}
+	head := same(&r, skipMachine)
+	logic := r.Rest()
+	if err := cmp.Or(r.Err(), convertCuts(s)); err != nil {
+		return nil, 0, err
+	}
+	converted = append([]byte{machineFormat.new}, head...)
+	if group == grid.Registry {
+		return convertRegistry(converted, logic)
+	}
+	return convertHost(converted, s, logic)
+}
+
+// same returns the bytes that skip has read: those of fields whose layout has not changed.
+func same(r *wire.Reader, skip func(*wire.Reader)) []byte {
+	before := *r
+	skip(r)
+	after := *r
+	all := before.Rest()
+	return all[:len(all)-len(after.Rest())]
+}
+
+// skipNumbers passes over varints, signed or not, and flags.
+func skipNumbers(r *wire.Reader, count int) {
+	for range count {
+		r.Uint()
+	}
+}
+
+// skipMachine passes over the term, the time, the state's hash, the wall time and the streams.
+func skipMachine(r *wire.Reader) {
+	skipNumbers(r, 2)
+	r.Fixed()
+	skipNumbers(r, 4)
+	for range r.Count() {
+		skipStream(r)
+	}
+}
+
+func skipStream(r *wire.Reader) {
+	skipNumbers(r, 6) // its peer and its counters
+	inPieces := r.Bool()
+	skipPiece := func() {
+		r.Uint()
+		if inPieces {
+			r.Uint()
+		} else {
+			r.Bytes()
+		}
+	}
+	for range r.Count() { // unacknowledged slices
+		r.Uint()
+		skipPiece()
+	}
+	skipNumbers(r, 2)           // the senders' round
+	skipNumbers(r, 2*r.Count()) // what each has passed in it
+	for range r.Count() {       // their queues
+		r.Uint()
+		for range r.Count() {
+			skipPiece()
+		}
+	}
+}
+
+func convertCuts(s *store.Store) error {
+	const space, key = 340, "cuts"
+	value, ok := s.Get(space, []byte(key))
+	if !ok {
+		return nil
+	}
+	r := wire.Read(value)
+	cuts := &layout.Cuts{Last: r.Uint(), RestoredWall: int64(r.Uint()), RestoredSteady: int64(r.Uint()), Founder: r.More() && r.Bool()}
+	if r.More() { // since format 26
+		cuts.Unwaited, cuts.EraSeries = int64(r.Uint()), r.Uint()
+	}
+	s.Set(space, []byte(key), control.Append(nil, cuts))
+	return r.Err()
+}
+
+// convertRegistry needs no reader of its own: the registry has always saved messages of protobuf.
+func convertRegistry(b, saved []byte) (converted []byte, digest uint64, err error) {
+	state := new(record.State)
+	if err := proto.Unmarshal(saved, state); err != nil {
+		return nil, 0, err
+	}
+	if state.Format != uint32(registryFormat.old) {
+		return nil, 0, fmt.Errorf("the registry's state has the format %d", state.Format)
+	}
+	state.Format = uint32(registryFormat.new)
+	return control.Append(b, state), 0, nil
+}
