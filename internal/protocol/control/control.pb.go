@@ -339,7 +339,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -398,7 +398,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74, 0}
 }
 
 type BlockedService_Cause int32
@@ -453,7 +453,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -4601,6 +4601,7 @@ type Question struct {
 	//
 	//	*Question_Resolve
 	//	*Question_Health
+	//	*Question_HandOver
 	//	*Question_Load
 	//	*Question_Export
 	//	*Question_Snapshot
@@ -4677,6 +4678,15 @@ func (x *Question) GetHealth() bool {
 		}
 	}
 	return false
+}
+
+func (x *Question) GetHandOver() *HandOver {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_HandOver); ok {
+			return x.HandOver
+		}
+	}
+	return nil
 }
 
 func (x *Question) GetLoad() *LoadQuestion {
@@ -4819,6 +4829,10 @@ type Question_Health struct {
 	Health bool `protobuf:"varint,2,opt,name=health,proto3,oneof"`
 }
 
+type Question_HandOver struct {
+	HandOver *HandOver `protobuf:"bytes,660,opt,name=hand_over,json=handOver,proto3,oneof"`
+}
+
 type Question_Load struct {
 	Load *LoadQuestion `protobuf:"bytes,3,opt,name=load,proto3,oneof"`
 }
@@ -4869,6 +4883,8 @@ type Question_Fate struct {
 func (*Question_Resolve) isQuestion_Kind() {}
 
 func (*Question_Health) isQuestion_Kind() {}
+
+func (*Question_HandOver) isQuestion_Kind() {}
 
 func (*Question_Load) isQuestion_Kind() {}
 
@@ -5710,6 +5726,59 @@ func (x *Addresses) GetServices() []uint32 {
 	return nil
 }
 
+// A HandOver asks a leader to pass the lead on. It does so only in that term, and only if that replica could serve at once.
+type HandOver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOver) Reset() {
+	*x = HandOver{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOver) ProtoMessage() {}
+
+func (x *HandOver) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
+func (*HandOver) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *HandOver) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *HandOver) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 type LoadQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Busiest       uint32                 `protobuf:"varint,1,opt,name=busiest,proto3" json:"busiest,omitempty"`          // list this many services; or
@@ -5724,7 +5793,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5736,7 +5805,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5749,7 +5818,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -5808,7 +5877,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5820,7 +5889,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5833,7 +5902,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -5895,7 +5964,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5907,7 +5976,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5920,7 +5989,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Report) GetError() string {
@@ -6060,7 +6129,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6072,7 +6141,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6085,7 +6154,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Health) GetZone() string {
@@ -6271,7 +6340,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6283,7 +6352,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6296,7 +6365,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6351,7 +6420,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6363,7 +6432,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6376,7 +6445,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6406,7 +6475,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6418,7 +6487,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6431,7 +6500,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6499,6 +6568,8 @@ type Load struct {
 	Modules              *ModuleLoad       `protobuf:"bytes,50,opt,name=modules,proto3" json:"modules,omitempty"`
 	SpareDiskBytes       *int64            `protobuf:"zigzag64,320,opt,name=spare_disk_bytes,json=spareDiskBytes,proto3,oneof" json:"spare_disk_bytes,omitempty"` // by which its services may grow, if the disks have been measured
 	Totals               *ApplyTotals      `protobuf:"bytes,321,opt,name=totals,proto3" json:"totals,omitempty"`
+	LogBytesPerSecond    int64             `protobuf:"varint,660,opt,name=log_bytes_per_second,json=logBytesPerSecond,proto3" json:"log_bytes_per_second,omitempty"`         // of the entries that it applies
+	Leading              *Leading          `protobuf:"bytes,661,opt,name=leading,proto3" json:"leading,omitempty"`                                                           // unset if a follower has answered
 	UnstageableDiskBytes int64             `protobuf:"varint,1662,opt,name=unstageable_disk_bytes,json=unstageableDiskBytes,proto3" json:"unstageable_disk_bytes,omitempty"` // of spare_disk_bytes, what staged copies must leave. With less to spare, the group drops its staged moves
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -6506,7 +6577,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6518,7 +6589,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6531,7 +6602,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -6716,9 +6787,92 @@ func (x *Load) GetTotals() *ApplyTotals {
 	return nil
 }
 
+func (x *Load) GetLogBytesPerSecond() int64 {
+	if x != nil {
+		return x.LogBytesPerSecond
+	}
+	return 0
+}
+
+func (x *Load) GetLeading() *Leading {
+	if x != nil {
+		return x.Leading
+	}
+	return nil
+}
+
 func (x *Load) GetUnstageableDiskBytes() int64 {
 	if x != nil {
 		return x.UnstageableDiskBytes
+	}
+	return 0
+}
+
+// Leading is what only a group's leader knows of its capacity and its health.
+type Leading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Missing       uint32                 `protobuf:"varint,1,opt,name=missing,proto3" json:"missing,omitempty"`                                  // replicas that it doesn't hear from, or that are catching up
+	CommitNanos   int64                  `protobuf:"varint,2,opt,name=commit_nanos,json=commitNanos,proto3" json:"commit_nanos,omitempty"`       // that even the quickest of its latest commits took; 0 if there have been too few
+	LogCapacity   int64                  `protobuf:"varint,3,opt,name=log_capacity,json=logCapacity,proto3" json:"log_capacity,omitempty"`       // the bytes a second that its log could take, at the pace of those commits; 0 likewise
+	MeasuredNanos int64                  `protobuf:"varint,4,opt,name=measured_nanos,json=measuredNanos,proto3" json:"measured_nanos,omitempty"` // for how long it has both led and measured. Its averages are too low at first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leading) Reset() {
+	*x = Leading{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leading) ProtoMessage() {}
+
+func (x *Leading) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leading.ProtoReflect.Descriptor instead.
+func (*Leading) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *Leading) GetMissing() uint32 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
+}
+
+func (x *Leading) GetCommitNanos() int64 {
+	if x != nil {
+		return x.CommitNanos
+	}
+	return 0
+}
+
+func (x *Leading) GetLogCapacity() int64 {
+	if x != nil {
+		return x.LogCapacity
+	}
+	return 0
+}
+
+func (x *Leading) GetMeasuredNanos() int64 {
+	if x != nil {
+		return x.MeasuredNanos
 	}
 	return 0
 }
@@ -6729,13 +6883,14 @@ type ApplyTotals struct {
 	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	ElapsedNanos  int64                  `protobuf:"varint,2,opt,name=elapsed_nanos,json=elapsedNanos,proto3" json:"elapsed_nanos,omitempty"`
 	BusyNanos     int64                  `protobuf:"varint,3,opt,name=busy_nanos,json=busyNanos,proto3" json:"busy_nanos,omitempty"`
+	LogBytes      int64                  `protobuf:"varint,4,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6747,7 +6902,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6760,7 +6915,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -6784,6 +6939,13 @@ func (x *ApplyTotals) GetBusyNanos() int64 {
 	return 0
 }
 
+func (x *ApplyTotals) GetLogBytes() int64 {
+	if x != nil {
+		return x.LogBytes
+	}
+	return 0
+}
+
 // A ModuleLoad describes the modules that a group's services use.
 type ModuleLoad struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -6803,7 +6965,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6815,7 +6977,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6828,7 +6990,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -6907,7 +7069,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6919,7 +7081,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6932,7 +7094,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -6975,7 +7137,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6987,7 +7149,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7000,7 +7162,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -7037,7 +7199,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7049,7 +7211,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7062,7 +7224,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Refused) GetAddress() string {
@@ -7105,7 +7267,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7117,7 +7279,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7130,7 +7292,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7168,7 +7330,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7180,7 +7342,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7193,7 +7355,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7232,18 +7394,21 @@ func (x *BlockedService) GetNanos() int64 {
 }
 
 type ServiceLoad struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Service        uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
-	Address        string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Busy           float64                `protobuf:"fixed64,3,opt,name=busy,proto3" json:"busy,omitempty"` // its part of Load.busy, scaled up if it has a backlog: what it would use if it could
-	CallsPerSecond float64                `protobuf:"fixed64,4,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
-	Bytes          int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Waiting        int64                  `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	WaitingBytes   int64                  `protobuf:"varint,7,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"` // of Load.waiting_memory
-	RecordBytes    int64                  `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // of Load.record_memory
-	WaitNanos      int64                  `protobuf:"varint,9,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`          // that a further call may expect
-	Module         uint64                 `protobuf:"fixed64,50,opt,name=module,proto3" json:"module,omitempty"`                               // see ModuleLoad.ids
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Service           uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Address           string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Busy              float64                `protobuf:"fixed64,3,opt,name=busy,proto3" json:"busy,omitempty"` // its part of Load.busy, scaled up if it has a backlog: what it would use if it could
+	CallsPerSecond    float64                `protobuf:"fixed64,4,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
+	Bytes             int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Waiting           int64                  `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	WaitingBytes      int64                  `protobuf:"varint,7,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"`                      // of Load.waiting_memory
+	RecordBytes       int64                  `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`                         // of Load.record_memory
+	WaitNanos         int64                  `protobuf:"varint,9,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`                               // that a further call may expect
+	Module            uint64                 `protobuf:"fixed64,50,opt,name=module,proto3" json:"module,omitempty"`                                                    // see ModuleLoad.ids
+	LogBytesPerSecond int64                  `protobuf:"varint,660,opt,name=log_bytes_per_second,json=logBytesPerSecond,proto3" json:"log_bytes_per_second,omitempty"` // its part of the group's
+	Price             float64                `protobuf:"fixed64,661,opt,name=price,proto3" json:"price,omitempty"`                                                     // the group's time that it takes, over what its fuel is priced at; 0 if it has hardly run
 	// Running totals, like Load.totals.
+	ReceivedBytes int64 `protobuf:"varint,662,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	Fuel          int64 `protobuf:"varint,320,opt,name=fuel,proto3" json:"fuel,omitempty"`
 	Calls         int64 `protobuf:"varint,321,opt,name=calls,proto3" json:"calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7252,7 +7417,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7264,7 +7429,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7277,7 +7442,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -7350,6 +7515,27 @@ func (x *ServiceLoad) GetModule() uint64 {
 	return 0
 }
 
+func (x *ServiceLoad) GetLogBytesPerSecond() int64 {
+	if x != nil {
+		return x.LogBytesPerSecond
+	}
+	return 0
+}
+
+func (x *ServiceLoad) GetPrice() float64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *ServiceLoad) GetReceivedBytes() int64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
 func (x *ServiceLoad) GetFuel() int64 {
 	if x != nil {
 		return x.Fuel
@@ -7383,7 +7569,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7395,7 +7581,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7408,7 +7594,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -7487,7 +7673,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7499,7 +7685,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7927,10 +8113,11 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xc7\x06\n" +
+	"fallBehind\"\x83\a\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
-	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
+	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x12:\n" +
+	"\thand_over\x18\x94\x05 \x01(\v2\x1a.meridian.control.HandOverH\x00R\bhandOver\x124\n" +
 	"\x04load\x18\x03 \x01(\v2\x1e.meridian.control.LoadQuestionH\x00R\x04load\x12:\n" +
 	"\x06export\x18\x04 \x01(\v2 .meridian.control.ExportQuestionH\x00R\x06export\x12;\n" +
 	"\bsnapshot\x18\xd4\x02 \x01(\v2\x1c.meridian.v1.SnapshotRequestH\x00R\bsnapshot\x12:\n" +
@@ -8015,7 +8202,10 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\"E\n" +
 	"\tAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1a\n" +
-	"\bservices\x182 \x03(\rR\bservices\"\x8e\x02\n" +
+	"\bservices\x182 \x03(\rR\bservices\".\n" +
+	"\bHandOver\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\x8e\x02\n" +
 	"\fLoadQuestion\x12\x18\n" +
 	"\abusiest\x18\x01 \x01(\rR\abusiest\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\rR\bservices\x12\x10\n" +
@@ -8105,7 +8295,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12#\n" +
 	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\x12&\n" +
-	"\x0fonly_roll_calls\x18) \x01(\bR\ronlyRollCalls\"\xfa\b\n" +
+	"\x0fonly_roll_calls\x18) \x01(\bR\ronlyRollCalls\"\xe2\t\n" +
 	"\x04Load\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x14\n" +
@@ -8135,14 +8325,22 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"long_waits\x18L \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\x126\n" +
 	"\amodules\x182 \x01(\v2\x1c.meridian.control.ModuleLoadR\amodules\x12.\n" +
 	"\x10spare_disk_bytes\x18\xc0\x02 \x01(\x12H\x00R\x0espareDiskBytes\x88\x01\x01\x126\n" +
-	"\x06totals\x18\xc1\x02 \x01(\v2\x1d.meridian.control.ApplyTotalsR\x06totals\x125\n" +
+	"\x06totals\x18\xc1\x02 \x01(\v2\x1d.meridian.control.ApplyTotalsR\x06totals\x120\n" +
+	"\x14log_bytes_per_second\x18\x94\x05 \x01(\x03R\x11logBytesPerSecond\x124\n" +
+	"\aleading\x18\x95\x05 \x01(\v2\x19.meridian.control.LeadingR\aleading\x125\n" +
 	"\x16unstageable_disk_bytes\x18\xfe\f \x01(\x03R\x14unstageableDiskBytesB\x13\n" +
-	"\x11_spare_disk_bytes\"k\n" +
+	"\x11_spare_disk_bytes\"\x90\x01\n" +
+	"\aLeading\x12\x18\n" +
+	"\amissing\x18\x01 \x01(\rR\amissing\x12!\n" +
+	"\fcommit_nanos\x18\x02 \x01(\x03R\vcommitNanos\x12!\n" +
+	"\flog_capacity\x18\x03 \x01(\x03R\vlogCapacity\x12%\n" +
+	"\x0emeasured_nanos\x18\x04 \x01(\x03R\rmeasuredNanos\"\x88\x01\n" +
 	"\vApplyTotals\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12#\n" +
 	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x1d\n" +
 	"\n" +
-	"busy_nanos\x18\x03 \x01(\x03R\tbusyNanos\"\xeb\x01\n" +
+	"busy_nanos\x18\x03 \x01(\x03R\tbusyNanos\x12\x1b\n" +
+	"\tlog_bytes\x18\x04 \x01(\x03R\blogBytes\"\xeb\x01\n" +
 	"\n" +
 	"ModuleLoad\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x14\n" +
@@ -8194,7 +8392,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x01\x12\x10\n" +
 	"\fOUT_OF_ORDER\x10\x02\x12\x11\n" +
 	"\rUNKNOWN_ROUTE\x10\x03\x12\r\n" +
-	"\tDISK_FULL\x10#\"\xda\x02\n" +
+	"\tDISK_FULL\x10#\"\xcb\x03\n" +
 	"\vServiceLoad\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -8206,7 +8404,10 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\frecord_bytes\x18\b \x01(\x03R\vrecordBytes\x12\x1d\n" +
 	"\n" +
 	"wait_nanos\x18\t \x01(\x03R\twaitNanos\x12\x16\n" +
-	"\x06module\x182 \x01(\x06R\x06module\x12\x13\n" +
+	"\x06module\x182 \x01(\x06R\x06module\x120\n" +
+	"\x14log_bytes_per_second\x18\x94\x05 \x01(\x03R\x11logBytesPerSecond\x12\x15\n" +
+	"\x05price\x18\x95\x05 \x01(\x01R\x05price\x12&\n" +
+	"\x0ereceived_bytes\x18\x96\x05 \x01(\x03R\rreceivedBytes\x12\x13\n" +
 	"\x04fuel\x18\xc0\x02 \x01(\x03R\x04fuel\x12\x15\n" +
 	"\x05calls\x18\xc1\x02 \x01(\x03R\x05calls\"\xe2\x01\n" +
 	"\n" +
@@ -8244,7 +8445,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                 // 0: meridian.control.Strain
 	(Fate)(0),                   // 1: meridian.control.Fate
@@ -8314,29 +8515,31 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*TimelineQuestion)(nil),    // 65: meridian.control.TimelineQuestion
 	(*Timeline)(nil),            // 66: meridian.control.Timeline
 	(*Addresses)(nil),           // 67: meridian.control.Addresses
-	(*LoadQuestion)(nil),        // 68: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),      // 69: meridian.control.ExportQuestion
-	(*Report)(nil),              // 70: meridian.control.Report
-	(*Health)(nil),              // 71: meridian.control.Health
-	(*Clock)(nil),               // 72: meridian.control.Clock
-	(*GatewayClock)(nil),        // 73: meridian.control.GatewayClock
-	(*Backlog)(nil),             // 74: meridian.control.Backlog
-	(*Load)(nil),                // 75: meridian.control.Load
-	(*ApplyTotals)(nil),         // 76: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),          // 77: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 78: meridian.control.LongWait
-	(*Pool)(nil),                // 79: meridian.control.Pool
-	(*Refused)(nil),             // 80: meridian.control.Refused
-	(*CalendarLead)(nil),        // 81: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 82: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 83: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 84: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),   // 85: meridian.control.FateQuestion.Call
-	(*v1.Exported)(nil),         // 86: meridian.v1.Exported
-	(*v1.SnapshotRequest)(nil),  // 87: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),   // 88: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil), // 89: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),  // 90: meridian.v1.InspectResponse
+	(*HandOver)(nil),            // 68: meridian.control.HandOver
+	(*LoadQuestion)(nil),        // 69: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),      // 70: meridian.control.ExportQuestion
+	(*Report)(nil),              // 71: meridian.control.Report
+	(*Health)(nil),              // 72: meridian.control.Health
+	(*Clock)(nil),               // 73: meridian.control.Clock
+	(*GatewayClock)(nil),        // 74: meridian.control.GatewayClock
+	(*Backlog)(nil),             // 75: meridian.control.Backlog
+	(*Load)(nil),                // 76: meridian.control.Load
+	(*Leading)(nil),             // 77: meridian.control.Leading
+	(*ApplyTotals)(nil),         // 78: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),          // 79: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 80: meridian.control.LongWait
+	(*Pool)(nil),                // 81: meridian.control.Pool
+	(*Refused)(nil),             // 82: meridian.control.Refused
+	(*CalendarLead)(nil),        // 83: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 84: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 85: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 86: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),   // 87: meridian.control.FateQuestion.Call
+	(*v1.Exported)(nil),         // 88: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),  // 89: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),   // 90: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil), // 91: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),  // 92: meridian.v1.InspectResponse
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	10,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -8374,7 +8577,7 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	13,  // 32: meridian.control.Owners.successions:type_name -> meridian.control.Succession
 	13,  // 33: meridian.control.Deed.successions:type_name -> meridian.control.Succession
 	16,  // 34: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	86,  // 35: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	88,  // 35: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
 	2,   // 36: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
 	35,  // 37: meridian.control.Mirror.start:type_name -> meridian.control.Seal
 	35,  // 38: meridian.control.Changes.seal:type_name -> meridian.control.Seal
@@ -8395,55 +8598,57 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	4,   // 53: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
 	49,  // 54: meridian.control.Ping.answer:type_name -> meridian.control.Delay
 	67,  // 55: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	68,  // 56: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	69,  // 57: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	87,  // 58: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	64,  // 59: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	65,  // 60: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	61,  // 61: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	58,  // 62: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	57,  // 63: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	56,  // 64: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	55,  // 65: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	85,  // 66: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	88,  // 67: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	63,  // 68: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	5,   // 69: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	10,  // 70: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	71,  // 71: meridian.control.Report.health:type_name -> meridian.control.Health
-	75,  // 72: meridian.control.Report.load:type_name -> meridian.control.Load
-	84,  // 73: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	89,  // 74: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	66,  // 75: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	62,  // 76: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	59,  // 77: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	90,  // 78: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	1,   // 79: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	74,  // 80: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	72,  // 81: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	73,  // 82: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	78,  // 83: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	51,  // 84: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	51,  // 85: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	78,  // 86: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	72,  // 87: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	83,  // 88: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	82,  // 89: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	81,  // 90: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	79,  // 91: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	79,  // 92: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	79,  // 93: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	80,  // 94: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	78,  // 95: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	77,  // 96: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	76,  // 97: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	6,   // 98: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	7,   // 99: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	100, // [100:100] is the sub-list for method output_type
-	100, // [100:100] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	68,  // 56: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	69,  // 57: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	70,  // 58: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	89,  // 59: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	64,  // 60: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	65,  // 61: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	61,  // 62: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	58,  // 63: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	57,  // 64: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	56,  // 65: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	55,  // 66: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	87,  // 67: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	90,  // 68: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	63,  // 69: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	5,   // 70: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	10,  // 71: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	72,  // 72: meridian.control.Report.health:type_name -> meridian.control.Health
+	76,  // 73: meridian.control.Report.load:type_name -> meridian.control.Load
+	86,  // 74: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	91,  // 75: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	66,  // 76: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	62,  // 77: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	59,  // 78: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	92,  // 79: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	1,   // 80: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	75,  // 81: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	73,  // 82: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	74,  // 83: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	80,  // 84: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	51,  // 85: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	51,  // 86: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	80,  // 87: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	73,  // 88: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	85,  // 89: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	84,  // 90: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	83,  // 91: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	81,  // 92: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	81,  // 93: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	81,  // 94: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	82,  // 95: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	80,  // 96: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	79,  // 97: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	78,  // 98: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	77,  // 99: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	6,   // 100: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	7,   // 101: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	102, // [102:102] is the sub-list for method output_type
+	102, // [102:102] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -8494,6 +8699,7 @@ func file_internal_protocol_control_control_proto_init() {
 	file_internal_protocol_control_control_proto_msgTypes[46].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
+		(*Question_HandOver)(nil),
 		(*Question_Load)(nil),
 		(*Question_Export)(nil),
 		(*Question_Snapshot)(nil),
@@ -8507,16 +8713,16 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Fate)(nil),
 	}
 	file_internal_protocol_control_control_proto_msgTypes[52].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[60].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[67].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[70].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[61].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[68].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[72].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   78,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -409,8 +409,14 @@ type Group struct {
 	CompiledAt       int64                  `protobuf:"varint,57,opt,name=compiled_at,json=compiledAt,proto3" json:"compiled_at,omitempty"`           // the clock when it last said that it had compiled a module
 	FailedHeirs      []uint32               `protobuf:"varint,59,rep,packed,name=failed_heirs,json=failedHeirs,proto3" json:"failed_heirs,omitempty"` // the groups to which a move of one of its deleted services has been aborted,
 	HeirsFailure     string                 `protobuf:"bytes,60,opt,name=heirs_failure,json=heirsFailure,proto3" json:"heirs_failure,omitempty"`      // and the last reason
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Heirs            []uint32               `protobuf:"varint,660,rep,packed,name=heirs,proto3" json:"heirs,omitempty"`                               // once it is condemned: the groups that have been chosen for its services, sorted
+	// Stamps of the autopilot's moves to or from it: the last order, and the last end.
+	PilotedAt     int64   `protobuf:"varint,661,opt,name=piloted_at,json=pilotedAt,proto3" json:"piloted_at,omitempty"`
+	PilotEndedAt  int64   `protobuf:"varint,662,opt,name=pilot_ended_at,json=pilotEndedAt,proto3" json:"pilot_ended_at,omitempty"`
+	Slowness      float64 `protobuf:"fixed64,663,opt,name=slowness,proto3" json:"slowness,omitempty"`                      // see request.Slowness
+	SlownessAt    int64   `protobuf:"varint,664,opt,name=slowness_at,json=slownessAt,proto3" json:"slowness_at,omitempty"` // a stamp
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -583,6 +589,41 @@ func (x *Group) GetHeirsFailure() string {
 	return ""
 }
 
+func (x *Group) GetHeirs() []uint32 {
+	if x != nil {
+		return x.Heirs
+	}
+	return nil
+}
+
+func (x *Group) GetPilotedAt() int64 {
+	if x != nil {
+		return x.PilotedAt
+	}
+	return 0
+}
+
+func (x *Group) GetPilotEndedAt() int64 {
+	if x != nil {
+		return x.PilotEndedAt
+	}
+	return 0
+}
+
+func (x *Group) GetSlowness() float64 {
+	if x != nil {
+		return x.Slowness
+	}
+	return 0
+}
+
+func (x *Group) GetSlownessAt() int64 {
+	if x != nil {
+		return x.SlownessAt
+	}
+	return 0
+}
+
 // A Delivery is a module that has been sent to a group.
 type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -737,6 +778,7 @@ type Service struct {
 	UnnamedImport bool                   `protobuf:"varint,811,opt,name=unnamed_import,json=unnamedImport,proto3" json:"unnamed_import,omitempty"` // it began as an import, though it has no export
 	Pinned        bool                   `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	MovedAt       int64                  `protobuf:"varint,9,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`             // a stamp
+	TrialPrice    float64                `protobuf:"fixed64,660,opt,name=trial_price,json=trialPrice,proto3" json:"trial_price,omitempty"` // the price of its last move
 	Creator       string                 `protobuf:"bytes,20,opt,name=creator,proto3" json:"creator,omitempty"`                            // the subject that deployed it
 	Upgraded      uint64                 `protobuf:"varint,31,opt,name=upgraded,proto3" json:"upgraded,omitempty"`                         // the version of its last upgrade
 	PinnedAsOf    uint64                 `protobuf:"varint,32,opt,name=pinned_as_of,json=pinnedAsOf,proto3" json:"pinned_as_of,omitempty"` // see registry/overtaking.go
@@ -881,6 +923,13 @@ func (x *Service) GetPinned() bool {
 func (x *Service) GetMovedAt() int64 {
 	if x != nil {
 		return x.MovedAt
+	}
+	return 0
+}
+
+func (x *Service) GetTrialPrice() float64 {
+	if x != nil {
+		return x.TrialPrice
 	}
 	return 0
 }
@@ -1105,6 +1154,8 @@ type Move struct {
 	LongestWait   *v1.Explanation        `protobuf:"bytes,12,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`     // not in the view, which most lists give as it is
 	Precopied     bool                   `protobuf:"varint,320,opt,name=precopied,proto3" json:"precopied,omitempty"`                          // it was staged, and its copy has been verified
 	Urgent        bool                   `protobuf:"varint,321,opt,name=urgent,proto3" json:"urgent,omitempty"`                                // its source was overloaded when it was ordered
+	Price         float64                `protobuf:"fixed64,660,opt,name=price,proto3" json:"price,omitempty"`                                 // see request.Size; 0 unless the autopilot may take the move back
+	OfDrain       bool                   `protobuf:"varint,661,opt,name=of_drain,json=ofDrain,proto3" json:"of_drain,omitempty"`               // its source was being drained when it was ordered
 	SteeredAsOf   uint64                 `protobuf:"varint,13,opt,name=steered_as_of,json=steeredAsOf,proto3" json:"steered_as_of,omitempty"`  // see registry/overtaking.go
 	AdmittedAt    int64                  `protobuf:"varint,560,opt,name=admitted_at,json=admittedAt,proto3" json:"admitted_at,omitempty"`      // the clock when it was last given room
 	unknownFields protoimpl.UnknownFields
@@ -1235,6 +1286,20 @@ func (x *Move) GetPrecopied() bool {
 func (x *Move) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *Move) GetPrice() float64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *Move) GetOfDrain() bool {
+	if x != nil {
+		return x.OfDrain
 	}
 	return false
 }
@@ -2026,7 +2091,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\bSlowdown\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\rR\apercent\x12\x16\n" +
-	"\x06needed\x18\x03 \x01(\x03R\x06needed\"\x8b\x05\n" +
+	"\x06needed\x18\x03 \x01(\x03R\x06needed\"\xa8\x06\n" +
 	"\x05Group\x12\x17\n" +
 	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
 	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\x12\x0e\n" +
@@ -2052,7 +2117,14 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\vcompiled_at\x189 \x01(\x03R\n" +
 	"compiledAt\x12!\n" +
 	"\ffailed_heirs\x18; \x03(\rR\vfailedHeirs\x12#\n" +
-	"\rheirs_failure\x18< \x01(\tR\fheirsFailure\"P\n" +
+	"\rheirs_failure\x18< \x01(\tR\fheirsFailure\x12\x15\n" +
+	"\x05heirs\x18\x94\x05 \x03(\rR\x05heirs\x12\x1e\n" +
+	"\n" +
+	"piloted_at\x18\x95\x05 \x01(\x03R\tpilotedAt\x12%\n" +
+	"\x0epilot_ended_at\x18\x96\x05 \x01(\x03R\fpilotEndedAt\x12\x1b\n" +
+	"\bslowness\x18\x97\x05 \x01(\x01R\bslowness\x12 \n" +
+	"\vslowness_at\x18\x98\x05 \x01(\x03R\n" +
+	"slownessAt\"P\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
@@ -2062,7 +2134,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\x8a\a\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\xac\a\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
 	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x17\n" +
@@ -2077,7 +2149,9 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x06export\x18\x1e \x01(\tR\x06export\x12&\n" +
 	"\x0eunnamed_import\x18\xab\x06 \x01(\bR\runnamedImport\x12\x16\n" +
 	"\x06pinned\x18\b \x01(\bR\x06pinned\x12\x19\n" +
-	"\bmoved_at\x18\t \x01(\x03R\amovedAt\x12\x18\n" +
+	"\bmoved_at\x18\t \x01(\x03R\amovedAt\x12 \n" +
+	"\vtrial_price\x18\x94\x05 \x01(\x01R\n" +
+	"trialPrice\x12\x18\n" +
 	"\acreator\x18\x14 \x01(\tR\acreator\x12\x1a\n" +
 	"\bupgraded\x18\x1f \x01(\x04R\bupgraded\x12 \n" +
 	"\fpinned_as_of\x18  \x01(\x04R\n" +
@@ -2109,7 +2183,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"BytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01\"\xf3\x03\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01\"\xa6\x04\n" +
 	"\x04Move\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.meridian.v1.MoveR\x04view\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1a\n" +
@@ -2125,7 +2199,9 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04load\x18\v \x01(\x01R\x04load\x12;\n" +
 	"\flongest_wait\x18\f \x01(\v2\x18.meridian.v1.ExplanationR\vlongestWait\x12\x1d\n" +
 	"\tprecopied\x18\xc0\x02 \x01(\bR\tprecopied\x12\x17\n" +
-	"\x06urgent\x18\xc1\x02 \x01(\bR\x06urgent\x12\"\n" +
+	"\x06urgent\x18\xc1\x02 \x01(\bR\x06urgent\x12\x15\n" +
+	"\x05price\x18\x94\x05 \x01(\x01R\x05price\x12\x1a\n" +
+	"\bof_drain\x18\x95\x05 \x01(\bR\aofDrain\x12\"\n" +
 	"\rsteered_as_of\x18\r \x01(\x04R\vsteeredAsOf\x12 \n" +
 	"\vadmitted_at\x18\xb0\x04 \x01(\x03R\n" +
 	"admittedAt\"\x86\x02\n" +

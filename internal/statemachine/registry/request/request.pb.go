@@ -85,7 +85,7 @@ func (x Response_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Response_Code.Descriptor instead.
 func (Response_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // A Command goes through the registry's log. The gateway has checked who gives it, and the code in it;
@@ -102,6 +102,7 @@ type Command struct {
 	// The same in all resends of the client's request, through whichever gateway. A Deploy's or an Order's own key comes first.
 	Key            string   `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
 	Down           []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"`                                          // groups that the gateway can't reach, and that a Deploy shouldn't choose
+	Avoid          []uint32 `protobuf:"varint,660,rep,packed,name=avoid,proto3" json:"avoid,omitempty"`                                       // groups that new or revived services go to only if no other has room
 	Refusal        string   `protobuf:"bytes,23,opt,name=refusal,proto3" json:"refusal,omitempty"`                                            // why the gateway's own checks forbid it. That is its key's answer, unless the key has one
 	CheckedVersion *uint64  `protobuf:"varint,32,opt,name=checked_version,json=checkedVersion,proto3,oneof" json:"checked_version,omitempty"` // with retire_group or upgrade: of the table that the gateway's checks rest on
 	Acked          *uint64  `protobuf:"varint,34,opt,name=acked,proto3,oneof" json:"acked,omitempty"`                                         // with condemn_group: what probe_group has answered. A group that has acknowledged more is alive
@@ -229,6 +230,13 @@ func (x *Command) GetKey() string {
 func (x *Command) GetDown() []uint32 {
 	if x != nil {
 		return x.Down
+	}
+	return nil
+}
+
+func (x *Command) GetAvoid() []uint32 {
+	if x != nil {
+		return x.Avoid
 	}
 	return nil
 }
@@ -678,8 +686,10 @@ type Order struct {
 	// been another since, this one is refused, so two gateways never both act on one overload.
 	AutopilotAfter *uint64  `protobuf:"varint,4,opt,name=autopilot_after,json=autopilotAfter,proto3,oneof" json:"autopilot_after,omitempty"`
 	Unstage        []uint64 `protobuf:"varint,320,rep,packed,name=unstage,proto3" json:"unstage,omitempty"` // with autopilot_after: drop these moves, if they are still staged and its own
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With autopilot_after: these groups have turned out slower than forecast. Services on trial there may leave, though they rest.
+	Slow          []*Slowness `protobuf:"bytes,660,rep,name=slow,proto3" json:"slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
@@ -747,19 +757,133 @@ func (x *Order) GetUnstage() []uint64 {
 	return nil
 }
 
+func (x *Order) GetSlow() []*Slowness {
+	if x != nil {
+		return x.Slow
+	}
+	return nil
+}
+
+// A Slowness is how many times as long as usual machines a group takes for the same work.
+type Slowness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Factor        float64                `protobuf:"fixed64,2,opt,name=factor,proto3" json:"factor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slowness) Reset() {
+	*x = Slowness{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slowness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slowness) ProtoMessage() {}
+
+func (x *Slowness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
+func (*Slowness) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Slowness) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Slowness) GetFactor() float64 {
+	if x != nil {
+		return x.Factor
+	}
+	return 0
+}
+
+// A Trial is a resting service that the autopilot has moved, and may take back once.
+type Trial struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Price         float64                `protobuf:"fixed64,2,opt,name=price,proto3" json:"price,omitempty"` // see Size
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trial) Reset() {
+	*x = Trial{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trial) ProtoMessage() {}
+
+func (x *Trial) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trial.ProtoReflect.Descriptor instead.
+func (*Trial) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Trial) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *Trial) GetPrice() float64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
 type Size struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Load          float64                `protobuf:"fixed64,3,opt,name=load,proto3" json:"load,omitempty"`      // the share of a core that it uses
 	Urgent        bool                   `protobuf:"varint,320,opt,name=urgent,proto3" json:"urgent,omitempty"` // its group is overloaded
+	Price         float64                `protobuf:"fixed64,660,opt,name=price,proto3" json:"price,omitempty"`  // from an autopilot: control.ServiceLoad.price, as it would be on usual machines
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Size) Reset() {
 	*x = Size{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[2]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +895,7 @@ func (x *Size) String() string {
 func (*Size) ProtoMessage() {}
 
 func (x *Size) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[2]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +908,7 @@ func (x *Size) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Size.ProtoReflect.Descriptor instead.
 func (*Size) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Size) GetService() uint32 {
@@ -815,6 +939,13 @@ func (x *Size) GetUrgent() bool {
 	return false
 }
 
+func (x *Size) GetPrice() float64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
 // LongestWaits offers some moves a new v1.Move.longest_wait. Each keeps the longest that it is ever offered.
 type LongestWaits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -825,7 +956,7 @@ type LongestWaits struct {
 
 func (x *LongestWaits) Reset() {
 	*x = LongestWaits{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[3]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +968,7 @@ func (x *LongestWaits) String() string {
 func (*LongestWaits) ProtoMessage() {}
 
 func (x *LongestWaits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[3]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +981,7 @@ func (x *LongestWaits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongestWaits.ProtoReflect.Descriptor instead.
 func (*LongestWaits) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LongestWaits) GetWaits() []*LongestWait {
@@ -870,7 +1001,7 @@ type LongestWait struct {
 
 func (x *LongestWait) Reset() {
 	*x = LongestWait{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[4]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1013,7 @@ func (x *LongestWait) String() string {
 func (*LongestWait) ProtoMessage() {}
 
 func (x *LongestWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[4]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1026,7 @@ func (x *LongestWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongestWait.ProtoReflect.Descriptor instead.
 func (*LongestWait) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LongestWait) GetMove() uint64 {
@@ -928,7 +1059,7 @@ type RolloutStep struct {
 
 func (x *RolloutStep) Reset() {
 	*x = RolloutStep{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[5]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1071,7 @@ func (x *RolloutStep) String() string {
 func (*RolloutStep) ProtoMessage() {}
 
 func (x *RolloutStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[5]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1084,7 @@ func (x *RolloutStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutStep.ProtoReflect.Descriptor instead.
 func (*RolloutStep) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RolloutStep) GetKind() isRolloutStep_Kind {
@@ -1033,7 +1164,7 @@ type RolloutState struct {
 
 func (x *RolloutState) Reset() {
 	*x = RolloutState{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[6]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1176,7 @@ func (x *RolloutState) String() string {
 func (*RolloutState) ProtoMessage() {}
 
 func (x *RolloutState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[6]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1189,7 @@ func (x *RolloutState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutState.ProtoReflect.Descriptor instead.
 func (*RolloutState) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RolloutState) GetOrder() *upgrade.Order {
@@ -1107,7 +1238,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[7]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1250,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[7]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1263,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Note) GetAction() string {
@@ -1175,7 +1306,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[8]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1318,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[8]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1331,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Query) GetMinIndex() uint64 {
@@ -1419,7 +1550,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[9]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1562,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[9]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1575,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Revocations) GetIds() []string {
@@ -1478,7 +1609,7 @@ type SurveyQuery struct {
 
 func (x *SurveyQuery) Reset() {
 	*x = SurveyQuery{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[10]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1621,7 @@ func (x *SurveyQuery) String() string {
 func (*SurveyQuery) ProtoMessage() {}
 
 func (x *SurveyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[10]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1634,7 @@ func (x *SurveyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyQuery.ProtoReflect.Descriptor instead.
 func (*SurveyQuery) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SurveyQuery) GetServices() bool {
@@ -1536,6 +1667,9 @@ type Survey struct {
 	Owed          map[uint32]uint64   `protobuf:"bytes,82,rep,name=owed,proto3" json:"owed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Pinned        []uint32            `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Resting       []uint32            `protobuf:"varint,10,rep,packed,name=resting,proto3" json:"resting,omitempty"` // moved too lately for the autopilot
+	Trials        []*Trial            `protobuf:"bytes,660,rep,name=trials,proto3" json:"trials,omitempty"`          // of those, by service
+	Slow          []*Slowness         `protobuf:"bytes,661,rep,name=slow,proto3" json:"slow,omitempty"`
+	Cooling       []uint32            `protobuf:"varint,662,rep,packed,name=cooling,proto3" json:"cooling,omitempty"` // groups that the autopilot leaves alone, since its moves have yet to show their effect there
 	Moving        []*Moving           `protobuf:"bytes,11,rep,name=moving,proto3" json:"moving,omitempty"`
 	Drained       []uint32            `protobuf:"varint,12,rep,packed,name=drained,proto3" json:"drained,omitempty"` // groups that are closed, and own no service, not even a deleted one
 	Stuck         []*StuckMoves       `protobuf:"bytes,40,rep,name=stuck,proto3" json:"stuck,omitempty"`
@@ -1548,7 +1682,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[11]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1694,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[11]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1707,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Survey) GetBackups() *v1.BackupStatus {
@@ -1660,6 +1794,27 @@ func (x *Survey) GetResting() []uint32 {
 	return nil
 }
 
+func (x *Survey) GetTrials() []*Trial {
+	if x != nil {
+		return x.Trials
+	}
+	return nil
+}
+
+func (x *Survey) GetSlow() []*Slowness {
+	if x != nil {
+		return x.Slow
+	}
+	return nil
+}
+
+func (x *Survey) GetCooling() []uint32 {
+	if x != nil {
+		return x.Cooling
+	}
+	return nil
+}
+
 func (x *Survey) GetMoving() []*Moving {
 	if x != nil {
 		return x.Moving
@@ -1713,7 +1868,7 @@ type WaitingMigration struct {
 
 func (x *WaitingMigration) Reset() {
 	*x = WaitingMigration{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1880,7 @@ func (x *WaitingMigration) String() string {
 func (*WaitingMigration) ProtoMessage() {}
 
 func (x *WaitingMigration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1893,7 @@ func (x *WaitingMigration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingMigration.ProtoReflect.Descriptor instead.
 func (*WaitingMigration) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WaitingMigration) GetGroup() uint32 {
@@ -1776,7 +1931,7 @@ type StuckMoves struct {
 
 func (x *StuckMoves) Reset() {
 	*x = StuckMoves{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1943,7 @@ func (x *StuckMoves) String() string {
 func (*StuckMoves) ProtoMessage() {}
 
 func (x *StuckMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1956,7 @@ func (x *StuckMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckMoves.ProtoReflect.Descriptor instead.
 func (*StuckMoves) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StuckMoves) GetSource() uint32 {
@@ -1852,7 +2007,7 @@ type Moving struct {
 
 func (x *Moving) Reset() {
 	*x = Moving{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2019,7 @@ func (x *Moving) String() string {
 func (*Moving) ProtoMessage() {}
 
 func (x *Moving) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2032,7 @@ func (x *Moving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moving.ProtoReflect.Descriptor instead.
 func (*Moving) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Moving) GetService() uint32 {
@@ -1926,7 +2081,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2093,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2106,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Staged) GetMove() uint64 {
@@ -1989,7 +2144,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2156,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2169,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Response) GetCode() Response_Code {
@@ -2067,7 +2222,7 @@ type OwnersQuery struct {
 
 func (x *OwnersQuery) Reset() {
 	*x = OwnersQuery{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2234,7 @@ func (x *OwnersQuery) String() string {
 func (*OwnersQuery) ProtoMessage() {}
 
 func (x *OwnersQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2247,7 @@ func (x *OwnersQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnersQuery.ProtoReflect.Descriptor instead.
 func (*OwnersQuery) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OwnersQuery) GetAddress() string {
@@ -2142,7 +2297,7 @@ type Owners struct {
 
 func (x *Owners) Reset() {
 	*x = Owners{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[18]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2309,7 @@ func (x *Owners) String() string {
 func (*Owners) ProtoMessage() {}
 
 func (x *Owners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[18]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2322,7 @@ func (x *Owners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owners.ProtoReflect.Descriptor instead.
 func (*Owners) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Owners) GetService() uint32 {
@@ -2202,7 +2357,7 @@ var File_internal_statemachine_registry_request_request_proto protoreflect.FileD
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xc8\x0f\n" +
+	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xdf\x0f\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -2212,7 +2367,8 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x14retirement_signature\x18\xe8\x02 \x01(\fR\x13retirementSignature\x12\x1b\n" +
 	"\tto_change\x18\x1f \x01(\bR\btoChange\x12\x10\n" +
 	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
-	"\x04down\x18\x15 \x03(\rR\x04down\x12\x18\n" +
+	"\x04down\x18\x15 \x03(\rR\x04down\x12\x15\n" +
+	"\x05avoid\x18\x94\x05 \x03(\rR\x05avoid\x12\x18\n" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x12,\n" +
 	"\x0fchecked_version\x18  \x01(\x04H\x01R\x0echeckedVersion\x88\x01\x01\x12\x19\n" +
 	"\x05acked\x18\" \x01(\x04H\x02R\x05acked\x88\x01\x01\x12\x13\n" +
@@ -2251,19 +2407,27 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\fset_audience\x18J \x01(\v2\x1f.meridian.v1.SetAudienceRequestH\x00R\vsetAudienceB\x06\n" +
 	"\x04kindB\x12\n" +
 	"\x10_checked_versionB\b\n" +
-	"\x06_acked\"\xe0\x01\n" +
+	"\x06_acked\"\x91\x02\n" +
 	"\x05Order\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.meridian.v1.OrderRequestR\arequest\x12\x17\n" +
 	"\aback_of\x18\x02 \x01(\x04R\x06backOf\x12,\n" +
 	"\x05sizes\x18\x03 \x03(\v2\x16.meridian.request.SizeR\x05sizes\x12,\n" +
 	"\x0fautopilot_after\x18\x04 \x01(\x04H\x00R\x0eautopilotAfter\x88\x01\x01\x12\x19\n" +
-	"\aunstage\x18\xc0\x02 \x03(\x04R\aunstageB\x12\n" +
-	"\x10_autopilot_after\"c\n" +
+	"\aunstage\x18\xc0\x02 \x03(\x04R\aunstage\x12/\n" +
+	"\x04slow\x18\x94\x05 \x03(\v2\x1a.meridian.request.SlownessR\x04slowB\x12\n" +
+	"\x10_autopilot_after\"8\n" +
+	"\bSlowness\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
+	"\x06factor\x18\x02 \x01(\x01R\x06factor\"7\n" +
+	"\x05Trial\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
+	"\x05price\x18\x02 \x01(\x01R\x05price\"z\n" +
 	"\x04Size\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12\x17\n" +
-	"\x06urgent\x18\xc0\x02 \x01(\bR\x06urgent\"C\n" +
+	"\x06urgent\x18\xc0\x02 \x01(\bR\x06urgent\x12\x15\n" +
+	"\x05price\x18\x94\x05 \x01(\x01R\x05price\"C\n" +
 	"\fLongestWaits\x123\n" +
 	"\x05waits\x18\x01 \x03(\v2\x1d.meridian.request.LongestWaitR\x05waits\"O\n" +
 	"\vLongestWait\x12\x12\n" +
@@ -2310,7 +2474,7 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\fsettled_wall\x18\x03 \x01(\x03R\vsettledWall\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\xf5\x06\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\xf3\a\n" +
 	"\x06Survey\x124\n" +
 	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
@@ -2325,6 +2489,9 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x06pinned\x18\t \x03(\rR\x06pinned\x12\x18\n" +
 	"\aresting\x18\n" +
 	" \x03(\rR\aresting\x120\n" +
+	"\x06trials\x18\x94\x05 \x03(\v2\x17.meridian.request.TrialR\x06trials\x12/\n" +
+	"\x04slow\x18\x95\x05 \x03(\v2\x1a.meridian.request.SlownessR\x04slow\x12\x19\n" +
+	"\acooling\x18\x96\x05 \x03(\rR\acooling\x120\n" +
 	"\x06moving\x18\v \x03(\v2\x18.meridian.request.MovingR\x06moving\x12\x18\n" +
 	"\adrained\x18\f \x03(\rR\adrained\x122\n" +
 	"\x05stuck\x18( \x03(\v2\x1c.meridian.request.StuckMovesR\x05stuck\x12\"\n" +
@@ -2404,119 +2571,124 @@ func file_internal_statemachine_registry_request_request_proto_rawDescGZIP() []b
 }
 
 var file_internal_statemachine_registry_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(Response_Code)(0),                // 0: meridian.request.Response.Code
 	(*Command)(nil),                   // 1: meridian.request.Command
 	(*Order)(nil),                     // 2: meridian.request.Order
-	(*Size)(nil),                      // 3: meridian.request.Size
-	(*LongestWaits)(nil),              // 4: meridian.request.LongestWaits
-	(*LongestWait)(nil),               // 5: meridian.request.LongestWait
-	(*RolloutStep)(nil),               // 6: meridian.request.RolloutStep
-	(*RolloutState)(nil),              // 7: meridian.request.RolloutState
-	(*Note)(nil),                      // 8: meridian.request.Note
-	(*Query)(nil),                     // 9: meridian.request.Query
-	(*Revocations)(nil),               // 10: meridian.request.Revocations
-	(*SurveyQuery)(nil),               // 11: meridian.request.SurveyQuery
-	(*Survey)(nil),                    // 12: meridian.request.Survey
-	(*WaitingMigration)(nil),          // 13: meridian.request.WaitingMigration
-	(*StuckMoves)(nil),                // 14: meridian.request.StuckMoves
-	(*Moving)(nil),                    // 15: meridian.request.Moving
-	(*Staged)(nil),                    // 16: meridian.request.Staged
-	(*Response)(nil),                  // 17: meridian.request.Response
-	(*OwnersQuery)(nil),               // 18: meridian.request.OwnersQuery
-	(*Owners)(nil),                    // 19: meridian.request.Owners
-	nil,                               // 20: meridian.request.Survey.AckedEntry
-	nil,                               // 21: meridian.request.Survey.OwedEntry
-	(*v1.BackupRequest)(nil),          // 22: meridian.v1.BackupRequest
-	(*v1.WhereRequest)(nil),           // 23: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),          // 24: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),         // 25: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),          // 26: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),          // 27: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),           // 28: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),             // 29: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil),    // 30: meridian.v1.SetAutopilotRequest
-	(*v1.SetModuleBudgetRequest)(nil), // 31: meridian.v1.SetModuleBudgetRequest
-	(*v1.AddGroupRequest)(nil),        // 32: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),           // 33: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),     // 34: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),      // 35: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),                  // 36: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),     // 37: meridian.v1.RevokeTokenRequest
-	(*v1.CreateTenantRequest)(nil),    // 38: meridian.v1.CreateTenantRequest
-	(*v1.SetTenantRequest)(nil),       // 39: meridian.v1.SetTenantRequest
-	(*v1.DeleteTenantRequest)(nil),    // 40: meridian.v1.DeleteTenantRequest
-	(*v1.SetAudienceRequest)(nil),     // 41: meridian.v1.SetAudienceRequest
-	(*v1.OrderRequest)(nil),           // 42: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),            // 43: meridian.v1.Explanation
-	(*upgrade.Order)(nil),             // 44: meridian.upgrade.Order
-	(*v1.ListServicesRequest)(nil),    // 45: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),       // 46: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),       // 47: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),      // 48: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),           // 49: meridian.v1.AuditRequest
-	(*v1.ListTenantsRequest)(nil),     // 50: meridian.v1.ListTenantsRequest
-	(*v1.BackupStatus)(nil),           // 51: meridian.v1.BackupStatus
-	(*v1.Group)(nil),                  // 52: meridian.v1.Group
-	(*v1.Autopilot)(nil),              // 53: meridian.v1.Autopilot
+	(*Slowness)(nil),                  // 3: meridian.request.Slowness
+	(*Trial)(nil),                     // 4: meridian.request.Trial
+	(*Size)(nil),                      // 5: meridian.request.Size
+	(*LongestWaits)(nil),              // 6: meridian.request.LongestWaits
+	(*LongestWait)(nil),               // 7: meridian.request.LongestWait
+	(*RolloutStep)(nil),               // 8: meridian.request.RolloutStep
+	(*RolloutState)(nil),              // 9: meridian.request.RolloutState
+	(*Note)(nil),                      // 10: meridian.request.Note
+	(*Query)(nil),                     // 11: meridian.request.Query
+	(*Revocations)(nil),               // 12: meridian.request.Revocations
+	(*SurveyQuery)(nil),               // 13: meridian.request.SurveyQuery
+	(*Survey)(nil),                    // 14: meridian.request.Survey
+	(*WaitingMigration)(nil),          // 15: meridian.request.WaitingMigration
+	(*StuckMoves)(nil),                // 16: meridian.request.StuckMoves
+	(*Moving)(nil),                    // 17: meridian.request.Moving
+	(*Staged)(nil),                    // 18: meridian.request.Staged
+	(*Response)(nil),                  // 19: meridian.request.Response
+	(*OwnersQuery)(nil),               // 20: meridian.request.OwnersQuery
+	(*Owners)(nil),                    // 21: meridian.request.Owners
+	nil,                               // 22: meridian.request.Survey.AckedEntry
+	nil,                               // 23: meridian.request.Survey.OwedEntry
+	(*v1.BackupRequest)(nil),          // 24: meridian.v1.BackupRequest
+	(*v1.WhereRequest)(nil),           // 25: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),          // 26: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),         // 27: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),          // 28: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),          // 29: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),           // 30: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),             // 31: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil),    // 32: meridian.v1.SetAutopilotRequest
+	(*v1.SetModuleBudgetRequest)(nil), // 33: meridian.v1.SetModuleBudgetRequest
+	(*v1.AddGroupRequest)(nil),        // 34: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),           // 35: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),     // 36: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),      // 37: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),                  // 38: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),     // 39: meridian.v1.RevokeTokenRequest
+	(*v1.CreateTenantRequest)(nil),    // 40: meridian.v1.CreateTenantRequest
+	(*v1.SetTenantRequest)(nil),       // 41: meridian.v1.SetTenantRequest
+	(*v1.DeleteTenantRequest)(nil),    // 42: meridian.v1.DeleteTenantRequest
+	(*v1.SetAudienceRequest)(nil),     // 43: meridian.v1.SetAudienceRequest
+	(*v1.OrderRequest)(nil),           // 44: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),            // 45: meridian.v1.Explanation
+	(*upgrade.Order)(nil),             // 46: meridian.upgrade.Order
+	(*v1.ListServicesRequest)(nil),    // 47: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),       // 48: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),       // 49: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),      // 50: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),           // 51: meridian.v1.AuditRequest
+	(*v1.ListTenantsRequest)(nil),     // 52: meridian.v1.ListTenantsRequest
+	(*v1.BackupStatus)(nil),           // 53: meridian.v1.BackupStatus
+	(*v1.Group)(nil),                  // 54: meridian.v1.Group
+	(*v1.Autopilot)(nil),              // 55: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_request_request_proto_depIdxs = []int32{
-	6,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
-	22, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
-	23, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
-	24, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
-	25, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
-	26, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
+	8,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
+	24, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
+	25, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
+	26, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
+	27, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
+	28, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
 	2,  // 6: meridian.request.Command.order:type_name -> meridian.request.Order
-	27, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
-	28, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
-	29, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
-	30, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	31, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
-	32, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	33, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	34, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	35, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	36, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	37, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
-	8,  // 18: meridian.request.Command.note:type_name -> meridian.request.Note
-	4,  // 19: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
-	38, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
-	39, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
-	40, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
-	41, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
-	42, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
-	3,  // 25: meridian.request.Order.sizes:type_name -> meridian.request.Size
-	5,  // 26: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	43, // 27: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	44, // 28: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
-	44, // 29: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
-	44, // 30: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
-	45, // 31: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	46, // 32: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
-	2,  // 33: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	47, // 34: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	48, // 35: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	49, // 36: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
-	11, // 37: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	50, // 38: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
-	18, // 39: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
-	51, // 40: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
-	52, // 41: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	53, // 42: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	20, // 43: meridian.request.Survey.acked:type_name -> meridian.request.Survey.AckedEntry
-	21, // 44: meridian.request.Survey.owed:type_name -> meridian.request.Survey.OwedEntry
-	15, // 45: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	14, // 46: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	13, // 47: meridian.request.Survey.migrations:type_name -> meridian.request.WaitingMigration
-	16, // 48: meridian.request.Moving.staged:type_name -> meridian.request.Staged
-	0,  // 49: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	29, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
+	30, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
+	31, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
+	32, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
+	33, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
+	34, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	35, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	36, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	37, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	38, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	39, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	10, // 18: meridian.request.Command.note:type_name -> meridian.request.Note
+	6,  // 19: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
+	40, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
+	41, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
+	42, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
+	43, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
+	44, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	5,  // 25: meridian.request.Order.sizes:type_name -> meridian.request.Size
+	3,  // 26: meridian.request.Order.slow:type_name -> meridian.request.Slowness
+	7,  // 27: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
+	45, // 28: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	46, // 29: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
+	46, // 30: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
+	46, // 31: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
+	47, // 32: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	48, // 33: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	2,  // 34: meridian.request.Query.dry_run:type_name -> meridian.request.Order
+	49, // 35: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	50, // 36: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	51, // 37: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	13, // 38: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
+	52, // 39: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
+	20, // 40: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
+	53, // 41: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
+	54, // 42: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	55, // 43: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	22, // 44: meridian.request.Survey.acked:type_name -> meridian.request.Survey.AckedEntry
+	23, // 45: meridian.request.Survey.owed:type_name -> meridian.request.Survey.OwedEntry
+	4,  // 46: meridian.request.Survey.trials:type_name -> meridian.request.Trial
+	3,  // 47: meridian.request.Survey.slow:type_name -> meridian.request.Slowness
+	17, // 48: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	16, // 49: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	15, // 50: meridian.request.Survey.migrations:type_name -> meridian.request.WaitingMigration
+	18, // 51: meridian.request.Moving.staged:type_name -> meridian.request.Staged
+	0,  // 52: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_request_request_proto_init() }
@@ -2553,12 +2725,12 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 		(*Command_SetAudience)(nil),
 	}
 	file_internal_statemachine_registry_request_request_proto_msgTypes[1].OneofWrappers = []any{}
-	file_internal_statemachine_registry_request_request_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_statemachine_registry_request_request_proto_msgTypes[7].OneofWrappers = []any{
 		(*RolloutStep_Prepare)(nil),
 		(*RolloutStep_Withdraw)(nil),
 		(*RolloutStep_Order)(nil),
 	}
-	file_internal_statemachine_registry_request_request_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_statemachine_registry_request_request_proto_msgTypes[10].OneofWrappers = []any{
 		(*Query_Rollout)(nil),
 		(*Query_Services)(nil),
 		(*Query_Moves)(nil),
@@ -2578,7 +2750,7 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_statemachine_registry_request_request_proto_rawDesc), len(file_internal_statemachine_registry_request_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
