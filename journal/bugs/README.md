@@ -456,6 +456,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## An error or a report said more than was known
 
+- [N3](N3-slow-missed-a-backlog-at-the-gateway.md): `slow` called an ordinary backlog unexplained.
 - [L28](L28-reset-connection-reads-as-refusal.md): the Go client reported a change that was made as "nothing was changed".
 - [L2020](L2020-a-cut-reply-passed-for-the-whole.md): the TypeScript client returned part of a reply as the whole.
 - [L2024](L2024-cut-headers-passed-for-an-empty-reply.md): in Chromium, a response that broke off in its headers passed for an empty reply.

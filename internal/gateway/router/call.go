@@ -9,7 +9,6 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
-	"meridian/internal/tracing/timeline"
 )
 
 // A tracker has the calls that are under way. It sends each to its service's owner, and ends it with an outcome or a refusal.
@@ -222,9 +221,7 @@ func (t *tracker) send(c *call) {
 		t.counts.resends.Add(1)
 	}
 	t.counts.attempts.Add(1)
-	if spans, late := t.cfg.Timeline, t.now-c.arrived; late > time.Millisecond && c == s.calls.first {
-		spans.Add(timeline.Span{Kind: timeline.Resent, Start: spans.Now().Add(-late), Service: s.id})
-	}
+	t.recordAttempt(c)
 	method, body := c.payload[:c.methodLen], c.payload[c.methodLen:]
 	if s.window.Limited() && !c.sent && t.pastDeadline(c) {
 		// It only has to use up its number. If the group's clock disagrees, it is refused and sent again in full.

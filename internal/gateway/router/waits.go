@@ -3,6 +3,8 @@ package router
 import (
 	"slices"
 	"time"
+
+	"meridian/internal/tracing/timeline"
 )
 
 const (
@@ -43,6 +45,7 @@ type spell struct {
 type waits struct {
 	open         spell
 	watchedUntil time.Duration
+	lastHeld     time.Duration // when the last call came whose hold was recorded
 }
 
 func (w *waits) watch(now time.Duration) { w.watchedUntil = now + watchTTL }
@@ -79,6 +82,26 @@ func (h *history) spells(w *waits, now, since time.Duration) (spells []Spell) {
 	}
 	slices.Reverse(spells)
 	return spells
+}
+
+// shortestHold is the time below which it is not worth recording that a call was held.
+const shortestHold = time.Millisecond
+
+// recordAttempt tells the timeline why a call is sent only now.
+func (t *tracker) recordAttempt(c *call) {
+	s, spans, held := c.service, t.cfg.Timeline, t.now-c.arrived
+	if held <= shortestHold {
+		return
+	}
+	if c == s.calls.first {
+		spans.Add(timeline.Span{Kind: timeline.Resent, Start: spans.Now().Add(-held), Service: s.id})
+	}
+	sampled := (c.arrived - s.waits.lastHeld).Abs() >= max(held/timeline.HeldBackGrain, shortestHold)
+	if sampled && s.window.Limited() && c.needsTurn() {
+		inBacklog := min(held, t.now-s.queue.Since) // before that it may have waited for a leader
+		spans.Add(timeline.Span{Kind: timeline.HeldBack, Start: spans.Now().Add(-inBacklog), Number: uint64(held - inBacklog), Service: s.id})
+		s.waits.lastHeld = c.arrived
+	}
 }
 
 // Waits gives done what is remembered of the calls to a service over the last while. All of the service's

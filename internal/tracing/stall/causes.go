@@ -163,12 +163,13 @@ func (r *replay) exceptOutages(base rule, g *group) rule {
 }
 
 // outside charges the time in which a client's call, or its outcome, was not in a group's log. Of that time,
-// it was on its way between the gateway and the group for as long as a span says.
-func (r *replay) outside(g *group, detail string, way spans, direction string) rule {
+// it was on its way between the gateway and the group for as long as a span says. Only a call can be held back.
+func (r *replay) outside(g *group, detail string, way, heldBack spans, direction string) rule {
 	id := r.call.Service.ID
 	return r.exceptOutages(blame(Unexplained, nil, detail).
 		exceptAs(way, Gateway, "on its way "+direction+" "+nameOf(g)).
 		exceptAs(r.gateway.spans[timeline.Resent].of(id), Gateway, "the call was held back, or sent again").
+		exceptAs(heldBack, Mailbox, "behind earlier calls, which the gateway holds until the service has room").
 		exceptBusy(r.gateway.spans[timeline.ControlBusy], Gateway).exceptProcess(r.gateway.spans).
 		exceptAs(g.leader[timeline.Unadmitted].of(id), Mailbox, "not admitted, as the group was overloaded"), g)
 }

@@ -2,6 +2,7 @@ package stall
 
 import (
 	"slices"
+	"time"
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/tracing/timeline"
@@ -44,4 +45,13 @@ func (r *replay) between(from, to grid.Time) spans {
 		return nil
 	}
 	return spans{{timeline.Span{Start: from, End: to}, r.gateway}}
+}
+
+// heldBack returns the times in which the gateway kept the call in its service's backlog. Calls leave that in order, so
+// they are the holds of the calls that came before it, and of the next one on record if that came soon after.
+func (r *replay) heldBack() spans {
+	return slices.DeleteFunc(r.gateway.spans[timeline.HeldBack].of(r.call.Service.ID).from(r.call.Start), func(s span) bool {
+		came := s.Start.Add(-time.Duration(s.Number))
+		return came.Sub(r.call.Start) > s.End.Sub(came)/timeline.HeldBackGrain
+	})
 }

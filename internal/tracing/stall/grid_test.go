@@ -206,6 +206,24 @@ func TestALongMailboxIsNamed(t *testing.T) {
 	f.want(30*time.Millisecond, "mailbox", "1/0", "behind earlier messages", f.explain(slowest))
 }
 
+// N3. A gateway sends a service only a little work at a time, so most of a long backlog waits there.
+func TestABacklogAtTheGatewayIsNamed(t *testing.T) {
+	f := start(t, 1)
+	request := testservice.Request{Rounds: longRounds / 5, Keys: []uint32{0}}
+	var callers sync.WaitGroup
+	for range 100 {
+		callers.Go(func() {
+			for range 4 {
+				if _, err := f.client.Call(f.Context(), "callee", testservice.MethodCall, request.Append(nil)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	f.want(50*time.Millisecond, "mailbox", "gateway/0", "behind earlier calls", f.slowest(&apiv1.SlowCallsRequest{Address: "callee"})...)
+}
+
 // Only the main cause of a freeze is named. So the move's receipt must show that the pause was over half of it.
 func TestAFreezeThatAPausedRegistryHoldsIsNamed(t *testing.T) {
 	f := start(t, 1)

@@ -50,7 +50,7 @@ func (p path) end() grid.Time {
 func (p path) endsInTime() bool { return p.end() <= p.call.End }
 
 func (p path) charge() []Share {
-	rest := p.outside(p.group, "waiting for other services, or between the gateway and the client", p.wayOut(p.group), "from")
+	rest := p.outside(p.group, "waiting for other services, or between the gateway and the client", p.wayOut(p.group), nil, "from")
 	if p.lost || p.call.FromService {
 		rest = p.unknown(p.group, nameOf(p.group)+" has no record of the next step")
 	} else {
@@ -80,7 +80,7 @@ func (r *replay) follow(g *group, first *entry, guess guess) path {
 		if way != nil {
 			arrived = max(arrived, min(way[0].End, first.proposed))
 		}
-		p.add(arrived, r.outside(g, "between the client and the gateway, or in a later frame to "+nameOf(g), way, "to"))
+		p.add(arrived, r.outside(g, "between the client and the gateway, or in a later frame to "+nameOf(g), way, r.held, "to"))
 		p.through(first)
 		if !p.run(door, 0) {
 			p.deliver(door, p.redirect)

@@ -139,6 +139,7 @@ func timeIn(shares []Share, stage Stage) (sum time.Duration) {
 type replay struct {
 	call    Call
 	gateway *node
+	held    spans // see heldBack
 	source  Source
 	groups  map[grid.GroupID]*group
 	freezes map[freezeKey]string // the detail of each
@@ -148,6 +149,7 @@ type replay struct {
 func newReplay(c Call, source Source) *replay {
 	r := &replay{call: c, source: source, groups: map[grid.GroupID]*group{}, freezes: map[freezeKey]string{}}
 	r.gateway = r.group(grid.Gateways).replicas[0]
+	r.held = r.heldBack()
 	return r
 }
 
@@ -159,8 +161,8 @@ func (r *replay) group(id grid.GroupID) *group {
 }
 
 // firstEntries returns the entries in which the call may have begun. For a client's call these are the
-// first few after its start, those after its frame's arrival and, in case it was held up elsewhere, the first
-// from which it would have ended as late as it did.
+// first few after its start, those after its frame's arrival or its hold at the gateway and, in case it was held up
+// elsewhere, the first from which it would have ended as late as it did.
 func (r *replay) firstEntries(g *group, guess guess) []*entry {
 	if r.call.FromService {
 		const tolerance = 100 * time.Microsecond
@@ -171,8 +173,11 @@ func (r *replay) firstEntries(g *group, guess guess) []*entry {
 	}
 	entries := g.proposedFrom(r.call.Start)
 	first := slices.Clone(entries[:min(len(entries), firstEntries)])
-	if way := r.wayIn(g); way != nil {
-		later := g.proposedFrom(way[0].End)
+	for _, before := range []spans{r.wayIn(g), r.held} {
+		if len(before) == 0 {
+			continue
+		}
+		later := g.proposedFrom(before[len(before)-1].End)
 		for _, e := range later[:min(len(later), firstEntries)] {
 			if !slices.Contains(first, e) {
 				first = append(first, e)

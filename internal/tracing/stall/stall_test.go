@@ -50,6 +50,21 @@ func alone(spans ...[]timeline.Span) Source {
 	}
 }
 
+// withGateway adds the timeline of the call's gateway.
+func withGateway(source Source, spans ...timeline.Span) Source {
+	return func(group grid.GroupID, from, to grid.Time) []Timeline {
+		if group == grid.Gateways {
+			return []Timeline{{Node: grid.NodeID{Group: group}, Spans: spans}}
+		}
+		return source(group, from, to)
+	}
+}
+
+// of is during, for the service that is called.
+func of(kind timeline.Kind, from, to int) timeline.Span {
+	return timeline.Span{Kind: kind, Service: 1, Start: at(from), End: at(to)}
+}
+
 func TestExplain(t *testing.T) {
 	type spans = []timeline.Span
 	slowed := timeline.Span{Kind: timeline.Slowed, Service: 1, Start: at(105), End: at(200)}
@@ -84,6 +99,14 @@ func TestExplain(t *testing.T) {
 		"a full window of uncommitted entries": {
 			alone(logged(1, 90, 91, 190, 191), logged(2, 95, 190, 199, 200), spans{during(timeline.AwaitCommit, 91, 190)}),
 			map[Stage]int{Flush: 99, Apply: 1},
+		},
+		"a backlog that the gateway holds": {
+			withGateway(alone(logged(1, 100, 102, 104, 105), logged(2, 195, 196, 199, 200)), of(timeline.HeldBack, 95, 190), of(timeline.HeldBack, 101, 195)),
+			map[Stage]int{Mailbox: 95, Queue: 1, Flush: 3, Apply: 1},
+		},
+		"a backlog of calls that came later": {
+			withGateway(alone(logged(1, 100, 102, 104, 105), logged(2, 195, 196, 199, 200)), of(timeline.HeldBack, 120, 195)),
+			map[Stage]int{Queue: 2, Flush: 2, Apply: 1, Unexplained: 95},
 		},
 		"a service that its move has slowed": {
 			alone(logged(1, 100, 102, 104, 105), logged(2, 196, 196, 199, 200), spans{slowed}), map[Stage]int{Queue: 2, Flush: 2, Apply: 1, Mailbox: 95},

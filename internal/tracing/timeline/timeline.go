@@ -106,7 +106,14 @@ const (
 	Verified
 	// Deposed is a replica's ceasing to lead.
 	Deposed
+
+	// HeldBack lasts while a gateway keeps a call in Service's backlog. The call came Number nanoseconds before that. See HeldBackGrain.
+	HeldBack
 )
+
+// HeldBackGrain thins the HeldBack spans: a call gets one only if it came this part of its hold after the last that did.
+// A backlog is served in order, so those in between were held about as long.
+const HeldBackGrain = 16
 
 // Each class of spans has its own ring, so that a flood of one doesn't erase the others.
 const (
@@ -116,13 +123,14 @@ const (
 	moveRing
 	electionRing
 	gatewayRing
+	heldCallRing
 	rings
 )
 
-// ringBytes bounds the memory of a timeline, at 21 MiB. It is allocated as it fills.
+// ringBytes bounds the memory of a timeline, at 23 MiB. It is allocated as it fills.
 var ringBytes = [rings]int{
 	entryRing: 8 << 20, mailboxRing: 2 << 20, slowCallRing: 2 << 20, moveRing: 1 << 20, electionRing: 2 * blockBytes,
-	gatewayRing: 8 << 20,
+	gatewayRing: 8 << 20, heldCallRing: 2 << 20,
 }
 
 func (k Kind) ring() int {
@@ -137,6 +145,8 @@ func (k Kind) ring() int {
 		return electionRing
 	case CallsSent, CallsReceived, AnswersSent, AnswersReceived:
 		return gatewayRing
+	case HeldBack:
+		return heldCallRing
 	}
 	return entryRing
 }
@@ -248,6 +258,7 @@ func (r *Recorder) Read(q Query) []byte {
 	read(mailboxRing, q.From, q.To)
 	read(entryRing, q.From, q.To)
 	read(gatewayRing, q.From, q.To)
+	read(heldCallRing, q.From, q.To)
 	return answer.data
 }
 
