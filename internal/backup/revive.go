@@ -21,7 +21,7 @@ import (
 // CanRevive reports whether this build can take services from a backup with these formats. A revival reads only services' spaces and
 // modules, which need no conversion.
 func CanRevive(from versions.Set) bool {
-	return slices.Equal(from, formats.Current) || convert.Reads(from)
+	return convert.Reads(from) && slices.Compare(from, formats.Current) <= 0
 }
 
 // A Service is where a backup has one service's pairs. The zero Service has none.

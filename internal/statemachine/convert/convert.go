@@ -9,6 +9,7 @@ package convert
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,19 +28,32 @@ type version struct{ old, new byte }
 
 var machineFormat, hostFormat, registryFormat = version{7, 8}, version{19, 20}, version{6, 7}
 
-// Released has the formats of the releases whose checkpoints State reads. They differ in what an entry does.
-var Released = [][]int{{25, 7, 19, 6, 6, 4}, {26, 7, 19, 6, 6, 4}}
+// oldestEntryFormat is that of the first release with backups. Since then only checkpoints have changed their layout.
+const oldestEntryFormat = 25
 
-// Reads reports whether State can convert from these formats.
+// hasLayouts compares the versions that follow an entry's in a set of formats.
+func hasLayouts(set []int, machine, host, registry byte) bool {
+	return len(set) > 3 && slices.Equal(set[1:4], []int{int(machine), int(host), int(registry)})
+}
+
+func isPresent(set []int) bool {
+	return hasLayouts(set, machineFormat.new, hostFormat.new, registryFormat.new)
+}
+
+// Reads reports whether State takes the checkpoints of these formats.
 func Reads(from []int) bool {
-	return slices.ContainsFunc(Released, func(set []int) bool { return slices.Equal(set, from) })
+	released := hasLayouts(from, machineFormat.old, hostFormat.old, registryFormat.old) && from[0] >= oldestEntryFormat
+	return released || isPresent(from)
 }
 
 // State is a machine.Converter.
 func State(from []int, group grid.GroupID, s *store.Store, saved []byte) (converted []byte, digest uint64, err error) {
+	if isPresent(from) { // only what an entry does has changed
+		return saved, 0, nil
+	}
 	r := wire.Read(saved)
-	if r.Uint() != uint64(machineFormat.old) {
-		return nil, 0, fmt.Errorf("the checkpoint is not one of the formats %v", from)
+	if !Reads(from) || r.Uint() != uint64(machineFormat.old) {
+		return nil, 0, errors.New("this build has no reader for the checkpoint")
 	}
 	head := same(&r, skipMachine)
 	logic := r.Rest()
