@@ -254,6 +254,7 @@ type LogLine struct {
 	Handler       string                 `protobuf:"bytes,3,opt,name=handler,proto3" json:"handler,omitempty"` // such as "call add" or "timer expire"
 	Text          string                 `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`       // with control characters and invalid UTF-8 written as escapes, as in handler
 	Group         uint32                 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
+	Instance      string                 `protobuf:"bytes,670,opt,name=instance,proto3" json:"instance,omitempty"` // its address, if the log that was asked for is a partition's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +322,13 @@ func (x *LogLine) GetGroup() uint32 {
 		return x.Group
 	}
 	return 0
+}
+
+func (x *LogLine) GetInstance() string {
+	if x != nil {
+		return x.Instance
+	}
+	return ""
 }
 
 // An InspectRequest asks for a page of each of a service's lists, or of one.
@@ -1139,13 +1147,14 @@ const file_api_v1_debug_proto_rawDesc = "" +
 	"\fLogsResponse\x12*\n" +
 	"\x05lines\x18\x01 \x03(\v2\x14.meridian.v1.LogLineR\x05lines\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x9c\x02\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xb9\x02\n" +
 	"\aLogLine\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.meridian.v1.LogLine.KindR\x04kind\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
 	"\ahandler\x18\x03 \x01(\tR\ahandler\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x14\n" +
-	"\x05group\x18\x05 \x01(\rR\x05group\"n\n" +
+	"\x05group\x18\x05 \x01(\rR\x05group\x12\x1b\n" +
+	"\binstance\x18\x9e\x05 \x01(\tR\binstance\"n\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_OUTPUT\x10\x01\x12\x0e\n" +

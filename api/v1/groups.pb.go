@@ -1257,6 +1257,7 @@ type ServiceLoad struct {
 	Wait           *durationpb.Duration   `protobuf:"bytes,9,opt,name=wait,proto3" json:"wait,omitempty"`                                            // that a further call may expect, in its group or at the gateway that was asked
 	HeldAtGateway  int64                  `protobuf:"varint,10,opt,name=held_at_gateway,json=heldAtGateway,proto3" json:"held_at_gateway,omitempty"` // calls that wait at that gateway
 	Refused        *Refusals              `protobuf:"bytes,11,opt,name=refused,proto3" json:"refused,omitempty"`
+	Instances      []*InstanceLoad        `protobuf:"bytes,670,rep,name=instances,proto3" json:"instances,omitempty"` // if it is a partition: its busiest, the busiest first
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1368,6 +1369,74 @@ func (x *ServiceLoad) GetRefused() *Refusals {
 	return nil
 }
 
+func (x *ServiceLoad) GetInstances() []*InstanceLoad {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
+}
+
+// An InstanceLoad is an estimate, and is never too high.
+type InstanceLoad struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Address        string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Busy           float64                `protobuf:"fixed64,2,opt,name=busy,proto3" json:"busy,omitempty"` // its part of its partition's
+	CallsPerSecond float64                `protobuf:"fixed64,3,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *InstanceLoad) Reset() {
+	*x = InstanceLoad{}
+	mi := &file_api_v1_groups_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstanceLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstanceLoad) ProtoMessage() {}
+
+func (x *InstanceLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_groups_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstanceLoad.ProtoReflect.Descriptor instead.
+func (*InstanceLoad) Descriptor() ([]byte, []int) {
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *InstanceLoad) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *InstanceLoad) GetBusy() float64 {
+	if x != nil {
+		return x.Busy
+	}
+	return 0
+}
+
+func (x *InstanceLoad) GetCallsPerSecond() float64 {
+	if x != nil {
+		return x.CallsPerSecond
+	}
+	return 0
+}
+
 type DirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1376,7 +1445,7 @@ type DirectoryRequest struct {
 
 func (x *DirectoryRequest) Reset() {
 	*x = DirectoryRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[12]
+	mi := &file_api_v1_groups_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1457,7 @@ func (x *DirectoryRequest) String() string {
 func (*DirectoryRequest) ProtoMessage() {}
 
 func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[12]
+	mi := &file_api_v1_groups_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1470,7 @@ func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
 func (*DirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{13}
 }
 
 type DirectoryResponse struct {
@@ -1415,7 +1484,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[13]
+	mi := &file_api_v1_groups_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1496,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[13]
+	mi := &file_api_v1_groups_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1509,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DirectoryResponse) GetGroups() []*Group {
@@ -1478,7 +1547,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_v1_groups_proto_msgTypes[14]
+	mi := &file_api_v1_groups_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1559,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[14]
+	mi := &file_api_v1_groups_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1572,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -1561,7 +1630,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_v1_groups_proto_msgTypes[15]
+	mi := &file_api_v1_groups_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1642,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[15]
+	mi := &file_api_v1_groups_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1655,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Replica) GetGroup() string {
@@ -1636,7 +1705,7 @@ type AddGroupRequest struct {
 
 func (x *AddGroupRequest) Reset() {
 	*x = AddGroupRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[16]
+	mi := &file_api_v1_groups_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1717,7 @@ func (x *AddGroupRequest) String() string {
 func (*AddGroupRequest) ProtoMessage() {}
 
 func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[16]
+	mi := &file_api_v1_groups_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1730,7 @@ func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddGroupRequest) GetGroup() uint32 {
@@ -1694,7 +1763,7 @@ type AddGroupResponse struct {
 
 func (x *AddGroupResponse) Reset() {
 	*x = AddGroupResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[17]
+	mi := &file_api_v1_groups_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1775,7 @@ func (x *AddGroupResponse) String() string {
 func (*AddGroupResponse) ProtoMessage() {}
 
 func (x *AddGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[17]
+	mi := &file_api_v1_groups_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1788,7 @@ func (x *AddGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupResponse.ProtoReflect.Descriptor instead.
 func (*AddGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddGroupResponse) GetAdded() bool {
@@ -1740,7 +1809,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[18]
+	mi := &file_api_v1_groups_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1821,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[18]
+	mi := &file_api_v1_groups_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1834,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainRequest) GetGroup() uint32 {
@@ -1794,7 +1863,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[19]
+	mi := &file_api_v1_groups_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1875,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[19]
+	mi := &file_api_v1_groups_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1888,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DrainResponse) GetPlan() *PlanResponse {
@@ -1870,7 +1939,7 @@ type RetireGroupRequest struct {
 
 func (x *RetireGroupRequest) Reset() {
 	*x = RetireGroupRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[20]
+	mi := &file_api_v1_groups_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1951,7 @@ func (x *RetireGroupRequest) String() string {
 func (*RetireGroupRequest) ProtoMessage() {}
 
 func (x *RetireGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[20]
+	mi := &file_api_v1_groups_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1964,7 @@ func (x *RetireGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireGroupRequest.ProtoReflect.Descriptor instead.
 func (*RetireGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetireGroupRequest) GetGroup() uint32 {
@@ -1948,7 +2017,7 @@ type RetireGroupResponse struct {
 
 func (x *RetireGroupResponse) Reset() {
 	*x = RetireGroupResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[21]
+	mi := &file_api_v1_groups_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2029,7 @@ func (x *RetireGroupResponse) String() string {
 func (*RetireGroupResponse) ProtoMessage() {}
 
 func (x *RetireGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[21]
+	mi := &file_api_v1_groups_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2042,7 @@ func (x *RetireGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireGroupResponse.ProtoReflect.Descriptor instead.
 func (*RetireGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{22}
 }
 
 type SetReplicaRequest struct {
@@ -1989,7 +2058,7 @@ type SetReplicaRequest struct {
 
 func (x *SetReplicaRequest) Reset() {
 	*x = SetReplicaRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[22]
+	mi := &file_api_v1_groups_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2070,7 @@ func (x *SetReplicaRequest) String() string {
 func (*SetReplicaRequest) ProtoMessage() {}
 
 func (x *SetReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[22]
+	mi := &file_api_v1_groups_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2083,7 @@ func (x *SetReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaRequest.ProtoReflect.Descriptor instead.
 func (*SetReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetReplicaRequest) GetReplica() *Replica {
@@ -2046,7 +2115,7 @@ type SetReplicaResponse struct {
 
 func (x *SetReplicaResponse) Reset() {
 	*x = SetReplicaResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[23]
+	mi := &file_api_v1_groups_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2127,7 @@ func (x *SetReplicaResponse) String() string {
 func (*SetReplicaResponse) ProtoMessage() {}
 
 func (x *SetReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[23]
+	mi := &file_api_v1_groups_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2140,7 @@ func (x *SetReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaResponse.ProtoReflect.Descriptor instead.
 func (*SetReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{24}
 }
 
 type TrustDisksRequest struct {
@@ -2085,7 +2154,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[24]
+	mi := &file_api_v1_groups_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2166,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[24]
+	mi := &file_api_v1_groups_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2179,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TrustDisksRequest) GetGroup() string {
@@ -2139,7 +2208,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[25]
+	mi := &file_api_v1_groups_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2220,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[25]
+	mi := &file_api_v1_groups_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2233,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TrustDisksResponse) GetGroup() string {
@@ -2198,7 +2267,7 @@ type SetModuleBudgetRequest struct {
 
 func (x *SetModuleBudgetRequest) Reset() {
 	*x = SetModuleBudgetRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[26]
+	mi := &file_api_v1_groups_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2279,7 @@ func (x *SetModuleBudgetRequest) String() string {
 func (*SetModuleBudgetRequest) ProtoMessage() {}
 
 func (x *SetModuleBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[26]
+	mi := &file_api_v1_groups_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2292,7 @@ func (x *SetModuleBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetModuleBudgetRequest.ProtoReflect.Descriptor instead.
 func (*SetModuleBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetModuleBudgetRequest) GetGroup() uint32 {
@@ -2248,7 +2317,7 @@ type SetModuleBudgetResponse struct {
 
 func (x *SetModuleBudgetResponse) Reset() {
 	*x = SetModuleBudgetResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[27]
+	mi := &file_api_v1_groups_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2329,7 @@ func (x *SetModuleBudgetResponse) String() string {
 func (*SetModuleBudgetResponse) ProtoMessage() {}
 
 func (x *SetModuleBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[27]
+	mi := &file_api_v1_groups_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2342,7 @@ func (x *SetModuleBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetModuleBudgetResponse.ProtoReflect.Descriptor instead.
 func (*SetModuleBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{28}
 }
 
 var File_api_v1_groups_proto protoreflect.FileDescriptor
@@ -2395,7 +2464,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x06_group\"e\n" +
 	"\vTopResponse\x124\n" +
 	"\bservices\x18\x01 \x03(\v2\x18.meridian.v1.ServiceLoadR\bservices\x12 \n" +
-	"\vunreachable\x18\x02 \x03(\rR\vunreachable\"\xa7\x03\n" +
+	"\vunreachable\x18\x02 \x03(\rR\vunreachable\"\xe1\x03\n" +
 	"\vServiceLoad\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -2408,7 +2477,12 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x04wait\x18\t \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12&\n" +
 	"\x0fheld_at_gateway\x18\n" +
 	" \x01(\x03R\rheldAtGateway\x12/\n" +
-	"\arefused\x18\v \x01(\v2\x15.meridian.v1.RefusalsR\arefused\"\x12\n" +
+	"\arefused\x18\v \x01(\v2\x15.meridian.v1.RefusalsR\arefused\x128\n" +
+	"\tinstances\x18\x9e\x05 \x03(\v2\x19.meridian.v1.InstanceLoadR\tinstances\"f\n" +
+	"\fInstanceLoad\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04busy\x18\x02 \x01(\x01R\x04busy\x12(\n" +
+	"\x10calls_per_second\x18\x03 \x01(\x01R\x0ecallsPerSecond\"\x12\n" +
 	"\x10DirectoryRequest\"\x8b\x01\n" +
 	"\x11DirectoryResponse\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x120\n" +
@@ -2501,7 +2575,7 @@ func file_api_v1_groups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_v1_groups_proto_goTypes = []any{
 	(Condition)(0),                  // 0: meridian.v1.Condition
 	(Problem)(0),                    // 1: meridian.v1.Problem
@@ -2518,33 +2592,34 @@ var file_api_v1_groups_proto_goTypes = []any{
 	(*TopRequest)(nil),              // 12: meridian.v1.TopRequest
 	(*TopResponse)(nil),             // 13: meridian.v1.TopResponse
 	(*ServiceLoad)(nil),             // 14: meridian.v1.ServiceLoad
-	(*DirectoryRequest)(nil),        // 15: meridian.v1.DirectoryRequest
-	(*DirectoryResponse)(nil),       // 16: meridian.v1.DirectoryResponse
-	(*Group)(nil),                   // 17: meridian.v1.Group
-	(*Replica)(nil),                 // 18: meridian.v1.Replica
-	(*AddGroupRequest)(nil),         // 19: meridian.v1.AddGroupRequest
-	(*AddGroupResponse)(nil),        // 20: meridian.v1.AddGroupResponse
-	(*DrainRequest)(nil),            // 21: meridian.v1.DrainRequest
-	(*DrainResponse)(nil),           // 22: meridian.v1.DrainResponse
-	(*RetireGroupRequest)(nil),      // 23: meridian.v1.RetireGroupRequest
-	(*RetireGroupResponse)(nil),     // 24: meridian.v1.RetireGroupResponse
-	(*SetReplicaRequest)(nil),       // 25: meridian.v1.SetReplicaRequest
-	(*SetReplicaResponse)(nil),      // 26: meridian.v1.SetReplicaResponse
-	(*TrustDisksRequest)(nil),       // 27: meridian.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 28: meridian.v1.TrustDisksResponse
-	(*SetModuleBudgetRequest)(nil),  // 29: meridian.v1.SetModuleBudgetRequest
-	(*SetModuleBudgetResponse)(nil), // 30: meridian.v1.SetModuleBudgetResponse
-	nil,                             // 31: meridian.v1.Refusals.ByCauseEntry
-	(*timestamppb.Timestamp)(nil),   // 32: google.protobuf.Timestamp
-	(*BackupStatus)(nil),            // 33: meridian.v1.BackupStatus
-	(*durationpb.Duration)(nil),     // 34: google.protobuf.Duration
-	(*PlanResponse)(nil),            // 35: meridian.v1.PlanResponse
+	(*InstanceLoad)(nil),            // 15: meridian.v1.InstanceLoad
+	(*DirectoryRequest)(nil),        // 16: meridian.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),       // 17: meridian.v1.DirectoryResponse
+	(*Group)(nil),                   // 18: meridian.v1.Group
+	(*Replica)(nil),                 // 19: meridian.v1.Replica
+	(*AddGroupRequest)(nil),         // 20: meridian.v1.AddGroupRequest
+	(*AddGroupResponse)(nil),        // 21: meridian.v1.AddGroupResponse
+	(*DrainRequest)(nil),            // 22: meridian.v1.DrainRequest
+	(*DrainResponse)(nil),           // 23: meridian.v1.DrainResponse
+	(*RetireGroupRequest)(nil),      // 24: meridian.v1.RetireGroupRequest
+	(*RetireGroupResponse)(nil),     // 25: meridian.v1.RetireGroupResponse
+	(*SetReplicaRequest)(nil),       // 26: meridian.v1.SetReplicaRequest
+	(*SetReplicaResponse)(nil),      // 27: meridian.v1.SetReplicaResponse
+	(*TrustDisksRequest)(nil),       // 28: meridian.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 29: meridian.v1.TrustDisksResponse
+	(*SetModuleBudgetRequest)(nil),  // 30: meridian.v1.SetModuleBudgetRequest
+	(*SetModuleBudgetResponse)(nil), // 31: meridian.v1.SetModuleBudgetResponse
+	nil,                             // 32: meridian.v1.Refusals.ByCauseEntry
+	(*timestamppb.Timestamp)(nil),   // 33: google.protobuf.Timestamp
+	(*BackupStatus)(nil),            // 34: meridian.v1.BackupStatus
+	(*durationpb.Duration)(nil),     // 35: google.protobuf.Duration
+	(*PlanResponse)(nil),            // 36: meridian.v1.PlanResponse
 }
 var file_api_v1_groups_proto_depIdxs = []int32{
-	32, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
+	33, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
 	6,  // 1: meridian.v1.StatusResponse.groups:type_name -> meridian.v1.GroupStatus
 	0,  // 2: meridian.v1.StatusResponse.condition:type_name -> meridian.v1.Condition
-	33, // 3: meridian.v1.StatusResponse.backups:type_name -> meridian.v1.BackupStatus
+	34, // 3: meridian.v1.StatusResponse.backups:type_name -> meridian.v1.BackupStatus
 	5,  // 4: meridian.v1.StatusResponse.zones:type_name -> meridian.v1.ZoneStatus
 	0,  // 5: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
 	7,  // 6: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
@@ -2554,26 +2629,27 @@ var file_api_v1_groups_proto_depIdxs = []int32{
 	9,  // 10: meridian.v1.GroupLoad.waiting_memory:type_name -> meridian.v1.Usage
 	9,  // 11: meridian.v1.GroupLoad.record_memory:type_name -> meridian.v1.Usage
 	9,  // 12: meridian.v1.GroupLoad.unanswered_calls:type_name -> meridian.v1.Usage
-	34, // 13: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
+	35, // 13: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
 	10, // 14: meridian.v1.GroupLoad.refused:type_name -> meridian.v1.Refusals
 	9,  // 15: meridian.v1.GroupLoad.module_memory:type_name -> meridian.v1.Usage
-	31, // 16: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry
-	34, // 17: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
+	32, // 16: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry
+	35, // 17: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
 	2,  // 18: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
 	14, // 19: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
 	9,  // 20: meridian.v1.ServiceLoad.waiting_memory:type_name -> meridian.v1.Usage
 	9,  // 21: meridian.v1.ServiceLoad.record_memory:type_name -> meridian.v1.Usage
-	34, // 22: meridian.v1.ServiceLoad.wait:type_name -> google.protobuf.Duration
+	35, // 22: meridian.v1.ServiceLoad.wait:type_name -> google.protobuf.Duration
 	10, // 23: meridian.v1.ServiceLoad.refused:type_name -> meridian.v1.Refusals
-	17, // 24: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
-	18, // 25: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
-	35, // 26: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
-	18, // 27: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	15, // 24: meridian.v1.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	18, // 25: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
+	19, // 26: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
+	36, // 27: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
+	19, // 28: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_groups_proto_init() }
@@ -2585,14 +2661,14 @@ func file_api_v1_groups_proto_init() {
 	file_api_v1_moves_proto_init()
 	file_api_v1_groups_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_v1_groups_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_v1_groups_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_v1_groups_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_groups_proto_rawDesc), len(file_api_v1_groups_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

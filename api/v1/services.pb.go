@@ -37,6 +37,7 @@ type Service struct {
 	Audience      *Audience              `protobuf:"bytes,10,opt,name=audience,proto3" json:"audience,omitempty"`   // unset if it is private
 	Owner         string                 `protobuf:"bytes,11,opt,name=owner,proto3" json:"owner,omitempty"`         // the subject that may change it. Only its exports and imports are told that
 	Revivals      uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"` // how often it has been revived
+	Class         *Class                 `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`        // if it is a partition. Its address is then CLASS#NUMBER
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +163,67 @@ func (x *Service) GetRevivals() uint32 {
 	return 0
 }
 
+func (x *Service) GetClass() *Class {
+	if x != nil {
+		return x.Class
+	}
+	return nil
+}
+
+// A Class is one module and a fixed number of partitions, each of which is a service. The instance CLASS@KEY is a private range of
+// keys in one of them.
+type Class struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partitions    uint32                 `protobuf:"varint,1,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Secret        []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"` // keys the hash that finds an instance's partition. Only its exports are told that
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Class) Reset() {
+	*x = Class{}
+	mi := &file_api_v1_services_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Class) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Class) ProtoMessage() {}
+
+func (x *Class) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_services_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Class.ProtoReflect.Descriptor instead.
+func (*Class) Descriptor() ([]byte, []int) {
+	return file_api_v1_services_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Class) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
+func (x *Class) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
 // A Module is WebAssembly code. Give the code, or the hash of code that the grid already has.
 // Unless you are an operator, that must be code that your subject has sent, or that one of its services runs.
 type Module struct {
@@ -174,7 +236,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_api_v1_services_proto_msgTypes[1]
+	mi := &file_api_v1_services_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +248,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[1]
+	mi := &file_api_v1_services_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +261,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Module) GetCode() []byte {
@@ -232,7 +294,7 @@ type CallRequest struct {
 
 func (x *CallRequest) Reset() {
 	*x = CallRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[2]
+	mi := &file_api_v1_services_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +306,7 @@ func (x *CallRequest) String() string {
 func (*CallRequest) ProtoMessage() {}
 
 func (x *CallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[2]
+	mi := &file_api_v1_services_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +319,7 @@ func (x *CallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRequest.ProtoReflect.Descriptor instead.
 func (*CallRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CallRequest) GetAddress() string {
@@ -309,7 +371,7 @@ type CallIdentity struct {
 
 func (x *CallIdentity) Reset() {
 	*x = CallIdentity{}
-	mi := &file_api_v1_services_proto_msgTypes[3]
+	mi := &file_api_v1_services_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +383,7 @@ func (x *CallIdentity) String() string {
 func (*CallIdentity) ProtoMessage() {}
 
 func (x *CallIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[3]
+	mi := &file_api_v1_services_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +396,7 @@ func (x *CallIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallIdentity.ProtoReflect.Descriptor instead.
 func (*CallIdentity) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CallIdentity) GetSession() string {
@@ -377,7 +439,7 @@ type CallResponse struct {
 
 func (x *CallResponse) Reset() {
 	*x = CallResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[4]
+	mi := &file_api_v1_services_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +451,7 @@ func (x *CallResponse) String() string {
 func (*CallResponse) ProtoMessage() {}
 
 func (x *CallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[4]
+	mi := &file_api_v1_services_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +464,7 @@ func (x *CallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
 func (*CallResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CallResponse) GetBody() []byte {
@@ -443,7 +505,7 @@ type WhereRequest struct {
 
 func (x *WhereRequest) Reset() {
 	*x = WhereRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[5]
+	mi := &file_api_v1_services_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +517,7 @@ func (x *WhereRequest) String() string {
 func (*WhereRequest) ProtoMessage() {}
 
 func (x *WhereRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[5]
+	mi := &file_api_v1_services_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +530,7 @@ func (x *WhereRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhereRequest.ProtoReflect.Descriptor instead.
 func (*WhereRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WhereRequest) GetAddress() string {
@@ -498,7 +560,7 @@ type WhereResponse struct {
 
 func (x *WhereResponse) Reset() {
 	*x = WhereResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[6]
+	mi := &file_api_v1_services_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +572,7 @@ func (x *WhereResponse) String() string {
 func (*WhereResponse) ProtoMessage() {}
 
 func (x *WhereResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[6]
+	mi := &file_api_v1_services_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +585,7 @@ func (x *WhereResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhereResponse.ProtoReflect.Descriptor instead.
 func (*WhereResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WhereResponse) GetGroup() uint32 {
@@ -567,15 +629,16 @@ type DeployRequest struct {
 	// At most 50,000. With none, the module is only stored.
 	Services []*NewService `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
 	// Optional. A request with the key of an earlier one gets that one's answer.
-	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Revival       bool   `protobuf:"varint,422,opt,name=revival,proto3" json:"revival,omitempty"` // with no services: the code is a backup's, for UpgradeRequest.revival. Role: operate
+	Key           string    `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Revival       bool      `protobuf:"varint,422,opt,name=revival,proto3" json:"revival,omitempty"` // with no services: the code is a backup's, for UpgradeRequest.revival. Role: operate
+	Class         *NewClass `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`      // in place of services. The response has its partitions, in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeployRequest) Reset() {
 	*x = DeployRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[7]
+	mi := &file_api_v1_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +650,7 @@ func (x *DeployRequest) String() string {
 func (*DeployRequest) ProtoMessage() {}
 
 func (x *DeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[7]
+	mi := &file_api_v1_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +663,7 @@ func (x *DeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployRequest.ProtoReflect.Descriptor instead.
 func (*DeployRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeployRequest) GetModule() *Module {
@@ -631,6 +694,73 @@ func (x *DeployRequest) GetRevival() bool {
 	return false
 }
 
+func (x *DeployRequest) GetClass() *NewClass {
+	if x != nil {
+		return x.Class
+	}
+	return nil
+}
+
+type NewClass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     *NewService            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`    // what each is to be. Its address is the class's name, of at most 120 bytes
+	Partitions    uint32                 `protobuf:"varint,2,opt,name=partitions,proto3" json:"partitions,omitempty"` // the default is 256 and the most is 4,096. It can't be changed
+	Secret        []byte                 `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`          // only for an import: the one in ExportHead
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewClass) Reset() {
+	*x = NewClass{}
+	mi := &file_api_v1_services_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewClass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewClass) ProtoMessage() {}
+
+func (x *NewClass) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_services_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewClass.ProtoReflect.Descriptor instead.
+func (*NewClass) Descriptor() ([]byte, []int) {
+	return file_api_v1_services_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NewClass) GetPartition() *NewService {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *NewClass) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
+func (x *NewClass) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
 type NewService struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`      // letters, digits and . _ - : only; at most 128 bytes
@@ -648,7 +778,7 @@ type NewService struct {
 
 func (x *NewService) Reset() {
 	*x = NewService{}
-	mi := &file_api_v1_services_proto_msgTypes[8]
+	mi := &file_api_v1_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +790,7 @@ func (x *NewService) String() string {
 func (*NewService) ProtoMessage() {}
 
 func (x *NewService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[8]
+	mi := &file_api_v1_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +803,7 @@ func (x *NewService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewService.ProtoReflect.Descriptor instead.
 func (*NewService) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NewService) GetAddress() string {
@@ -729,7 +859,7 @@ type DeployResponse struct {
 
 func (x *DeployResponse) Reset() {
 	*x = DeployResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[9]
+	mi := &file_api_v1_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +871,7 @@ func (x *DeployResponse) String() string {
 func (*DeployResponse) ProtoMessage() {}
 
 func (x *DeployResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[9]
+	mi := &file_api_v1_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +884,7 @@ func (x *DeployResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployResponse.ProtoReflect.Descriptor instead.
 func (*DeployResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeployResponse) GetModule() []byte {
@@ -798,7 +928,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[10]
+	mi := &file_api_v1_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +940,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[10]
+	mi := &file_api_v1_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +953,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpgradeRequest) GetAddress() string {
@@ -880,7 +1010,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[11]
+	mi := &file_api_v1_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1022,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[11]
+	mi := &file_api_v1_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1035,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpgradeResponse) GetService() *Service {
@@ -947,7 +1077,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[12]
+	mi := &file_api_v1_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1089,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[12]
+	mi := &file_api_v1_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1102,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteRequest) GetAddress() string {
@@ -1002,7 +1132,7 @@ type Exported struct {
 
 func (x *Exported) Reset() {
 	*x = Exported{}
-	mi := &file_api_v1_services_proto_msgTypes[13]
+	mi := &file_api_v1_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1144,7 @@ func (x *Exported) String() string {
 func (*Exported) ProtoMessage() {}
 
 func (x *Exported) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[13]
+	mi := &file_api_v1_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1157,7 @@ func (x *Exported) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exported.ProtoReflect.Descriptor instead.
 func (*Exported) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Exported) GetAddress() string {
@@ -1067,7 +1197,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[14]
+	mi := &file_api_v1_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1209,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[14]
+	mi := &file_api_v1_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1222,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteResponse) GetVersion() uint64 {
@@ -1109,7 +1239,7 @@ type ListServicesRequest struct {
 	Pinned        bool                   `protobuf:"varint,3,opt,name=pinned,proto3" json:"pinned,omitempty"`                                      // only pinned services
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`                                        // the default is 1,000 and the most is 50,000
 	After         string                 `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`                                         // the previous page's next
-	Addresses     []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`                                 // only these
+	Addresses     []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`                                 // only these. An instance stands for its partition, and a class for all of its partitions
 	RevivedFrom   *uint32                `protobuf:"varint,340,opt,name=revived_from,json=revivedFrom,proto3,oneof" json:"revived_from,omitempty"` // only those that were last revived from this lost group
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1117,7 +1247,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[15]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1259,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[15]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1272,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListServicesRequest) GetSearch() string {
@@ -1206,7 +1336,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1348,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1361,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListServicesResponse) GetServices() []*Service {
@@ -1273,7 +1403,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1415,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1428,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportRequest) GetAddress() string {
@@ -1330,7 +1460,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1472,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1485,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportResponse) GetPart() isExportResponse_Part {
@@ -1420,13 +1550,14 @@ type ExportHead struct {
 	Module        *Module                `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"` // both code and hash
 	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`   // see NewService
 	Tenant        string                 `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Class         *Class                 `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"` // if the service is a partition
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportHead) Reset() {
 	*x = ExportHead{}
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1569,7 @@ func (x *ExportHead) String() string {
 func (*ExportHead) ProtoMessage() {}
 
 func (x *ExportHead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1582,7 @@ func (x *ExportHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHead.ProtoReflect.Descriptor instead.
 func (*ExportHead) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExportHead) GetAddress() string {
@@ -1482,6 +1613,13 @@ func (x *ExportHead) GetTenant() string {
 	return ""
 }
 
+func (x *ExportHead) GetClass() *Class {
+	if x != nil {
+		return x.Class
+	}
+	return nil
+}
+
 // Unfinished counts the work that a service has under way.
 type Unfinished struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1494,7 +1632,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1644,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1657,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Unfinished) GetTimers() uint32 {
@@ -1556,7 +1694,7 @@ type ExportEnd struct {
 
 func (x *ExportEnd) Reset() {
 	*x = ExportEnd{}
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1706,7 @@ func (x *ExportEnd) String() string {
 func (*ExportEnd) ProtoMessage() {}
 
 func (x *ExportEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1719,7 @@ func (x *ExportEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportEnd.ProtoReflect.Descriptor instead.
 func (*ExportEnd) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExportEnd) GetDigest() uint64 {
@@ -1626,7 +1764,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1776,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1789,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportRequest) GetAddress() string {
@@ -1690,7 +1828,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[23]
+	mi := &file_api_v1_services_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1840,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[23]
+	mi := &file_api_v1_services_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,14 +1853,14 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{25}
 }
 
 var File_api_v1_services_proto protoreflect.FileDescriptor
 
 const file_api_v1_services_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/services.proto\x12\vmeridian.v1\x1a\x14api/v1/tenants.proto\"\xdd\x02\n" +
+	"\x15api/v1/services.proto\x12\vmeridian.v1\x1a\x14api/v1/tenants.proto\"\x88\x03\n" +
 	"\aService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +
@@ -1738,7 +1876,13 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\baudience\x18\n" +
 	" \x01(\v2\x15.meridian.v1.AudienceR\baudience\x12\x14\n" +
 	"\x05owner\x18\v \x01(\tR\x05owner\x12\x1b\n" +
-	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\"0\n" +
+	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12)\n" +
+	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\"?\n" +
+	"\x05Class\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x01(\rR\n" +
+	"partitions\x12\x16\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xb4\x01\n" +
@@ -1769,12 +1913,19 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
 	"\aservice\x18\x04 \x01(\v2\x14.meridian.v1.ServiceR\aservice\x12+\n" +
-	"\x11details_forgotten\x18\x05 \x01(\bR\x10detailsForgotten\"\x9e\x01\n" +
+	"\x11details_forgotten\x18\x05 \x01(\bR\x10detailsForgotten\"\xcc\x01\n" +
 	"\rDeployRequest\x12+\n" +
 	"\x06module\x18\x01 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x123\n" +
 	"\bservices\x18\x02 \x03(\v2\x17.meridian.v1.NewServiceR\bservices\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x19\n" +
-	"\arevival\x18\xa6\x03 \x01(\bR\arevival\"\xaf\x01\n" +
+	"\arevival\x18\xa6\x03 \x01(\bR\arevival\x12,\n" +
+	"\x05class\x18\x9e\x05 \x01(\v2\x15.meridian.v1.NewClassR\x05class\"y\n" +
+	"\bNewClass\x125\n" +
+	"\tpartition\x18\x01 \x01(\v2\x17.meridian.v1.NewServiceR\tpartition\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x02 \x01(\rR\n" +
+	"partitions\x12\x16\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\"\xaf\x01\n" +
 	"\n" +
 	"NewService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -1832,13 +1983,14 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x17.meridian.v1.ExportHeadH\x00R\x04head\x12\x14\n" +
 	"\x04page\x18\x02 \x01(\fH\x00R\x04page\x12*\n" +
 	"\x03end\x18\x03 \x01(\v2\x16.meridian.v1.ExportEndH\x00R\x03endB\x06\n" +
-	"\x04part\"\x81\x01\n" +
+	"\x04part\"\xac\x01\n" +
 	"\n" +
 	"ExportHead\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"T\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12)\n" +
+	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\"T\n" +
 	"\n" +
 	"Unfinished\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x14\n" +
@@ -1869,54 +2021,60 @@ func file_api_v1_services_proto_rawDescGZIP() []byte {
 	return file_api_v1_services_proto_rawDescData
 }
 
-var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_v1_services_proto_goTypes = []any{
 	(*Service)(nil),              // 0: meridian.v1.Service
-	(*Module)(nil),               // 1: meridian.v1.Module
-	(*CallRequest)(nil),          // 2: meridian.v1.CallRequest
-	(*CallIdentity)(nil),         // 3: meridian.v1.CallIdentity
-	(*CallResponse)(nil),         // 4: meridian.v1.CallResponse
-	(*WhereRequest)(nil),         // 5: meridian.v1.WhereRequest
-	(*WhereResponse)(nil),        // 6: meridian.v1.WhereResponse
-	(*DeployRequest)(nil),        // 7: meridian.v1.DeployRequest
-	(*NewService)(nil),           // 8: meridian.v1.NewService
-	(*DeployResponse)(nil),       // 9: meridian.v1.DeployResponse
-	(*UpgradeRequest)(nil),       // 10: meridian.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),      // 11: meridian.v1.UpgradeResponse
-	(*DeleteRequest)(nil),        // 12: meridian.v1.DeleteRequest
-	(*Exported)(nil),             // 13: meridian.v1.Exported
-	(*DeleteResponse)(nil),       // 14: meridian.v1.DeleteResponse
-	(*ListServicesRequest)(nil),  // 15: meridian.v1.ListServicesRequest
-	(*ListServicesResponse)(nil), // 16: meridian.v1.ListServicesResponse
-	(*ExportRequest)(nil),        // 17: meridian.v1.ExportRequest
-	(*ExportResponse)(nil),       // 18: meridian.v1.ExportResponse
-	(*ExportHead)(nil),           // 19: meridian.v1.ExportHead
-	(*Unfinished)(nil),           // 20: meridian.v1.Unfinished
-	(*ExportEnd)(nil),            // 21: meridian.v1.ExportEnd
-	(*ImportRequest)(nil),        // 22: meridian.v1.ImportRequest
-	(*ImportResponse)(nil),       // 23: meridian.v1.ImportResponse
-	(*Audience)(nil),             // 24: meridian.v1.Audience
+	(*Class)(nil),                // 1: meridian.v1.Class
+	(*Module)(nil),               // 2: meridian.v1.Module
+	(*CallRequest)(nil),          // 3: meridian.v1.CallRequest
+	(*CallIdentity)(nil),         // 4: meridian.v1.CallIdentity
+	(*CallResponse)(nil),         // 5: meridian.v1.CallResponse
+	(*WhereRequest)(nil),         // 6: meridian.v1.WhereRequest
+	(*WhereResponse)(nil),        // 7: meridian.v1.WhereResponse
+	(*DeployRequest)(nil),        // 8: meridian.v1.DeployRequest
+	(*NewClass)(nil),             // 9: meridian.v1.NewClass
+	(*NewService)(nil),           // 10: meridian.v1.NewService
+	(*DeployResponse)(nil),       // 11: meridian.v1.DeployResponse
+	(*UpgradeRequest)(nil),       // 12: meridian.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),      // 13: meridian.v1.UpgradeResponse
+	(*DeleteRequest)(nil),        // 14: meridian.v1.DeleteRequest
+	(*Exported)(nil),             // 15: meridian.v1.Exported
+	(*DeleteResponse)(nil),       // 16: meridian.v1.DeleteResponse
+	(*ListServicesRequest)(nil),  // 17: meridian.v1.ListServicesRequest
+	(*ListServicesResponse)(nil), // 18: meridian.v1.ListServicesResponse
+	(*ExportRequest)(nil),        // 19: meridian.v1.ExportRequest
+	(*ExportResponse)(nil),       // 20: meridian.v1.ExportResponse
+	(*ExportHead)(nil),           // 21: meridian.v1.ExportHead
+	(*Unfinished)(nil),           // 22: meridian.v1.Unfinished
+	(*ExportEnd)(nil),            // 23: meridian.v1.ExportEnd
+	(*ImportRequest)(nil),        // 24: meridian.v1.ImportRequest
+	(*ImportResponse)(nil),       // 25: meridian.v1.ImportResponse
+	(*Audience)(nil),             // 26: meridian.v1.Audience
 }
 var file_api_v1_services_proto_depIdxs = []int32{
-	24, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
-	3,  // 1: meridian.v1.CallRequest.identity:type_name -> meridian.v1.CallIdentity
-	0,  // 2: meridian.v1.WhereResponse.service:type_name -> meridian.v1.Service
-	1,  // 3: meridian.v1.DeployRequest.module:type_name -> meridian.v1.Module
-	8,  // 4: meridian.v1.DeployRequest.services:type_name -> meridian.v1.NewService
-	0,  // 5: meridian.v1.DeployResponse.services:type_name -> meridian.v1.Service
-	1,  // 6: meridian.v1.UpgradeRequest.module:type_name -> meridian.v1.Module
-	0,  // 7: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
-	13, // 8: meridian.v1.DeleteRequest.exported:type_name -> meridian.v1.Exported
-	0,  // 9: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
-	19, // 10: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
-	21, // 11: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
-	1,  // 12: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
-	20, // 13: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	26, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
+	1,  // 1: meridian.v1.Service.class:type_name -> meridian.v1.Class
+	4,  // 2: meridian.v1.CallRequest.identity:type_name -> meridian.v1.CallIdentity
+	0,  // 3: meridian.v1.WhereResponse.service:type_name -> meridian.v1.Service
+	2,  // 4: meridian.v1.DeployRequest.module:type_name -> meridian.v1.Module
+	10, // 5: meridian.v1.DeployRequest.services:type_name -> meridian.v1.NewService
+	9,  // 6: meridian.v1.DeployRequest.class:type_name -> meridian.v1.NewClass
+	10, // 7: meridian.v1.NewClass.partition:type_name -> meridian.v1.NewService
+	0,  // 8: meridian.v1.DeployResponse.services:type_name -> meridian.v1.Service
+	2,  // 9: meridian.v1.UpgradeRequest.module:type_name -> meridian.v1.Module
+	0,  // 10: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
+	15, // 11: meridian.v1.DeleteRequest.exported:type_name -> meridian.v1.Exported
+	0,  // 12: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
+	21, // 13: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
+	23, // 14: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
+	2,  // 15: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
+	1,  // 16: meridian.v1.ExportHead.class:type_name -> meridian.v1.Class
+	22, // 17: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_services_proto_init() }
@@ -1925,23 +2083,23 @@ func file_api_v1_services_proto_init() {
 		return
 	}
 	file_api_v1_tenants_proto_init()
-	file_api_v1_services_proto_msgTypes[3].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[15].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[18].OneofWrappers = []any{
+	file_api_v1_services_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[20].OneofWrappers = []any{
 		(*ExportResponse_Head)(nil),
 		(*ExportResponse_Page)(nil),
 		(*ExportResponse_End)(nil),
 	}
-	file_api_v1_services_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_services_proto_rawDesc), len(file_api_v1_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

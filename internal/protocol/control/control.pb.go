@@ -1222,6 +1222,7 @@ type Row struct {
 	Access        *Access                `protobuf:"bytes,20,opt,name=access,proto3" json:"access,omitempty"`          // unset if it has no tenant, and is open to none
 	Owners        []uint32               `protobuf:"varint,370,rep,packed,name=owners,proto3" json:"owners,omitempty"` // all groups that have had it, once it has moved
 	Deed          []byte                 `protobuf:"bytes,371,opt,name=deed,proto3" json:"deed,omitempty"`             // for a new owner: see Deed
+	Class         *v1.Class              `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`           // only in the row of a class's first partition
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1336,6 +1337,13 @@ func (x *Row) GetOwners() []uint32 {
 func (x *Row) GetDeed() []byte {
 	if x != nil {
 		return x.Deed
+	}
+	return nil
+}
+
+func (x *Row) GetClass() *v1.Class {
+	if x != nil {
+		return x.Class
 	}
 	return nil
 }
@@ -5216,6 +5224,7 @@ type LogRecord struct {
 	Module        []byte                 `protobuf:"bytes,8,opt,name=module,proto3" json:"module,omitempty"` // whose functions those are
 	Callee        string                 `protobuf:"bytes,9,opt,name=callee,proto3" json:"callee,omitempty"` // of a Send, whose outcome is the error
 	Lost          bool                   `protobuf:"varint,10,opt,name=lost,proto3" json:"lost,omitempty"`   // that was not a reject
+	Key           string                 `protobuf:"bytes,670,opt,name=key,proto3" json:"key,omitempty"`     // of the instance, in a partition's log
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5318,6 +5327,13 @@ func (x *LogRecord) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *LogRecord) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type UsageQuestion struct {
@@ -7408,9 +7424,10 @@ type ServiceLoad struct {
 	LogBytesPerSecond int64                  `protobuf:"varint,660,opt,name=log_bytes_per_second,json=logBytesPerSecond,proto3" json:"log_bytes_per_second,omitempty"` // its part of the group's
 	Price             float64                `protobuf:"fixed64,661,opt,name=price,proto3" json:"price,omitempty"`                                                     // the group's time that it takes, over what its fuel is priced at; 0 if it has hardly run
 	// Running totals, like Load.totals.
-	ReceivedBytes int64 `protobuf:"varint,662,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
-	Fuel          int64 `protobuf:"varint,320,opt,name=fuel,proto3" json:"fuel,omitempty"`
-	Calls         int64 `protobuf:"varint,321,opt,name=calls,proto3" json:"calls,omitempty"`
+	ReceivedBytes int64              `protobuf:"varint,662,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	Fuel          int64              `protobuf:"varint,320,opt,name=fuel,proto3" json:"fuel,omitempty"`
+	Calls         int64              `protobuf:"varint,321,opt,name=calls,proto3" json:"calls,omitempty"`
+	Instances     []*v1.InstanceLoad `protobuf:"bytes,670,rep,name=instances,proto3" json:"instances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7548,6 +7565,13 @@ func (x *ServiceLoad) GetCalls() int64 {
 		return x.Calls
 	}
 	return 0
+}
+
+func (x *ServiceLoad) GetInstances() []*v1.InstanceLoad {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
 }
 
 type ExportPage struct {
@@ -7740,7 +7764,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x15api/v1/services.proto\"\xe1\r\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/groups.proto\x1a\x15api/v1/services.proto\"\xe1\r\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -7789,7 +7813,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"era_series\x18\x03 \x01(\x04R\teraSeries\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
-	"\x04rows\x18\x02 \x03(\v2\x15.meridian.control.RowR\x04rows\"\xc6\x02\n" +
+	"\x04rows\x18\x02 \x03(\v2\x15.meridian.control.RowR\x04rows\"\xf1\x02\n" +
 	"\x03Row\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -7802,7 +7826,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x120\n" +
 	"\x06access\x18\x14 \x01(\v2\x18.meridian.control.AccessR\x06access\x12\x17\n" +
 	"\x06owners\x18\xf2\x02 \x03(\rR\x06owners\x12\x13\n" +
-	"\x04deed\x18\xf3\x02 \x01(\fR\x04deed\"\x85\x01\n" +
+	"\x04deed\x18\xf3\x02 \x01(\fR\x04deed\x12)\n" +
+	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\"\x85\x01\n" +
 	"\x06Owners\x12)\n" +
 	"\x04rows\x18\x01 \x03(\v2\x15.meridian.control.RowR\x04rows\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12>\n" +
@@ -8162,7 +8187,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
 	"\adropped\x18\x04 \x01(\bR\adropped\x12\x1b\n" +
-	"\topened_at\x18\x05 \x01(\x04R\bopenedAt\"\x87\x02\n" +
+	"\topened_at\x18\x05 \x01(\x04R\bopenedAt\"\x9a\x02\n" +
 	"\tLogRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x16\n" +
@@ -8174,7 +8199,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06module\x18\b \x01(\fR\x06module\x12\x16\n" +
 	"\x06callee\x18\t \x01(\tR\x06callee\x12\x12\n" +
 	"\x04lost\x18\n" +
-	" \x01(\bR\x04lostB\b\n" +
+	" \x01(\bR\x04lost\x12\x11\n" +
+	"\x03key\x18\x9e\x05 \x01(\tR\x03keyB\b\n" +
 	"\x06_error\"'\n" +
 	"\rUsageQuestion\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"u\n" +
@@ -8392,7 +8418,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x01\x12\x10\n" +
 	"\fOUT_OF_ORDER\x10\x02\x12\x11\n" +
 	"\rUNKNOWN_ROUTE\x10\x03\x12\r\n" +
-	"\tDISK_FULL\x10#\"\xcb\x03\n" +
+	"\tDISK_FULL\x10#\"\x85\x04\n" +
 	"\vServiceLoad\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -8409,7 +8435,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05price\x18\x95\x05 \x01(\x01R\x05price\x12&\n" +
 	"\x0ereceived_bytes\x18\x96\x05 \x01(\x03R\rreceivedBytes\x12\x13\n" +
 	"\x04fuel\x18\xc0\x02 \x01(\x03R\x04fuel\x12\x15\n" +
-	"\x05calls\x18\xc1\x02 \x01(\x03R\x05calls\"\xe2\x01\n" +
+	"\x05calls\x18\xc1\x02 \x01(\x03R\x05calls\x128\n" +
+	"\tinstances\x18\x9e\x05 \x03(\v2\x19.meridian.v1.InstanceLoadR\tinstances\"\xe2\x01\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\x04R\x05image\x12\x14\n" +
@@ -8535,11 +8562,13 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*ServiceLoad)(nil),         // 85: meridian.control.ServiceLoad
 	(*ExportPage)(nil),          // 86: meridian.control.ExportPage
 	(*FateQuestion_Call)(nil),   // 87: meridian.control.FateQuestion.Call
-	(*v1.Exported)(nil),         // 88: meridian.v1.Exported
-	(*v1.SnapshotRequest)(nil),  // 89: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),   // 90: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil), // 91: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),  // 92: meridian.v1.InspectResponse
+	(*v1.Class)(nil),            // 88: meridian.v1.Class
+	(*v1.Exported)(nil),         // 89: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),  // 90: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),   // 91: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil), // 92: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),  // 93: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),     // 94: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	10,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -8573,82 +8602,84 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	23,  // 28: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
 	11,  // 29: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	15,  // 30: meridian.control.Row.access:type_name -> meridian.control.Access
-	11,  // 31: meridian.control.Owners.rows:type_name -> meridian.control.Row
-	13,  // 32: meridian.control.Owners.successions:type_name -> meridian.control.Succession
-	13,  // 33: meridian.control.Deed.successions:type_name -> meridian.control.Succession
-	16,  // 34: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	88,  // 35: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	2,   // 36: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	35,  // 37: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	35,  // 38: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	35,  // 39: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	3,   // 40: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	43,  // 41: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	0,   // 42: meridian.control.Observations.strain:type_name -> meridian.control.Strain
-	36,  // 43: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	46,  // 44: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	45,  // 45: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	43,  // 46: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	46,  // 47: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	49,  // 48: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	50,  // 49: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	53,  // 50: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	52,  // 51: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	48,  // 52: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
-	4,   // 53: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	49,  // 54: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	67,  // 55: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	68,  // 56: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
-	69,  // 57: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	70,  // 58: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	89,  // 59: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	64,  // 60: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	65,  // 61: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	61,  // 62: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	58,  // 63: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	57,  // 64: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	56,  // 65: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	55,  // 66: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	87,  // 67: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	90,  // 68: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	63,  // 69: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	5,   // 70: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	10,  // 71: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	72,  // 72: meridian.control.Report.health:type_name -> meridian.control.Health
-	76,  // 73: meridian.control.Report.load:type_name -> meridian.control.Load
-	86,  // 74: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	91,  // 75: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	66,  // 76: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	62,  // 77: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	59,  // 78: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	92,  // 79: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	1,   // 80: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	75,  // 81: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	73,  // 82: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	74,  // 83: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	80,  // 84: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	51,  // 85: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	51,  // 86: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	80,  // 87: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	73,  // 88: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	85,  // 89: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	84,  // 90: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	83,  // 91: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	81,  // 92: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	81,  // 93: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	81,  // 94: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	82,  // 95: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	80,  // 96: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	79,  // 97: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	78,  // 98: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	77,  // 99: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	6,   // 100: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	7,   // 101: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	102, // [102:102] is the sub-list for method output_type
-	102, // [102:102] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	88,  // 31: meridian.control.Row.class:type_name -> meridian.v1.Class
+	11,  // 32: meridian.control.Owners.rows:type_name -> meridian.control.Row
+	13,  // 33: meridian.control.Owners.successions:type_name -> meridian.control.Succession
+	13,  // 34: meridian.control.Deed.successions:type_name -> meridian.control.Succession
+	16,  // 35: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	89,  // 36: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	2,   // 37: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	35,  // 38: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	35,  // 39: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	35,  // 40: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	3,   // 41: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	43,  // 42: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	0,   // 43: meridian.control.Observations.strain:type_name -> meridian.control.Strain
+	36,  // 44: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	46,  // 45: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	45,  // 46: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	43,  // 47: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	46,  // 48: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	49,  // 49: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	50,  // 50: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	53,  // 51: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	52,  // 52: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	48,  // 53: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
+	4,   // 54: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	49,  // 55: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	67,  // 56: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	68,  // 57: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	69,  // 58: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	70,  // 59: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	90,  // 60: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	64,  // 61: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	65,  // 62: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	61,  // 63: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	58,  // 64: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	57,  // 65: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	56,  // 66: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	55,  // 67: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	87,  // 68: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	91,  // 69: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	63,  // 70: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	5,   // 71: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	10,  // 72: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	72,  // 73: meridian.control.Report.health:type_name -> meridian.control.Health
+	76,  // 74: meridian.control.Report.load:type_name -> meridian.control.Load
+	86,  // 75: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	92,  // 76: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	66,  // 77: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	62,  // 78: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	59,  // 79: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	93,  // 80: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	1,   // 81: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	75,  // 82: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	73,  // 83: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	74,  // 84: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	80,  // 85: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	51,  // 86: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	51,  // 87: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	80,  // 88: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	73,  // 89: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	85,  // 90: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	84,  // 91: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	83,  // 92: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	81,  // 93: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	81,  // 94: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	81,  // 95: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	82,  // 96: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	80,  // 97: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	79,  // 98: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	78,  // 99: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	77,  // 100: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	6,   // 101: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	7,   // 102: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	94,  // 103: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -19,40 +21,37 @@ import (
 // deploy creates all of its services in one version, or none.
 func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.DeployResponse, []uint32, error) {
 	module := d.Module.Hash
-	if err := vetOwners(c, d.Services); err != nil {
+	services, class, err := newServices(c, d)
+	if err := cmp.Or(err, vetOwners(c, services)); err != nil {
 		return nil, nil, err
 	}
-	if s := r.begunImport(d); s != nil && (c.Operator && s.Creator == ownerOf(c, d.Services[0]) || !c.Operator && owns(c, s)) { // another's could have any code, and is theirs to export
-		if s.Revivals > 0 && string(s.Module) != string(module) {
-			return nil, nil, conflict("%q has been upgraded since it was imported, so its code may not fit the export's data. If its revival has left it "+
-				"waiting for this import, first upgrade it to module %x. Afterwards repeat the later upgrades", s.Address, module)
-		}
-		return &apiv1.DeployResponse{Module: s.Module, Version: s.Version, Services: []*apiv1.Service{r.describeNew(s)}}, []uint32{s.Owner}, nil
+	if begun := r.begunImport(c, services, class); begun != nil {
+		return r.resumeImport(begun, module)
 	}
-	if err := r.vetNewServices(c, d); err != nil {
+	if err := r.vetNewServices(c, services, class, module); err != nil {
 		return nil, nil, err
 	}
-	if len(d.Services) > 0 {
-		if err := cmp.Or(r.vetAddressShare(c, len(d.Services)), r.vetModuleShare(c, module, nil)); err != nil {
+	if len(services) > 0 {
+		if err := cmp.Or(r.vetAddressShare(c, len(services)), r.vetModuleShare(c, module, nil)); err != nil {
 			return nil, nil, err
 		}
 	}
-	places, err := r.place(c, d.Services, module)
+	places, err := r.place(c, services, module)
 	if err != nil {
 		return nil, nil, err
 	}
 	owners := slices.Compact(slices.Sorted(slices.Values(places)))
-	if err := cmp.Or(r.requireModule(module, owners), r.vetPrefixes(c, d.Services)); err != nil {
+	if err := cmp.Or(r.requireModule(module, owners), r.vetPrefixes(c, services)); err != nil {
 		return nil, nil, err
 	}
-	if len(d.Services) == 0 {
+	if len(services) == 0 {
 		return &apiv1.DeployResponse{Module: module}, nil, nil
 	}
 	r.state.Version++
 	response := &apiv1.DeployResponse{Module: module, Version: r.state.Version}
-	for i, wanted := range d.Services {
+	for i, wanted := range services {
 		s := &record.Service{Id: uint32(len(r.services) + 1), Address: wanted.Address, Owner: places[i], Epoch: 1, Module: module, Creator: ownerOf(c, wanted)}
-		s.Tenant = r.tenantAt(s.Address)
+		s.Tenant, s.Class = r.tenantAt(s.Address), class
 		r.services = append(r.services, s)
 		if wanted.Importing {
 			s.Export, s.UnnamedImport = wanted.Export, wanted.Export == ""
@@ -62,77 +61,84 @@ func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.De
 		r.publish(s, s.Owner).Importing = wanted.Importing
 		response.Services = append(response.Services, r.describeNew(s))
 	}
-	r.audit(c, 0, "deploy", "module %.6x: %s", module, some(len(d.Services), func(i int) string { return d.Services[i].Address }))
+	r.audit(c, 0, "deploy", "module %.6x: %s", module, some(len(services), func(i int) string { return services[i].Address }))
 	return response, owners, nil
 }
 
-// begunImport returns the service that an earlier try of the same import has made, unless that is not where it is wanted,
-// and no revival has taken it elsewhere.
-func (r *Registry) begunImport(d *apiv1.DeployRequest) *record.Service {
-	if len(d.Services) != 1 {
+// begunImport returns the service or the partitions that an earlier try of the same import has made, unless they are not where they are
+// wanted, and no revival has taken them elsewhere.
+func (r *Registry) begunImport(c *request.Command, services []*apiv1.NewService, class *apiv1.Class) (begun []*record.Service) {
+	if len(services) != 1 && class == nil {
 		return nil
 	}
-	wanted := d.Services[0]
-	s, err := r.live(wanted.Address)
-	if err != nil || !wanted.Importing || s.Export == "" || s.Export != wanted.Export || wanted.Group != nil && wanted.GetGroup() != s.Owner && s.Revivals == 0 {
-		return nil
+	for _, wanted := range services {
+		s, err := r.live(wanted.Address)
+		if err != nil || !wanted.Importing || s.Export == "" || s.Export != wanted.Export || !proto.Equal(s.Class, class) {
+			return nil
+		}
+		misplaced := wanted.Group != nil && wanted.GetGroup() != s.Owner && s.Revivals == 0
+		own := c.Operator && s.Creator == ownerOf(c, wanted) || !c.Operator && owns(c, s) // another's could have any code, and is theirs to export
+		if misplaced || !own {
+			return nil
+		}
+		begun = append(begun, s)
 	}
-	return s
+	return begun
 }
 
-func (r *Registry) vetNewServices(c *request.Command, d *apiv1.DeployRequest) error {
+func (r *Registry) resumeImport(begun []*record.Service, module []byte) (*apiv1.DeployResponse, []uint32, error) {
+	response, owners := new(apiv1.DeployResponse), []uint32(nil)
+	for _, s := range begun {
+		if s.Revivals > 0 && string(s.Module) != string(module) {
+			return nil, nil, conflict("%q has been upgraded since it was imported, so its code may not fit the export's data. If its revival has left it "+
+				"waiting for this import, first upgrade it to module %x. Afterwards repeat the later upgrades", s.Address, module)
+		}
+		response.Module, response.Version = s.Module, max(response.Version, s.Version)
+		response.Services, owners = append(response.Services, r.describeNew(s)), append(owners, s.Owner)
+	}
+	return response, slices.Compact(slices.Sorted(slices.Values(owners))), nil
+}
+
+func (r *Registry) vetNewServices(c *request.Command, services []*apiv1.NewService, class *apiv1.Class, module []byte) error {
 	switch {
-	case r.limits.MaxBatch.Exceeded(len(d.Services)):
+	case r.limits.MaxBatch.Exceeded(len(services)):
 		return invalid("deploy at most %d services at a time", r.limits.MaxBatch.Get())
-	case r.limits.MaxServices.Exceeded(len(r.services) + len(d.Services)):
+	case r.limits.MaxServices.Exceeded(len(r.services) + len(services)):
 		return request.Refuse(request.Response_FULL, "a grid has room for %d addresses", r.limits.MaxServices.Get())
 	}
-	if err := r.vetDisks(diskspace.Growth, 0); err != nil && len(d.Services) > 0 {
+	if err := r.vetDisks(diskspace.Growth, 0); err != nil && len(services) > 0 {
 		return err
 	}
-	seen, byTenant := make(map[string]bool, len(d.Services)), map[string]int{}
-	for _, s := range d.Services {
+	seen, byTenant := make(map[string]bool, len(services)), map[string]int{}
+	for _, s := range services {
 		foreign, err := r.checkPrefix(c, s.Address)
 		if err != nil {
 			return err
 		}
 		tenant := r.tenantAt(s.Address)
-		old, taken := r.addresses.Get(s.Address)
 		if foreign {
-			tenant, taken = "", false
+			tenant = ""
 		}
 		switch {
-		case !validAddress(s.Address):
-			return invalid("%.*q is not an address: use up to %d letters, digits and . _ - :", grid.MaxAddressBytes, s.Address, grid.MaxAddressBytes)
-		case s.Address == tenant+":" && s.Address != ":":
-			return invalid("%q is only a tenant's prefix: add a name", s.Address)
 		case s.Tenant != "" && s.Tenant != tenant:
 			return conflict("%q would not belong to the tenant %.64q: create that first, or choose another address", s.Address, s.Tenant)
 		case len(s.Export) > maxNameBytes:
 			return invalid("an export's name has at most %d bytes", maxNameBytes)
 		case seen[s.Address]:
 			return invalid("%q is named twice", s.Address)
-		case taken && old.Deleted:
-			return request.Refuse(request.Response_EXISTS, "%q was deleted, and an address is never used again: choose another", s.Address)
-		case taken:
-			return request.Refuse(request.Response_EXISTS, "%q exists, on group %d: upgrade it, or choose another address", s.Address, old.Owner)
+		}
+		if err := r.vetName(s.Address, class, foreign); err != nil {
+			return err
 		}
 		seen[s.Address] = true
 		byTenant[tenant]++
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(byTenant)) {
-		if err := r.checkQuotasFor(tenant, byTenant[tenant], d.Module.Hash, nil); err != nil {
+		if err := r.checkQuotasFor(tenant, byTenant[tenant], module, nil); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// validAddress allows what needs no escaping as part of a URL's path.
-func validAddress(address string) bool {
-	return len(address) <= grid.MaxAddressBytes && strings.Trim(address, ".") != "" && !strings.ContainsFunc(address, func(c rune) bool {
-		return !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || strings.ContainsRune("._-:", c))
-	})
 }
 
 // place returns a group for each service: the one that it names, or else the emptiest that isn't down and has room for the module.

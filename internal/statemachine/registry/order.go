@@ -105,15 +105,21 @@ func (r *Registry) draft(c *request.Command, o *request.Order) (*draft, error) {
 	for _, size := range o.Sizes {
 		d.sizes[size.Service] = size
 	}
+	sent := map[string]uint32{}
 	for _, p := range wanted.GetMoves() {
-		if wanted.AcceptInPlace && d.inPlace(p) {
-			d.claim(p.Address)
-		} else {
-			d.add(p.Address, p.Group)
+		address := r.placeOf(p.Address)
+		switch {
+		case address != p.Address && d.named[address] && sent[address] == p.Group: // with another of its partition's instances
+		case wanted.AcceptInPlace && d.inPlace(address, p.Group):
+			d.claim(address)
+			sent[address] = p.Group
+		default:
+			d.add(address, p.Group)
+			sent[address] = p.Group
 		}
 	}
 	for _, swap := range wanted.GetSwaps() {
-		d.addSwap(swap)
+		d.addSwap(&apiv1.Swap{A: r.placeOf(swap.A), B: r.placeOf(swap.B)})
 	}
 	if o.BackOf != 0 {
 		if err := d.addWayBack(o.BackOf); err != nil {
@@ -159,15 +165,15 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 }
 
 // inPlace reports whether a service that the order has yet to name is on the group that is asked for, or on its way there.
-func (d *draft) inPlace(p *apiv1.Placement) bool {
-	s, err := d.r.live(p.Address)
-	if err != nil || d.named[p.Address] {
+func (d *draft) inPlace(address string, group uint32) bool {
+	s, err := d.r.live(address)
+	if err != nil || d.named[address] {
 		return false
 	}
 	if m := d.r.moves.Of(s.Id); m != nil && !m.View.Staged {
-		return m.View.Destination == p.Group
+		return m.View.Destination == group
 	}
-	return s.Owner == p.Group
+	return s.Owner == group
 }
 
 // claim notes that the order has placed a service.

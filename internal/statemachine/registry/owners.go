@@ -42,8 +42,13 @@ func (r *Registry) whereToChange(c *request.Command, q *apiv1.WhereRequest) (*ap
 		return nil, err
 	}
 	where, err := r.whereFor(c, q)
-	if s, ok := r.addresses.Get(q.Address); ok && err == nil && s.Tenant == "" { // elsewhere, a tenant's subject would be someone else
+	if err != nil {
+		return nil, err
+	}
+	s := r.services[where.Service.Id-1]
+	if s.Tenant == "" { // elsewhere, a tenant's subject would be someone else
 		where.Service.Owner = s.Creator
 	}
-	return where, err
+	where.Service.Class = s.Class
+	return where, nil
 }

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"slices"
+	"strings"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
@@ -60,7 +61,7 @@ func (r *Registry) mayChange(c *request.Command, address string) error {
 		_, err = ifLive(nil, address)
 		return err
 	}
-	if s, ok := r.addresses.Get(address); ok && !owns(c, s) && !c.Operator {
+	if s, ok := r.addresses.Get(r.placeOf(address)); ok && !owns(c, s) && !c.Operator {
 		return forbidden("%q was not deployed by %q: only the subject that deployed it, or an operator, may do this", address, c.Subject)
 	}
 	return nil
@@ -68,7 +69,10 @@ func (r *Registry) mayChange(c *request.Command, address string) error {
 
 // whereFor answers whoever may call the service.
 func (r *Registry) whereFor(c *request.Command, q *apiv1.WhereRequest) (*apiv1.WhereResponse, error) {
-	s, ok := r.addresses.Get(q.Address)
+	s, ok := r.addresses.Get(r.placeOf(q.Address))
+	if !ok && scopeOf(c).has(r.tenantAt(q.Address)) && r.class(strings.Split(q.Address, string(grid.InstanceMark))[0]) != nil {
+		return nil, r.whyNoService(q.Address)
+	}
 	if !ok || scopeOf(c).has(s.Tenant) {
 		return r.where(q, s)
 	}

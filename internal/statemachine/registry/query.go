@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -78,7 +79,13 @@ func (r *Registry) resolve(addresses []string) *control.Rows {
 }
 
 func (r *Registry) listServices(q *apiv1.ListServicesRequest, in scope) *apiv1.ListServicesResponse {
-	limit := max(defaultServiceLimit, len(q.Addresses))
+	named := map[string]*record.Service{}
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(q.Addresses))) {
+		for _, s := range r.named(address) {
+			named[s.Address] = s
+		}
+	}
+	limit := max(defaultServiceLimit, len(named))
 	if q.Limit > 0 {
 		limit = int(q.Limit)
 	}
@@ -108,10 +115,8 @@ func (r *Registry) listServices(q *apiv1.ListServicesRequest, in scope) *apiv1.L
 	} else if len(q.Addresses) == 0 {
 		r.addresses.Scan(consider)
 	}
-	for _, address := range slices.Compact(slices.Sorted(slices.Values(q.Addresses))) {
-		if s, ok := r.addresses.Get(address); ok {
-			consider(address, s)
-		}
+	for _, address := range slices.Sorted(maps.Keys(named)) {
+		consider(address, named[address])
 	}
 	return response
 }

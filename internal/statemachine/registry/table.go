@@ -18,7 +18,7 @@ type change struct {
 }
 
 func rowOf(s *record.Service) *control.Row {
-	return &control.Row{Service: s.Id, Address: s.Address, Owner: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted, Access: accessOf(s), Revivals: s.Revivals, Owners: s.Owners}
+	return &control.Row{Service: s.Id, Address: s.Address, Owner: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted, Access: accessOf(s), Revivals: s.Revivals, Owners: s.Owners, Class: classInRow(s)}
 }
 
 // publish makes a changed service part of the current version, and returns the row that will be sent.
@@ -99,7 +99,7 @@ func (r *Registry) sendTable(group uint32, from uint64) {
 func encodeForOthers(row *control.Row) []byte {
 	return control.EncodeRow(&control.Row{
 		Service: row.Service, Address: row.Address, Owner: row.Owner, Epoch: row.Epoch, Deleted: row.Deleted, Move: row.Move, Access: row.Access, Revivals: row.Revivals,
-		Owners: row.Owners,
+		Owners: row.Owners, Class: row.Class,
 	})
 }
 
@@ -113,7 +113,10 @@ func (r *Registry) tellRows(group uint32, rows [][]byte, urgent bool) {
 
 // live returns the service at an address, unless it has been deleted.
 func (r *Registry) live(address string) (*record.Service, error) {
-	s, _ := r.addresses.Get(address)
+	s, ok := r.addresses.Get(address)
+	if !ok {
+		return nil, r.whyNoService(address)
+	}
 	return ifLive(s, address)
 }
 
@@ -148,7 +151,7 @@ func (r *Registry) still(address string) (*record.Service, error) {
 func (r *Registry) describe(s *record.Service) *apiv1.Service {
 	described := &apiv1.Service{
 		Address: s.Address, Id: s.Id, Group: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted,
-		Pinned: r.services[s.Id-1].Pinned, Tenant: s.Tenant, Audience: s.Audience, Revivals: s.Revivals,
+		Pinned: r.services[s.Id-1].Pinned, Tenant: s.Tenant, Audience: s.Audience, Revivals: s.Revivals, Class: sizeOfClass(s),
 	}
 	if v := r.moves.Of(s.Id).GetView(); v.GetStaged() {
 		described.StagedMove = v.Id
@@ -192,13 +195,17 @@ func (r *Registry) asOf(now *record.Service, address string, version uint64) (*r
 }
 
 func (r *Registry) pin(c *request.Command, p *apiv1.PinRequest) error {
-	services := make([]*record.Service, len(p.Addresses))
-	for i, address := range p.Addresses {
-		var err error
-		if services[i], err = r.live(address); err != nil {
+	var services []*record.Service
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(p.Addresses))) {
+		live := slices.DeleteFunc(slices.Clone(r.named(address)), (*record.Service).GetDeleted)
+		if len(live) == 0 {
+			_, err := r.live(r.placeOf(address))
 			return err
 		}
-		if err := checkAsOf(c, services[i].PinnedAsOf, "%q", address); err != nil && services[i].Pinned != p.Pinned {
+		services = append(services, live...)
+	}
+	for _, s := range services {
+		if err := checkAsOf(c, s.PinnedAsOf, "%q", s.Address); err != nil && s.Pinned != p.Pinned {
 			return err
 		}
 	}
@@ -211,6 +218,6 @@ func (r *Registry) pin(c *request.Command, p *apiv1.PinRequest) error {
 	if p.Pinned {
 		action = "pin"
 	}
-	r.audit(c, 0, action, "%s", some(len(services), func(i int) string { return p.Addresses[i] }))
+	r.audit(c, 0, action, "%s", some(len(p.Addresses), func(i int) string { return p.Addresses[i] }))
 	return nil
 }

@@ -775,6 +775,7 @@ type Service struct {
 	Deleted       bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`                                    // of the table, when any of the above last changed
 	Export        string                 `protobuf:"bytes,30,opt,name=export,proto3" json:"export,omitempty"`                                      // see v1.NewService
+	Class         *v1.Class              `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`                                       // if it is a partition
 	UnnamedImport bool                   `protobuf:"varint,811,opt,name=unnamed_import,json=unnamedImport,proto3" json:"unnamed_import,omitempty"` // it began as an import, though it has no export
 	Pinned        bool                   `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	MovedAt       int64                  `protobuf:"varint,9,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`             // a stamp
@@ -904,6 +905,13 @@ func (x *Service) GetExport() string {
 		return x.Export
 	}
 	return ""
+}
+
+func (x *Service) GetClass() *v1.Class {
+	if x != nil {
+		return x.Class
+	}
+	return nil
 }
 
 func (x *Service) GetUnnamedImport() bool {
@@ -2046,7 +2054,7 @@ var File_internal_statemachine_registry_record_record_proto protoreflect.FileDes
 
 const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xfc\t\n" +
+	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xfc\t\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -2134,7 +2142,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\xac\a\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\xd7\a\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
 	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x17\n" +
@@ -2146,7 +2154,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x06module\x18\x05 \x01(\fR\x06module\x12\x18\n" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x16\n" +
-	"\x06export\x18\x1e \x01(\tR\x06export\x12&\n" +
+	"\x06export\x18\x1e \x01(\tR\x06export\x12)\n" +
+	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\x12&\n" +
 	"\x0eunnamed_import\x18\xab\x06 \x01(\bR\runnamedImport\x12\x16\n" +
 	"\x06pinned\x18\b \x01(\bR\x06pinned\x12\x19\n" +
 	"\bmoved_at\x18\t \x01(\x03R\amovedAt\x12 \n" +
@@ -2305,14 +2314,15 @@ var file_internal_statemachine_registry_record_record_proto_goTypes = []any{
 	(*v1.Replica)(nil),           // 18: meridian.v1.Replica
 	(*request.RolloutState)(nil), // 19: meridian.request.RolloutState
 	(*v1.BackupStatus)(nil),      // 20: meridian.v1.BackupStatus
-	(*v1.Audience)(nil),          // 21: meridian.v1.Audience
-	(*v1.Tenant)(nil),            // 22: meridian.v1.Tenant
-	(*v1.Move)(nil),              // 23: meridian.v1.Move
-	(*v1.Explanation)(nil),       // 24: meridian.v1.Explanation
-	(*v1.Refusal)(nil),           // 25: meridian.v1.Refusal
-	(*request.Command)(nil),      // 26: meridian.request.Command
-	(*request.Response)(nil),     // 27: meridian.request.Response
-	(*v1.Autopilot)(nil),         // 28: meridian.v1.Autopilot
+	(*v1.Class)(nil),             // 21: meridian.v1.Class
+	(*v1.Audience)(nil),          // 22: meridian.v1.Audience
+	(*v1.Tenant)(nil),            // 23: meridian.v1.Tenant
+	(*v1.Move)(nil),              // 24: meridian.v1.Move
+	(*v1.Explanation)(nil),       // 25: meridian.v1.Explanation
+	(*v1.Refusal)(nil),           // 26: meridian.v1.Refusal
+	(*request.Command)(nil),      // 27: meridian.request.Command
+	(*request.Response)(nil),     // 28: meridian.request.Response
+	(*v1.Autopilot)(nil),         // 29: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_record_record_proto_depIdxs = []int32{
 	2,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
@@ -2325,26 +2335,27 @@ var file_internal_statemachine_registry_record_record_proto_depIdxs = []int32{
 	12, // 7: meridian.record.State.key_memos:type_name -> meridian.record.Queue
 	12, // 8: meridian.record.State.audit_records:type_name -> meridian.record.Queue
 	3,  // 9: meridian.record.Group.modules:type_name -> meridian.record.Delivery
-	21, // 10: meridian.record.Service.audience:type_name -> meridian.v1.Audience
-	22, // 11: meridian.record.Tenant.view:type_name -> meridian.v1.Tenant
-	17, // 12: meridian.record.Tenant.bytes:type_name -> meridian.record.Tenant.BytesEntry
-	23, // 13: meridian.record.Move.view:type_name -> meridian.v1.Move
-	24, // 14: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
-	25, // 15: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
-	10, // 16: meridian.record.Pending.askers:type_name -> meridian.record.Asker
-	26, // 17: meridian.record.Pending.command:type_name -> meridian.request.Command
-	26, // 18: meridian.record.Pending.migration:type_name -> meridian.request.Command
-	27, // 19: meridian.record.Pending.response:type_name -> meridian.request.Response
-	11, // 20: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	27, // 21: meridian.record.Memo.response:type_name -> meridian.request.Response
-	9,  // 22: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
-	28, // 23: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	16, // 24: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 10: meridian.record.Service.class:type_name -> meridian.v1.Class
+	22, // 11: meridian.record.Service.audience:type_name -> meridian.v1.Audience
+	23, // 12: meridian.record.Tenant.view:type_name -> meridian.v1.Tenant
+	17, // 13: meridian.record.Tenant.bytes:type_name -> meridian.record.Tenant.BytesEntry
+	24, // 14: meridian.record.Move.view:type_name -> meridian.v1.Move
+	25, // 15: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
+	26, // 16: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
+	10, // 17: meridian.record.Pending.askers:type_name -> meridian.record.Asker
+	27, // 18: meridian.record.Pending.command:type_name -> meridian.request.Command
+	27, // 19: meridian.record.Pending.migration:type_name -> meridian.request.Command
+	28, // 20: meridian.record.Pending.response:type_name -> meridian.request.Response
+	11, // 21: meridian.record.Pending.marks:type_name -> meridian.record.Mark
+	28, // 22: meridian.record.Memo.response:type_name -> meridian.request.Response
+	9,  // 23: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
+	29, // 24: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	16, // 25: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_record_record_proto_init() }

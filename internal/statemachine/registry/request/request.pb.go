@@ -101,6 +101,7 @@ type Command struct {
 	ToChange            bool                   `protobuf:"varint,31,opt,name=to_change,json=toChange,proto3" json:"to_change,omitempty"`                                  // with where: refuse it unless the subject may change the service
 	// The same in all resends of the client's request, through whichever gateway. A Deploy's or an Order's own key comes first.
 	Key            string   `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
+	ClassSecret    []byte   `protobuf:"bytes,670,opt,name=class_secret,json=classSecret,proto3" json:"class_secret,omitempty"`                // with a deploy of a class: random bytes from the gateway
 	Down           []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"`                                          // groups that the gateway can't reach, and that a Deploy shouldn't choose
 	Avoid          []uint32 `protobuf:"varint,660,rep,packed,name=avoid,proto3" json:"avoid,omitempty"`                                       // groups that new or revived services go to only if no other has room
 	Refusal        string   `protobuf:"bytes,23,opt,name=refusal,proto3" json:"refusal,omitempty"`                                            // why the gateway's own checks forbid it. That is its key's answer, unless the key has one
@@ -225,6 +226,13 @@ func (x *Command) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *Command) GetClassSecret() []byte {
+	if x != nil {
+		return x.ClassSecret
+	}
+	return nil
 }
 
 func (x *Command) GetDown() []uint32 {
@@ -2357,7 +2365,7 @@ var File_internal_statemachine_registry_request_request_proto protoreflect.FileD
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xdf\x0f\n" +
+	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\x83\x10\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -2366,7 +2374,8 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x0erevival_backup\x18\xd5\x02 \x01(\tR\rrevivalBackup\x122\n" +
 	"\x14retirement_signature\x18\xe8\x02 \x01(\fR\x13retirementSignature\x12\x1b\n" +
 	"\tto_change\x18\x1f \x01(\bR\btoChange\x12\x10\n" +
-	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
+	"\x03key\x18\x14 \x01(\tR\x03key\x12\"\n" +
+	"\fclass_secret\x18\x9e\x05 \x01(\fR\vclassSecret\x12\x12\n" +
 	"\x04down\x18\x15 \x03(\rR\x04down\x12\x15\n" +
 	"\x05avoid\x18\x94\x05 \x03(\rR\x05avoid\x12\x18\n" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x12,\n" +
