@@ -96,6 +96,7 @@ type BackupRequest struct {
 	//
 	//	*BackupRequest_Begin
 	//	*BackupRequest_Finish
+	//	*BackupRequest_TrustClocks
 	Step isBackupRequest_Step `protobuf_oneof:"step"`
 	// Status warns when the last backup is older than this. Zero ends the warnings, and unset changes nothing.
 	MaxAge        *durationpb.Duration `protobuf:"bytes,3,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
@@ -160,6 +161,15 @@ func (x *BackupRequest) GetFinish() *FinishedBackup {
 	return nil
 }
 
+func (x *BackupRequest) GetTrustClocks() *timestamppb.Timestamp {
+	if x != nil {
+		if x, ok := x.Step.(*BackupRequest_TrustClocks); ok {
+			return x.TrustClocks
+		}
+	}
+	return nil
+}
+
 func (x *BackupRequest) GetMaxAge() *durationpb.Duration {
 	if x != nil {
 		return x.MaxAge
@@ -193,9 +203,16 @@ type BackupRequest_Finish struct {
 	Finish *FinishedBackup `protobuf:"bytes,2,opt,name=finish,proto3,oneof"`
 }
 
+type BackupRequest_TrustClocks struct {
+	// Vouches for the clocks, after a restore or a revival. This is the time on the operator's machine.
+	TrustClocks *timestamppb.Timestamp `protobuf:"bytes,803,opt,name=trust_clocks,json=trustClocks,proto3,oneof"`
+}
+
 func (*BackupRequest_Begin) isBackupRequest_Step() {}
 
 func (*BackupRequest_Finish) isBackupRequest_Step() {}
+
+func (*BackupRequest_TrustClocks) isBackupRequest_Step() {}
 
 type FinishedBackup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -259,10 +276,11 @@ type BackupResponse struct {
 	Formats      string                 `protobuf:"bytes,6,opt,name=formats,proto3" json:"formats,omitempty"`
 	HoldsAnswers bool                   `protobuf:"varint,800,opt,name=holds_answers,json=holdsAnswers,proto3" json:"holds_answers,omitempty"` // the grid knows STEP_HOLD and STEP_RESUME
 	// Of the services that lost_group has or had, by their ids, in order:
-	Imported      []uint32       `protobuf:"varint,801,rep,packed,name=imported,proto3" json:"imported,omitempty"`                       // those that began as imports
-	WithSource    []uint32       `protobuf:"varint,802,rep,packed,name=with_source,json=withSource,proto3" json:"with_source,omitempty"` // those of which the source of a move still has the final state
-	Upgrades      []*LastUpgrade `protobuf:"bytes,803,rep,name=upgrades,proto3" json:"upgrades,omitempty"`                               // of those that have had one
-	Version       uint64         `protobuf:"varint,804,opt,name=version,proto3" json:"version,omitempty"`                                // of the registry's table, for a backup that has begun
+	Imported      []uint32             `protobuf:"varint,801,rep,packed,name=imported,proto3" json:"imported,omitempty"`                       // those that began as imports
+	WithSource    []uint32             `protobuf:"varint,802,rep,packed,name=with_source,json=withSource,proto3" json:"with_source,omitempty"` // those of which the source of a move still has the final state
+	Upgrades      []*LastUpgrade       `protobuf:"bytes,803,rep,name=upgrades,proto3" json:"upgrades,omitempty"`                               // of those that have had one
+	Version       uint64               `protobuf:"varint,804,opt,name=version,proto3" json:"version,omitempty"`                                // of the registry's table, for a backup that has begun
+	Wait          *durationpb.Duration `protobuf:"bytes,805,opt,name=wait,proto3" json:"wait,omitempty"`                                       // after trust_clocks: until calls that have no era can run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +392,13 @@ func (x *BackupResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *BackupResponse) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
 type LastUpgrade struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -427,17 +452,21 @@ func (x *LastUpgrade) GetVersion() uint64 {
 }
 
 type BackupStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grid          string                 `protobuf:"bytes,1,opt,name=grid,proto3" json:"grid,omitempty"` // a random name, which a restored grid inherits
-	LastCut       uint64                 `protobuf:"varint,2,opt,name=last_cut,json=lastCut,proto3" json:"last_cut,omitempty"`
-	Last          *FinishedBackup        `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`                                     // unset if none has finished
-	MaxAge        *durationpb.Duration   `protobuf:"bytes,4,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`                   // unset if there is no limit
-	WatchedSince  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=watched_since,json=watchedSince,proto3" json:"watched_since,omitempty"` // when the limit was first set
-	Overdue       bool                   `protobuf:"varint,6,opt,name=overdue,proto3" json:"overdue,omitempty"`                              // only in a StatusResponse
-	History       string                 `protobuf:"bytes,800,opt,name=history,proto3" json:"history,omitempty"`                             // names the grid since its last restore; empty if it has had none
-	Origins       []*BackupOrigin        `protobuf:"bytes,801,rep,name=origins,proto3" json:"origins,omitempty"`                             // the backups that it was restored from, oldest first
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Grid         string                 `protobuf:"bytes,1,opt,name=grid,proto3" json:"grid,omitempty"` // a random name, which a restored grid inherits
+	LastCut      uint64                 `protobuf:"varint,2,opt,name=last_cut,json=lastCut,proto3" json:"last_cut,omitempty"`
+	Last         *FinishedBackup        `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`                                     // unset if none has finished
+	MaxAge       *durationpb.Duration   `protobuf:"bytes,4,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`                   // unset if there is no limit
+	WatchedSince *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=watched_since,json=watchedSince,proto3" json:"watched_since,omitempty"` // when the limit was first set
+	Overdue      bool                   `protobuf:"varint,6,opt,name=overdue,proto3" json:"overdue,omitempty"`                              // only in a StatusResponse
+	History      string                 `protobuf:"bytes,800,opt,name=history,proto3" json:"history,omitempty"`                             // names the grid since its last restore, or else since its first backup in format 27
+	Origins      []*BackupOrigin        `protobuf:"bytes,801,rep,name=origins,proto3" json:"origins,omitempty"`                             // the backups that it was restored from, oldest first
+	LastUnnamed  string                 `protobuf:"bytes,802,opt,name=last_unnamed,json=lastUnnamed,proto3" json:"last_unnamed,omitempty"`  // its last backup before its history had a name
+	// Until somebody vouches for the clocks, these run no call that has no era:
+	RestoreUnvouched bool   `protobuf:"varint,803,opt,name=restore_unvouched,json=restoreUnvouched,proto3" json:"restore_unvouched,omitempty"` // all services
+	RevivedUnvouched uint32 `protobuf:"varint,804,opt,name=revived_unvouched,json=revivedUnvouched,proto3" json:"revived_unvouched,omitempty"` // so many that were revived
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackupStatus) Reset() {
@@ -524,6 +553,27 @@ func (x *BackupStatus) GetOrigins() []*BackupOrigin {
 		return x.Origins
 	}
 	return nil
+}
+
+func (x *BackupStatus) GetLastUnnamed() string {
+	if x != nil {
+		return x.LastUnnamed
+	}
+	return ""
+}
+
+func (x *BackupStatus) GetRestoreUnvouched() bool {
+	if x != nil {
+		return x.RestoreUnvouched
+	}
+	return false
+}
+
+func (x *BackupStatus) GetRevivedUnvouched() uint32 {
+	if x != nil {
+		return x.RevivedUnvouched
+	}
+	return 0
 }
 
 // A BackupOrigin says how much of an earlier history a restored grid shares.
@@ -1074,10 +1124,11 @@ var File_api_v1_backups_proto protoreflect.FileDescriptor
 
 const file_api_v1_backups_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/backups.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf4\x01\n" +
+	"\x14api/v1/backups.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\x02\n" +
 	"\rBackupRequest\x12\x16\n" +
 	"\x05begin\x18\x01 \x01(\tH\x00R\x05begin\x125\n" +
-	"\x06finish\x18\x02 \x01(\v2\x1b.meridian.v1.FinishedBackupH\x00R\x06finish\x122\n" +
+	"\x06finish\x18\x02 \x01(\v2\x1b.meridian.v1.FinishedBackupH\x00R\x06finish\x12@\n" +
+	"\ftrust_clocks\x18\xa3\x06 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\vtrustClocks\x122\n" +
 	"\amax_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12#\n" +
 	"\n" +
 	"lost_group\x18\xa1\x06 \x01(\rH\x01R\tlostGroup\x88\x01\x01\x12$\n" +
@@ -1086,7 +1137,7 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\v_lost_group\"R\n" +
 	"\x0eFinishedBackup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
-	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\x90\x03\n" +
+	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\xc0\x03\n" +
 	"\x0eBackupResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.meridian.v1.BackupStatusR\x06status\x12,\n" +
 	"\x03now\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x16\n" +
@@ -1099,10 +1150,11 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\vwith_source\x18\xa2\x06 \x03(\rR\n" +
 	"withSource\x125\n" +
 	"\bupgrades\x18\xa3\x06 \x03(\v2\x18.meridian.v1.LastUpgradeR\bupgrades\x12\x19\n" +
-	"\aversion\x18\xa4\x06 \x01(\x04R\aversion\"A\n" +
+	"\aversion\x18\xa4\x06 \x01(\x04R\aversion\x12.\n" +
+	"\x04wait\x18\xa5\x06 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"A\n" +
 	"\vLastUpgrade\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xce\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xce\x03\n" +
 	"\fBackupStatus\x12\x12\n" +
 	"\x04grid\x18\x01 \x01(\tR\x04grid\x12\x19\n" +
 	"\blast_cut\x18\x02 \x01(\x04R\alastCut\x12/\n" +
@@ -1111,7 +1163,10 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\rwatched_since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\fwatchedSince\x12\x18\n" +
 	"\aoverdue\x18\x06 \x01(\bR\aoverdue\x12\x19\n" +
 	"\ahistory\x18\xa0\x06 \x01(\tR\ahistory\x124\n" +
-	"\aorigins\x18\xa1\x06 \x03(\v2\x19.meridian.v1.BackupOriginR\aorigins\"o\n" +
+	"\aorigins\x18\xa1\x06 \x03(\v2\x19.meridian.v1.BackupOriginR\aorigins\x12\"\n" +
+	"\flast_unnamed\x18\xa2\x06 \x01(\tR\vlastUnnamed\x12,\n" +
+	"\x11restore_unvouched\x18\xa3\x06 \x01(\bR\x10restoreUnvouched\x12,\n" +
+	"\x11revived_unvouched\x18\xa4\x06 \x01(\rR\x10revivedUnvouched\"o\n" +
 	"\fBackupOrigin\x123\n" +
 	"\x06backup\x18\x01 \x01(\v2\x1b.meridian.v1.FinishedBackupR\x06backup\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x10\n" +
@@ -1198,31 +1253,33 @@ var file_api_v1_backups_proto_goTypes = []any{
 	(*GroupSnapshot)(nil),         // 9: meridian.v1.GroupSnapshot
 	(*StreamPosition)(nil),        // 10: meridian.v1.StreamPosition
 	(*ServiceSpace)(nil),          // 11: meridian.v1.ServiceSpace
-	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
 }
 var file_api_v1_backups_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.BackupRequest.finish:type_name -> meridian.v1.FinishedBackup
-	12, // 1: meridian.v1.BackupRequest.max_age:type_name -> google.protobuf.Duration
-	13, // 2: meridian.v1.FinishedBackup.began:type_name -> google.protobuf.Timestamp
-	5,  // 3: meridian.v1.BackupResponse.status:type_name -> meridian.v1.BackupStatus
-	13, // 4: meridian.v1.BackupResponse.now:type_name -> google.protobuf.Timestamp
-	4,  // 5: meridian.v1.BackupResponse.upgrades:type_name -> meridian.v1.LastUpgrade
-	2,  // 6: meridian.v1.BackupStatus.last:type_name -> meridian.v1.FinishedBackup
-	12, // 7: meridian.v1.BackupStatus.max_age:type_name -> google.protobuf.Duration
-	13, // 8: meridian.v1.BackupStatus.watched_since:type_name -> google.protobuf.Timestamp
-	6,  // 9: meridian.v1.BackupStatus.origins:type_name -> meridian.v1.BackupOrigin
-	2,  // 10: meridian.v1.BackupOrigin.backup:type_name -> meridian.v1.FinishedBackup
-	0,  // 11: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
-	12, // 12: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
-	9,  // 13: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
-	10, // 14: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
-	11, // 15: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 1: meridian.v1.BackupRequest.trust_clocks:type_name -> google.protobuf.Timestamp
+	13, // 2: meridian.v1.BackupRequest.max_age:type_name -> google.protobuf.Duration
+	12, // 3: meridian.v1.FinishedBackup.began:type_name -> google.protobuf.Timestamp
+	5,  // 4: meridian.v1.BackupResponse.status:type_name -> meridian.v1.BackupStatus
+	12, // 5: meridian.v1.BackupResponse.now:type_name -> google.protobuf.Timestamp
+	4,  // 6: meridian.v1.BackupResponse.upgrades:type_name -> meridian.v1.LastUpgrade
+	13, // 7: meridian.v1.BackupResponse.wait:type_name -> google.protobuf.Duration
+	2,  // 8: meridian.v1.BackupStatus.last:type_name -> meridian.v1.FinishedBackup
+	13, // 9: meridian.v1.BackupStatus.max_age:type_name -> google.protobuf.Duration
+	12, // 10: meridian.v1.BackupStatus.watched_since:type_name -> google.protobuf.Timestamp
+	6,  // 11: meridian.v1.BackupStatus.origins:type_name -> meridian.v1.BackupOrigin
+	2,  // 12: meridian.v1.BackupOrigin.backup:type_name -> meridian.v1.FinishedBackup
+	0,  // 13: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
+	13, // 14: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
+	9,  // 15: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
+	10, // 16: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
+	11, // 17: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_backups_proto_init() }
@@ -1233,6 +1290,7 @@ func file_api_v1_backups_proto_init() {
 	file_api_v1_backups_proto_msgTypes[0].OneofWrappers = []any{
 		(*BackupRequest_Begin)(nil),
 		(*BackupRequest_Finish)(nil),
+		(*BackupRequest_TrustClocks)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

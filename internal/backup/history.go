@@ -18,27 +18,42 @@ func (m *Manifest) origin() *apiv1.BackupOrigin {
 	return &apiv1.BackupOrigin{Backup: &apiv1.FinishedBackup{Id: m.ID, Began: timestamppb.New(m.Began)}, History: m.History, Cut: m.Cut}
 }
 
-// IsPastOf reports whether a backup holds a state that a grid has had.
-func (m *Manifest) IsPastOf(own *apiv1.BackupStatus) bool {
-	if m.Grid != own.GetGrid() {
-		return false
+// A Lineage says whether a backup holds a state that a grid has had.
+type Lineage int
+
+// The lineages.
+const (
+	OwnPast Lineage = iota
+	// UnknownHistory is that of most backups whose history has no name. a3ed2929 named none when it restored a grid, so the histories on
+	// both sides of such a restore look the same, and their cuts have the same numbers.
+	UnknownHistory
+	LeftBehind // by a restore, or it is of another grid altogether
+)
+
+// LineageIn judges a backup by what a grid knows of its own past.
+func (m *Manifest) LineageIn(own *apiv1.BackupStatus) Lineage {
+	isOrigin := slices.ContainsFunc(own.GetOrigins(), func(o *apiv1.BackupOrigin) bool { return o.Backup.GetId() == m.ID })
+	origin := slices.IndexFunc(own.GetOrigins(), func(o *apiv1.BackupOrigin) bool { return o.History == m.History })
+	switch {
+	case m.Grid != own.GetGrid():
+		return LeftBehind
+	case isOrigin || m.ID == own.GetLast().GetId() || m.ID == own.GetLastUnnamed():
+		return OwnPast
+	case origin >= 0 && m.follows(own.Origins[origin]):
+		return LeftBehind
+	case m.History == "":
+		return UnknownHistory
+	case origin >= 0 || m.History == own.GetHistory():
+		return OwnPast
 	}
-	return m.History == own.GetHistory() || m.ID == own.GetLast().GetId() || slices.ContainsFunc(own.GetOrigins(), func(o *apiv1.BackupOrigin) bool {
-		if m.Cut == 0 || o.Cut == 0 { // an earlier release has taken one of them
-			return m.History == o.History && !m.Began.After(o.Backup.GetBegan().AsTime())
-		}
-		return m.History == o.History && m.Cut <= o.Cut
-	})
+	return LeftBehind
 }
 
-// mayBeLeftBehind is for a backup that IsPastOf a grid. A restore by an earlier release has not named the history that it began, so
-// of those with no history a grid can vouch only for its last, for its origins, and for cuts that it has got to.
-func (m *Manifest) mayBeLeftBehind(own *apiv1.BackupStatus) bool {
-	isOrigin := slices.ContainsFunc(own.GetOrigins(), func(o *apiv1.BackupOrigin) bool { return o.Backup.GetId() == m.ID })
-	if m.History != "" || m.ID == own.GetLast().GetId() || isOrigin {
-		return false
+func (m *Manifest) follows(o *apiv1.BackupOrigin) bool {
+	if m.Cut == 0 || o.Cut == 0 { // a3ed2929 has taken one of them
+		return m.Began.After(o.Backup.GetBegan().AsTime())
 	}
-	return m.Cut == 0 || own.GetHistory() == "" && m.Cut > own.GetLastCut()
+	return m.Cut > o.Cut
 }
 
 // FindOwn returns the newest backup of a grid's own past. Like Find, it never passes over one that it can't read.
@@ -53,10 +68,10 @@ func FindOwn(ctx context.Context, p place.Place, own *apiv1.BackupStatus) (*Mani
 		switch m, err := readManifest(ctx, p, manifestFolder, o.Name); {
 		case err != nil:
 			return m, err
-		case m.IsPastOf(own) && m.mayBeLeftBehind(own):
+		case m.LineageIn(own) == UnknownHistory:
 			return nil, fmt.Errorf("backup %s is not the last that this grid knows of, so a restore by an earlier release may have left it behind. "+
 				"Name a backup with --id: this one or, if the grid was restored from an older one, that", m.ID)
-		case m.IsPastOf(own):
+		case m.LineageIn(own) == OwnPast:
 			return m, nil
 		case m.Grid != own.GetGrid():
 			return nil, fmt.Errorf("%v holds the backups of another grid", p)

@@ -1,26 +1,26 @@
 package backup
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/backup/place"
-	"meridian/internal/testing/knownbug"
 )
 
 func TestAGridsPastEndsAtEachBackupThatItWasRestoredFrom(t *testing.T) {
 	taken := func(history string, cut uint64, hour int) *Manifest {
-		return &Manifest{ID: "any", Grid: "grid", History: history, Cut: cut, Began: time.Unix(int64(hour)*3600, 0)}
+		return &Manifest{ID: fmt.Sprint(history, cut, hour), Grid: "grid", History: history, Cut: cut, Began: time.Unix(int64(hour)*3600, 0)}
 	}
 	own := &apiv1.BackupStatus{Grid: "grid", History: "third", Origins: []*apiv1.BackupOrigin{taken("", 0, 2).origin(), taken("second", 5, 6).origin()}}
-	for m, want := range map[*Manifest]bool{
-		taken("", 0, 1): true, taken("", 0, 2): true, taken("", 0, 3): false, taken("", 4, 3): false,
-		taken("second", 4, 9): true, taken("second", 5, 6): true, taken("second", 6, 5): false, // whatever the clocks have done
-		taken("third", 9, 9): true, taken("rehearsal", 3, 4): false, {Grid: "another", History: "third"}: false,
+	for m, want := range map[*Manifest]Lineage{
+		taken("", 0, 1): UnknownHistory, taken("", 0, 2): OwnPast, taken("", 0, 3): LeftBehind, taken("", 4, 3): LeftBehind,
+		taken("second", 4, 9): OwnPast, taken("second", 5, 6): OwnPast, taken("second", 6, 5): LeftBehind, // whatever the clocks have done
+		taken("third", 9, 9): OwnPast, taken("rehearsal", 3, 4): LeftBehind, {Grid: "another", History: "third"}: LeftBehind,
 	} {
-		if m.IsPastOf(own) != want {
+		if m.LineageIn(own) != want {
 			t.Errorf("for %+v it is not %v", m, want)
 		}
 	}
@@ -46,7 +46,7 @@ func TestNoBackupIsChosenThatAnEarlierReleasesRestoreMayHaveLeftBehind(t *testin
 		{"an earlier release's, while the grid's last is in another place", 0, "other", "", false},
 		{"an earlier release's, and the grid's last", 0, id, "", true},
 		{"one with a cut that the grid has not made", 4, "other", "", false},
-		{"one that the grid has not heard the end of", 3, "other", "", true},
+		{"one with a cut that the grid has made, perhaps since a restore and for another place", 3, "other", "", false},
 		{"one of a history that has a name", 4, "other", "named", true},
 	} {
 		p := new(place.Memory)
@@ -60,14 +60,22 @@ func TestNoBackupIsChosenThatAnEarlierReleasesRestoreMayHaveLeftBehind(t *testin
 	}
 }
 
-// a3ed2929 has taken two backups, and restored the first. The grid has since been rolled out. revive checks open calls only if the answer is no.
+// L2130. a3ed2929 has restored the grid from a first backup, and left a second behind. The grid has since been rolled out, and has perhaps
+// been backed up to another place. revive looks for open calls unless a backup is of the grid's own past.
 func TestABackupThatAnEarlierReleasesRestoreHasLeftIsNotOfTheGridsPast(t *testing.T) {
-	if knownbug.Open(t, "L2130", `it passes for one of the grid's past`) {
-		return
-	}
-	second := &Manifest{ID: newID(2, time.Unix(3600, 0), "b"), Grid: "grid", Began: time.Unix(3600, 0)}
-	if second.IsPastOf(&apiv1.BackupStatus{Grid: "grid"}) {
-		t.Error("it passes for one of the grid's past")
+	for _, cut := range []uint64{0, 2} {
+		second := &Manifest{ID: newID(2, time.Unix(3600, 0), "b"), Grid: "grid", Cut: cut, Began: time.Unix(3600, 0)}
+		elsewhere := &apiv1.FinishedBackup{Id: "elsewhere"}
+		for _, own := range []*apiv1.BackupStatus{
+			{Grid: "grid"}, {Grid: "grid", LastCut: 5, Last: elsewhere}, {Grid: "grid", LastCut: 5, Last: elsewhere, History: "named", LastUnnamed: "other"},
+		} {
+			if got := second.LineageIn(own); got != UnknownHistory {
+				t.Errorf("with cut %d its lineage is %v in %v", cut, got, own)
+			}
+		}
+		if got := second.LineageIn(&apiv1.BackupStatus{Grid: "grid", Last: elsewhere, History: "named", LastUnnamed: second.ID}); got != OwnPast {
+			t.Errorf("a backup that was once the grid's last has the lineage %v", got)
+		}
 	}
 }
 

@@ -32,7 +32,8 @@ type Service struct {
 	reader *chunkReader
 	code   *codeReader
 
-	Imported bool // it began as an import, so it doesn't begin empty if it is newer than the backup
+	Imported bool               // it began as an import, so it doesn't begin empty if it is newer than the backup
+	Foreign  *host.ForeignCalls // if the backup may be of another history. It is good for one Send
 }
 
 // A Catalog finds services in a backup, whichever group had them then.
@@ -64,7 +65,7 @@ func ReadCatalog(ctx context.Context, p place.Place, m *Manifest) (Catalog, erro
 			code.groups = append(code.groups, chunks[host.ModuleSpace])
 		}
 		for _, s := range x.Spaces {
-			switch name, found := (serviceName{s.Service, s.Address}), (Service{s.Space, s.Epoch, chunks[s.Space], reader, code, false}); {
+			switch name, found := (serviceName{s.Service, s.Address}), (Service{s.Space, s.Epoch, chunks[s.Space], reader, code, false, nil}); {
 			case s.Service == 0:
 				left[s.Move] = found
 			case s.Move != 0:
@@ -86,6 +87,20 @@ func ReadCatalog(ctx context.Context, p place.Place, m *Manifest) (Catalog, erro
 func (c Catalog) Find(s *apiv1.Service) (Service, bool) {
 	found, ok := c[serviceName{s.Id, s.Address}]
 	return found, ok
+}
+
+// Renumbering returns, by their numbers in the backup, those of a grid's services that have the same addresses.
+func (c Catalog) Renumbering(services []*apiv1.Service) map[grid.ServiceID]grid.ServiceID {
+	byAddress, numbers := map[string]uint32{}, map[grid.ServiceID]grid.ServiceID{}
+	for _, s := range services {
+		byAddress[s.Address] = s.Id
+	}
+	for name := range c {
+		if id, exists := byAddress[name.address]; exists {
+			numbers[grid.ServiceID(name.id)] = grid.ServiceID(id)
+		}
+	}
+	return numbers
 }
 
 // BackedUpMoves returns those of some services' moves that the backup has seen arrive. Their sources' copies are no newer than it.
@@ -123,6 +138,11 @@ func (s Service) Send(ctx context.Context, module []byte, send func(page []byte)
 		return err
 	}
 	if err := s.reader.eachPair(ctx, s.chunks, s.space, func(key, value []byte) (err error) {
+		if s.Foreign != nil {
+			if key, value = s.Foreign.Rewrite(key, value); key == nil {
+				return nil
+			}
+		}
 		kind := estate.Sort(key, value)
 		if kind == host.NoPage {
 			return nil

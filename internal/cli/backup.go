@@ -163,5 +163,5 @@ func backupLines(s *apiv1.BackupStatus) (lines []string) {
 	if s.GetOverdue() {
 		lines = append(lines, fmt.Sprintf("OVERDUE: there should be one that is at most %v old", s.MaxAge.AsDuration()))
 	}
-	return lines
+	return append(lines, clockLines(s)...)
 }

@@ -16,11 +16,12 @@ import (
 	"meridian/internal/node"
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/provision"
+	"meridian/internal/protocol/grid"
 )
 
 func restoreCommand() *cobra.Command {
 	var id string
-	var noWait bool
+	var noWait, clocksAreRight bool
 	var spec provision.Spec
 	var local localgrid.Options
 	elsewhere := provisionCommandFor(&spec)
@@ -34,8 +35,11 @@ Without hosts, it starts the grid on this machine. With them, it writes the node
 as "meridian provision" does, with their data in them.
 
 The grid has new keys, so every client needs a new token. Stop the old grid first.
-A restore takes at least a minute, so that no call of the old grid can pass for a new one.`,
-		Example: `  meridian restore /backups/grid --dir restored
+
+Only its time tells a fresh call that has no era from one that the old grid has run. So the
+new grid runs none until you vouch for the clocks: when asked, with --clocks-are-right, or
+later with "meridian trust-clocks". If you do it now, the restore takes at least a minute.`,
+		Example: `  meridian restore /backups/grid --dir restored --clocks-are-right
   meridian restore s3://backups/grid --id 12 --dir grid --hosts-file hosts --gateway-hosts gw1,gw2`,
 		Args: arguments("PLACE"),
 		RunE: onPlace(func(cmd *cobra.Command, from place.Place) error {
@@ -60,19 +64,22 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 			if spec.Groups = m.GroupNumbers(); !f.Changed("replicas") {
 				spec.Replicas = m.Replicas
 			}
-			sinceSeen := backup.SinceSeenRunning(cmd.Context(), from, m, time.Now())
-			if sinceSeen < -time.Second {
-				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: this machine's clock is at least %s behind the old grid's. If the new grid's clocks are too, a lost call may run again.\n", durationText(-sinceSeen))
+			vouched, err := vouchForRestore(cmd, from, m, clocksAreRight)
+			if err != nil {
+				return err
 			}
-			lead := backup.RestoreWait(sinceSeen, noWait)
-			lostUntil, unwaited := time.Now().Add(lead), backup.RestoreWait(sinceSeen, false)-lead
-			if unwaited > 0 {
-				fmt.Fprintln(cmd.ErrOrStderr(), `In the grid's first minute, a call whose Meridian-Call has no era will be told "expired".`)
+			at := time.Now()
+			var lead time.Duration
+			if vouched && noWait {
+				fmt.Fprintln(cmd.ErrOrStderr(), `For a minute, a call whose Meridian-Call has no era will be told "expired".`)
+			} else if vouched {
+				lead = grid.MaxStampLead
 			}
+			lostUntil := at.Add(lead)
 			spec.Furnish = func(plan *provision.Plan) error {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restoring %s and %s from backup %s, which began at %s.\n",
 					counted(m.Total().Services, "service"), sizeText(m.Total().Bytes), m.ID, timeText(m.Began))
-				return node.Restore(cmd.Context(), plan, from, m, lostUntil, unwaited, func() error {
+				return node.Restore(cmd.Context(), plan, from, m, at, vouched, func() error {
 					if release(); !onHosts {
 						if err := node.CompileRestored(cmd.Context(), plan); err != nil && cmd.Context().Err() == nil {
 							fmt.Fprintf(cmd.ErrOrStderr(), "Warning: first calls may have to wait, since not all modules could be compiled: %v\n", err)
@@ -102,9 +109,10 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 	}
 	f := cmd.Flags()
 	addBackupIDFlag(cmd, &id)
-	// Gains up to a minute. Off, since clients that use no eras have their calls expire in that minute.
+	addClocksFlag(cmd, &clocksAreRight)
+	// Gains up to a minute. Off, since calls that have no era expire in that minute. Give it if all clients use eras.
 	// See journal/bugs/L1320-a-restore-cannot-tell-when-its-grid-stopped.md.
-	f.BoolVar(&noWait, "no-wait", false, "start at once if the last backup is over a minute old. Calls with no era then expire for a minute")
+	f.BoolVar(&noWait, "no-wait", false, "start at once, though you have vouched for the clocks. Calls with no era then expire for a minute")
 	f.IntVar(&local.Gateways, "gateways", 1, "gateways of a grid on this machine")
 	f.BoolVar(&local.Detach, "detach", true, "leave a grid on this machine running, and return")
 	elsewhere.Flags().VisitAll(func(flag *pflag.Flag) {
@@ -115,6 +123,24 @@ A restore takes at least a minute, so that no call of the old grid can pass for 
 	f.Lookup("replicas").DefValue = "as many as it had"
 	f.Lookup("port").Usage += ". On this machine: the gateway's, as for up"
 	return cmd
+}
+
+// vouchForRestore reports whether the operator has vouched for this machine's clock. It takes nobody's word against the place's.
+func vouchForRestore(cmd *cobra.Command, from place.Place, m *backup.Manifest, given bool) (vouched bool, err error) {
+	began := m.Began
+	if newest, err := backup.Find(cmd.Context(), from, ""); err == nil && newest.Began.After(began) {
+		began = newest.Began
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "This machine's clock shows %s.\n", clockText(time.Now()))
+	if ahead := time.Until(began); ahead > time.Second {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the newest backup began %s later than that, so this clock or the old grid's is wrong.\n", durationText(ahead))
+	} else if vouched, err = askAboutClocks(cmd, given); err != nil {
+		return false, err
+	}
+	if !vouched {
+		fmt.Fprintln(cmd.ErrOrStderr(), "The new grid will run "+untilVouched)
+	}
+	return vouched, nil
 }
 
 // slowestRestore is in bytes a second.

@@ -29,12 +29,14 @@ type revival struct {
 	group        uint32
 	id           string
 	sure, erased bool
+	loseCalls    bool
 	loss         *apiv1.BackupResponse
+	callees      map[grid.ServiceID]grid.ServiceID // nil for a backup of the grid's own past: see host.ForeignCalls
 }
 
 func reviveCommand() *cobra.Command {
 	var v revival
-	var resume bool
+	var resume, clocksAreRight bool
 	var addresses []string
 	cmd := &cobra.Command{
 		Use:   "revive GROUP PLACE",
@@ -45,9 +47,11 @@ the rest of the grid keeps what it has done. Without --yes, it only says what wo
 
 Each call in doubt, to or from them, ends as "lost". Their timers may repeat what they did
 after the backup, so the services reject calls and run nothing until you give --resume.
+They run no call that has no era until you vouch for the clocks: when asked, with
+--clocks-are-right, or later with "meridian trust-clocks".
 If the command is cut short, run it again. If the group can be brought back, do that instead.`,
 		Example: `  meridian revive 2 /backups/grid
-  meridian revive 2 /backups/grid --yes
+  meridian revive 2 /backups/grid --yes --clocks-are-right
   meridian revive 2 --resume --address cart-7`,
 		Args:              arguments("GROUP", "[PLACE]"),
 		ValidArgsFunction: completeFirst(completeGroups),
@@ -61,10 +65,13 @@ If the command is cut short, run it again. If the group can be brought back, do 
 			if len(args) > 1 {
 				err = v.revive(ctx, args[1], resume)
 			}
-			if err != nil || !resume {
+			if err == nil && resume {
+				err = v.resume(ctx, addresses)
+			}
+			if err != nil {
 				return err
 			}
-			return v.resume(ctx, addresses)
+			return offerTrust(ctx, r, clocksAreRight)
 		}),
 	}
 	f := cmd.Flags()
@@ -73,6 +80,10 @@ If the command is cut short, run it again. If the group can be brought back, do 
 	// backup. Give it only if a majority of the group's disks is gone. See journal/backups.md.
 	f.BoolVar(&v.sure, "yes", false, "the group is gone for good, and I accept the loss")
 	f.BoolVar(&v.erased, "erased", false, "as for retire: no machine that is gone will ever run again")
+	// Gains a backup that may be of another history, though its services have unfinished calls. Off, since those lose outcomes that
+	// their callees may have. Give it if no other backup will do. See journal/bugs/L2130-a-restore-by-a3ed2929-left-no-branch.md.
+	f.BoolVar(&v.loseCalls, "lose-calls", false, "take a backup that may be of another history, and end its services' unfinished calls as lost")
+	addClocksFlag(cmd, &clocksAreRight)
 	f.BoolVar(&resume, "resume", false, "let the revived services run")
 	f.StringSliceVar(&addresses, "address", nil, "with --resume: only these, separated by commas")
 	return cmd
@@ -98,6 +109,11 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 		}
 	}
 	catalog, err := backup.ReadCatalog(ctx, from, m)
+	if err == nil && m.LineageIn(v.loss.Status) != backup.OwnPast {
+		var all []*apiv1.Service
+		all, err = v.list(ctx, new(apiv1.ListServicesRequest))
+		v.callees = catalog.Renumbering(all)
+	}
 	if err == nil && !group.Retired {
 		err = v.confirm(ctx, m, catalog, retirement)
 	}
@@ -184,7 +200,9 @@ func (v *revival) findBackup(ctx context.Context, from place.Place) (*apiv1.Grou
 	case !backup.CanRevive(versions.Parse(m.Formats)):
 		err = advise(fmt.Errorf("backup %s has the formats %s, and the grid %s", m.ID, m.Formats, own.Formats),
 			"To convert it, restore it into an empty folder, and back that grid up to a new place.")
-	case !m.IsPastOf(own.Status):
+	case m.LineageIn(own.Status) == backup.UnknownHistory:
+		v.note("Warning: a restore by an earlier release may have left backup %s behind. It would then hold states that this grid has never had.", m.ID)
+	case m.LineageIn(own.Status) == backup.LeftBehind:
 		v.note("Warning: backup %s is of a history that a restore has left. It holds states that this grid has never had.", m.ID)
 	}
 	return group, m, err
@@ -227,7 +245,7 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if estate.Calls+estate.Outcomes > 0 && !m.IsPastOf(v.loss.Status) {
+		if estate.Calls > 0 && v.callees != nil {
 			entangled = append(entangled, s.Address)
 		}
 		name := s.Address
@@ -248,14 +266,18 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 		return err
 	}
 	// This grid may have given those calls' numbers to other calls, and their callees' numbers to other services or to none.
-	if slices.Sort(entangled); len(entangled) > 0 {
-		return advise(fmt.Errorf("nothing was changed, since in backup %s these services have unfinished calls of another history: %s", m.ID, strings.Join(entangled, ", ")),
-			"Choose another backup. To get at this one's data, restore it as a second grid, and export the services there.")
+	if slices.Sort(entangled); len(entangled) > 0 && !v.loseCalls {
+		return advise(fmt.Errorf("nothing was changed, since in backup %s these services have unfinished calls that may be of another history: %s", m.ID, strings.Join(entangled, ", ")),
+			"Choose another backup, or add --lose-calls: each such call then ends as lost.")
 	}
 	v.note("Group %d owns %s. They go back to backup %s, which began at %s, %s ago.",
 		v.group, counted(len(services), "service"), m.ID, timeText(m.Began), durationText(time.Since(m.Began)))
 	v.note("  Every call that they have confirmed since then is lost. Other services keep what they have done.")
-	v.note("  Calls that they were waiting for then: %d. Those end as lost, unless their callees have the outcomes. So do all that wait for them now.", calls)
+	if v.callees == nil {
+		v.note("  Calls that they were waiting for then: %d. Those end as lost, unless their callees have the outcomes. So do all that wait for them now.", calls)
+	} else {
+		v.note("  Calls that they had not finished then: %d. Those all end as lost. So do all that wait for them now.", calls)
+	}
 	v.note("  Timers that may have fired since, and will fire again: %d. Deferred replies that will reach nobody: %d.", timers, replies)
 	if slices.Sort(moving); len(moving) > 0 {
 		v.note("  These go back only to the moment of their moves, whose sources still have their states: %s.", strings.Join(moving, ", "))
@@ -284,6 +306,9 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 func (v *revival) find(catalog backup.Catalog, s *apiv1.Service) (backup.Service, bool) {
 	saved, found := catalog.Find(s)
 	_, saved.Imported = slices.BinarySearch(v.loss.Imported, s.Id)
+	if v.callees != nil {
+		saved.Foreign = host.NewForeignCalls(grid.ServiceID(s.Id), s.Revivals, v.callees)
+	}
 	return saved, found
 }
 

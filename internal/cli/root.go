@@ -49,7 +49,7 @@ func sections() []section {
 			drainCommand(), retireCommand(), trustDisksCommand(), tenantCommand(), tokenCommand(), auditCommand(),
 		}},
 		{"Back up:", []*cobra.Command{
-			backupCommand(), restoreCommand(), reviveCommand(),
+			backupCommand(), restoreCommand(), reviveCommand(), trustClocksCommand(),
 		}},
 		{"Measure and test:", []*cobra.Command{
 			benchCommand(), simCommand(),

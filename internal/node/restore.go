@@ -26,10 +26,10 @@ import (
 // that state in its node's folder, so that it travels with the folder. The founder's permit then holds the state's log index.
 
 // Restore gives the folders of a new plan the states of a backup. It is a provision.Spec's Furnish.
-// The grid will run no call that was first sent up to lostUntil, and for the time unwaited after that only calls with its own eras.
+// The old grid had stopped at the time at, for which the operator may have vouched: see machine.Restore.
 // It calls wait once the states are written, and removes them if that fails.
-func Restore(ctx context.Context, plan *provision.Plan, from place.Place, m *backup.Manifest, lostUntil time.Time, unwaited time.Duration, wait func() error) error {
-	r := machine.Restore{At: grid.Time(lostUntil.UnixNano()), Unwaited: unwaited, Retirements: map[uint32][]byte{}}
+func Restore(ctx context.Context, plan *provision.Plan, from place.Place, m *backup.Manifest, at time.Time, vouched bool, wait func() error) error {
+	r := machine.Restore{At: grid.Time(at.UnixNano()), Vouched: vouched, Retirements: map[uint32][]byte{}}
 	for _, g := range m.Retired {
 		signature, err := plan.Sign(grid.RetirementStatement(grid.GroupID(g)))
 		if err != nil {

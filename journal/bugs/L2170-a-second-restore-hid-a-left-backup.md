@@ -6,7 +6,7 @@
 
 **The cause.** Only a grid whose history had no name doubted such a backup, and the second restore had named it.
 
-**The fix** (`mayBeLeftBehind`, in [`backup/history.go`](../../internal/backup/history.go)). Any grid doubts a backup of a3ed2929, unless it is its last, or one that it was restored from.
+**The fix** (`LineageIn`, in [`backup/history.go`](../../internal/backup/history.go)). Any grid doubts a backup of a3ed2929, unless it is its last, or one that it was restored from.
 
 **What it costs.** A restored grid needs `--id` for such a backup, also if it was never left behind.
 

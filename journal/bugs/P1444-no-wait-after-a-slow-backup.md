@@ -13,4 +13,4 @@ Starting at once and refusing calls for a minute would break them too.
 
 **What it costs.** A place whose files have just been copied makes a restore wait for up to a minute.
 
-**Test.** `TestAGridHasRunUntilItsBackupEnded`, in `backup`.
+**Since then** this check and its test have gone. `--no-wait` no longer says that the old grid has long been down, so nothing rests on it: see [L1320](L1320-a-restore-cannot-tell-when-its-grid-stopped.md).

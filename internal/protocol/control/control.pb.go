@@ -174,7 +174,7 @@ func (x Ready_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ready_Stage.Descriptor instead.
 func (Ready_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Progress_Stage int32
@@ -229,7 +229,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type Canvass_Step int32
@@ -287,7 +287,7 @@ func (x Canvass_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Canvass_Step.Descriptor instead.
 func (Canvass_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type LoadQuestion_Measure int32
@@ -339,7 +339,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -398,7 +398,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75, 0}
 }
 
 type BlockedService_Cause int32
@@ -453,7 +453,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -514,8 +514,7 @@ type Message struct {
 	//	*Message_DropModule
 	//	*Message_ModuleGone
 	//	*Message_ModuleBudget
-	//	*Message_RestoredAt
-	//	*Message_Restored
+	//	*Message_Losses
 	//	*Message_Quota
 	//	*Message_QuotaUse
 	//	*Message_Migrate
@@ -815,19 +814,10 @@ func (x *Message) GetModuleBudget() int64 {
 	return 0
 }
 
-func (x *Message) GetRestoredAt() int64 {
+func (x *Message) GetLosses() *Losses {
 	if x != nil {
-		if x, ok := x.Kind.(*Message_RestoredAt); ok {
-			return x.RestoredAt
-		}
-	}
-	return 0
-}
-
-func (x *Message) GetRestored() *Restored {
-	if x != nil {
-		if x, ok := x.Kind.(*Message_Restored); ok {
-			return x.Restored
+		if x, ok := x.Kind.(*Message_Losses); ok {
+			return x.Losses
 		}
 	}
 	return nil
@@ -994,12 +984,8 @@ type Message_ModuleBudget struct {
 	ModuleBudget int64 `protobuf:"varint,52,opt,name=module_budget,json=moduleBudget,proto3,oneof"` // from the registry: bytes, or 0 for the default
 }
 
-type Message_RestoredAt struct {
-	RestoredAt int64 `protobuf:"varint,400,opt,name=restored_at,json=restoredAt,proto3,oneof"` // from the registry, to a group that is added just after a restore: see machine.Env.BeforeRestore
-}
-
-type Message_Restored struct {
-	Restored *Restored `protobuf:"bytes,401,opt,name=restored,proto3,oneof"` // in its place, if the grid was restored in format 26 or later
+type Message_Losses struct {
+	Losses *Losses `protobuf:"bytes,401,opt,name=losses,proto3,oneof"` // from the registry
 }
 
 type Message_Quota struct {
@@ -1078,9 +1064,7 @@ func (*Message_ModuleGone) isMessage_Kind() {}
 
 func (*Message_ModuleBudget) isMessage_Kind() {}
 
-func (*Message_RestoredAt) isMessage_Kind() {}
-
-func (*Message_Restored) isMessage_Kind() {}
+func (*Message_Losses) isMessage_Kind() {}
 
 func (*Message_Quota) isMessage_Kind() {}
 
@@ -1092,30 +1076,30 @@ func (*Message_Migrated) isMessage_Kind() {}
 
 func (*Message_Slowdown) isMessage_Kind() {}
 
-// Restored goes from the registry to every group that is added to a restored grid: see machine.Restore.
-type Restored struct {
+// Losses are the times at which services went back to a backup: see machine/losses.go. Each such message replaces the last.
+type Losses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"` // 0 once that time is no longer heeded
-	Unwaited      int64                  `protobuf:"varint,2,opt,name=unwaited,proto3" json:"unwaited,omitempty"`
-	EraSeries     uint64                 `protobuf:"varint,3,opt,name=era_series,json=eraSeries,proto3" json:"era_series,omitempty"`
+	EraSeries     uint64                 `protobuf:"varint,3,opt,name=era_series,json=eraSeries,proto3" json:"era_series,omitempty"` // of the grid's last restore, or 0 if it has had none
+	Restore       *Loss                  `protobuf:"bytes,4,opt,name=restore,proto3" json:"restore,omitempty"`
+	Revivals      []*Loss                `protobuf:"bytes,5,rep,name=revivals,proto3" json:"revivals,omitempty"` // since then, oldest first. No service is in two
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Restored) Reset() {
-	*x = Restored{}
+func (x *Losses) Reset() {
+	*x = Losses{}
 	mi := &file_internal_protocol_control_control_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Restored) String() string {
+func (x *Losses) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Restored) ProtoMessage() {}
+func (*Losses) ProtoMessage() {}
 
-func (x *Restored) ProtoReflect() protoreflect.Message {
+func (x *Losses) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_control_control_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1127,30 +1111,107 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Restored.ProtoReflect.Descriptor instead.
-func (*Restored) Descriptor() ([]byte, []int) {
+// Deprecated: Use Losses.ProtoReflect.Descriptor instead.
+func (*Losses) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Restored) GetAt() int64 {
+func (x *Losses) GetEraSeries() uint64 {
+	if x != nil {
+		return x.EraSeries
+	}
+	return 0
+}
+
+func (x *Losses) GetRestore() *Loss {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+func (x *Losses) GetRevivals() []*Loss {
+	if x != nil {
+		return x.Revivals
+	}
+	return nil
+}
+
+// A Loss is one restore, or the revival of one group's services.
+type Loss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`            // 0 for a restore. Revivals count from 1
+	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`                    // a wall time by which the lost services had stopped
+	Steady        int64                  `protobuf:"varint,3,opt,name=steady,proto3" json:"steady,omitempty"`            // that moment in the registry's steady time
+	Unvouched     bool                   `protobuf:"varint,4,opt,name=unvouched,proto3" json:"unvouched,omitempty"`      // nobody has said that the clock which showed it was right
+	Services      []uint32               `protobuf:"varint,5,rep,packed,name=services,proto3" json:"services,omitempty"` // of a revival
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Loss) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Loss) GetAt() int64 {
 	if x != nil {
 		return x.At
 	}
 	return 0
 }
 
-func (x *Restored) GetUnwaited() int64 {
+func (x *Loss) GetSteady() int64 {
 	if x != nil {
-		return x.Unwaited
+		return x.Steady
 	}
 	return 0
 }
 
-func (x *Restored) GetEraSeries() uint64 {
+func (x *Loss) GetUnvouched() bool {
 	if x != nil {
-		return x.EraSeries
+		return x.Unvouched
 	}
-	return 0
+	return false
+}
+
+func (x *Loss) GetServices() []uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return nil
 }
 
 // Rows are changes to the table. The owner acts on each: it creates a service whose row is new to it,
@@ -1166,7 +1227,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[2]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1239,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[2]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1252,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Rows) GetVersion() uint64 {
@@ -1229,7 +1290,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[3]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1302,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[3]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1315,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Row) GetService() uint32 {
@@ -1360,7 +1421,7 @@ type Owners struct {
 
 func (x *Owners) Reset() {
 	*x = Owners{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1433,7 @@ func (x *Owners) String() string {
 func (*Owners) ProtoMessage() {}
 
 func (x *Owners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[4]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1446,7 @@ func (x *Owners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owners.ProtoReflect.Descriptor instead.
 func (*Owners) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Owners) GetRows() []*Row {
@@ -1420,7 +1481,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1493,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1506,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Succession) GetKey() []byte {
@@ -1474,7 +1535,7 @@ type Deed struct {
 
 func (x *Deed) Reset() {
 	*x = Deed{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1547,7 @@ func (x *Deed) String() string {
 func (*Deed) ProtoMessage() {}
 
 func (x *Deed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1560,7 @@ func (x *Deed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deed.ProtoReflect.Descriptor instead.
 func (*Deed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Deed) GetService() uint32 {
@@ -1536,7 +1597,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1609,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1622,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Access) GetTenant() string {
@@ -1606,7 +1667,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1679,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1692,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Quota) GetTenant() string {
@@ -1681,7 +1742,7 @@ type QuotaUse struct {
 
 func (x *QuotaUse) Reset() {
 	*x = QuotaUse{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1754,7 @@ func (x *QuotaUse) String() string {
 func (*QuotaUse) ProtoMessage() {}
 
 func (x *QuotaUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1767,7 @@ func (x *QuotaUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaUse.ProtoReflect.Descriptor instead.
 func (*QuotaUse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuotaUse) GetTenant() string {
@@ -1746,7 +1807,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1819,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1832,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TenantRecord) GetQuota() *Quota {
@@ -1836,7 +1897,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1909,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1922,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Retire) GetGroup() uint32 {
@@ -1904,7 +1965,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1977,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +1990,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Flush) GetAsker() uint32 {
@@ -1958,7 +2019,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2031,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2044,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Module) GetHash() []byte {
@@ -2016,7 +2077,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2089,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2102,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Migrate) GetService() uint32 {
@@ -2106,7 +2167,7 @@ type Migrated struct {
 
 func (x *Migrated) Reset() {
 	*x = Migrated{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2179,7 @@ func (x *Migrated) String() string {
 func (*Migrated) ProtoMessage() {}
 
 func (x *Migrated) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2192,7 @@ func (x *Migrated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrated.ProtoReflect.Descriptor instead.
 func (*Migrated) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Migrated) GetService() uint32 {
@@ -2179,7 +2240,7 @@ type ModuleReady struct {
 
 func (x *ModuleReady) Reset() {
 	*x = ModuleReady{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2252,7 @@ func (x *ModuleReady) String() string {
 func (*ModuleReady) ProtoMessage() {}
 
 func (x *ModuleReady) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2265,7 @@ func (x *ModuleReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleReady.ProtoReflect.Descriptor instead.
 func (*ModuleReady) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ModuleReady) GetHash() []byte {
@@ -2224,7 +2285,7 @@ type DropModule struct {
 
 func (x *DropModule) Reset() {
 	*x = DropModule{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2297,7 @@ func (x *DropModule) String() string {
 func (*DropModule) ProtoMessage() {}
 
 func (x *DropModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2310,7 @@ func (x *DropModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropModule.ProtoReflect.Descriptor instead.
 func (*DropModule) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DropModule) GetHash() []byte {
@@ -2270,7 +2331,7 @@ type ModuleGone struct {
 
 func (x *ModuleGone) Reset() {
 	*x = ModuleGone{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2343,7 @@ func (x *ModuleGone) String() string {
 func (*ModuleGone) ProtoMessage() {}
 
 func (x *ModuleGone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2356,7 @@ func (x *ModuleGone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleGone.ProtoReflect.Descriptor instead.
 func (*ModuleGone) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ModuleGone) GetHash() []byte {
@@ -2324,7 +2385,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2397,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2410,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Begin) GetMove() uint64 {
@@ -2391,7 +2452,7 @@ type Begun struct {
 
 func (x *Begun) Reset() {
 	*x = Begun{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2464,7 @@ func (x *Begun) String() string {
 func (*Begun) ProtoMessage() {}
 
 func (x *Begun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2477,7 @@ func (x *Begun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begun.ProtoReflect.Descriptor instead.
 func (*Begun) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Begun) GetMove() uint64 {
@@ -2458,7 +2519,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2531,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2544,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Expect) GetModule() []byte {
@@ -2573,7 +2634,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2646,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2659,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Pace) GetMove() uint64 {
@@ -2654,7 +2715,7 @@ type Ready struct {
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2727,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2740,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Ready) GetMove() uint64 {
@@ -2708,7 +2769,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2781,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2794,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Mirror) GetMove() uint64 {
@@ -2776,7 +2837,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2849,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2862,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Changes) GetMove() uint64 {
@@ -2879,7 +2940,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +2952,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +2965,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Held) GetMove() uint64 {
@@ -2941,7 +3002,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3014,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3027,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Seal) GetSourceIndex() uint64 {
@@ -3007,7 +3068,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3080,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3093,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Frozen) GetMove() uint64 {
@@ -3053,7 +3114,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3126,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3139,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -3113,7 +3174,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3186,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3199,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -3172,7 +3233,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3245,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3258,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -3224,7 +3285,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3297,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3310,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -3276,7 +3337,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3349,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3362,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -3322,7 +3383,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3395,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3408,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -3379,7 +3440,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3452,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3465,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -3508,7 +3569,7 @@ type Observations struct {
 
 func (x *Observations) Reset() {
 	*x = Observations{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3581,7 @@ func (x *Observations) String() string {
 func (*Observations) ProtoMessage() {}
 
 func (x *Observations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3594,7 @@ func (x *Observations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observations.ProtoReflect.Descriptor instead.
 func (*Observations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Observations) GetCut() uint64 {
@@ -3760,7 +3821,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3772,7 +3833,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3785,7 +3846,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -3829,7 +3890,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +3902,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +3915,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -3943,7 +4004,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +4016,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +4029,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplicaStatus) GetWritePrice() uint32 {
@@ -4255,7 +4316,7 @@ type Canvass struct {
 
 func (x *Canvass) Reset() {
 	*x = Canvass{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4267,7 +4328,7 @@ func (x *Canvass) String() string {
 func (*Canvass) ProtoMessage() {}
 
 func (x *Canvass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4341,7 @@ func (x *Canvass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
 func (*Canvass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Canvass) GetStep() Canvass_Step {
@@ -4311,7 +4372,7 @@ type Delay struct {
 
 func (x *Delay) Reset() {
 	*x = Delay{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4323,7 +4384,7 @@ func (x *Delay) String() string {
 func (*Delay) ProtoMessage() {}
 
 func (x *Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4336,7 +4397,7 @@ func (x *Delay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delay.ProtoReflect.Descriptor instead.
 func (*Delay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Delay) GetCpuNanos() int64 {
@@ -4384,7 +4445,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4396,7 +4457,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4409,7 +4470,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -4438,7 +4499,7 @@ type SlowReplica struct {
 
 func (x *SlowReplica) Reset() {
 	*x = SlowReplica{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4450,7 +4511,7 @@ func (x *SlowReplica) String() string {
 func (*SlowReplica) ProtoMessage() {}
 
 func (x *SlowReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4463,7 +4524,7 @@ func (x *SlowReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowReplica.ProtoReflect.Descriptor instead.
 func (*SlowReplica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SlowReplica) GetReplica() uint32 {
@@ -4505,7 +4566,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4578,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4591,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -4560,7 +4621,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4633,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4646,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -4635,7 +4696,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +4708,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +4721,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -4928,7 +4989,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4940,7 +5001,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4953,7 +5014,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Asker) GetAccount() string {
@@ -4988,7 +5049,7 @@ type FateQuestion struct {
 
 func (x *FateQuestion) Reset() {
 	*x = FateQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5000,7 +5061,7 @@ func (x *FateQuestion) String() string {
 func (*FateQuestion) ProtoMessage() {}
 
 func (x *FateQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5013,7 +5074,7 @@ func (x *FateQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion.ProtoReflect.Descriptor instead.
 func (*FateQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FateQuestion) GetService() uint32 {
@@ -5040,7 +5101,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5052,7 +5113,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5065,7 +5126,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -5094,7 +5155,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5106,7 +5167,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5119,7 +5180,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -5155,7 +5216,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5167,7 +5228,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5180,7 +5241,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -5231,7 +5292,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5243,7 +5304,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5256,7 +5317,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -5345,7 +5406,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5357,7 +5418,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5370,7 +5431,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -5392,7 +5453,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5404,7 +5465,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5417,7 +5478,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -5455,7 +5516,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5467,7 +5528,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5480,7 +5541,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -5534,7 +5595,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5546,7 +5607,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5559,7 +5620,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -5582,7 +5643,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5594,7 +5655,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5607,7 +5668,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -5648,7 +5709,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5660,7 +5721,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5673,7 +5734,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -5700,7 +5761,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5712,7 +5773,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5725,7 +5786,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -5753,7 +5814,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5765,7 +5826,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5778,7 +5839,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *HandOver) GetTerm() uint64 {
@@ -5809,7 +5870,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5821,7 +5882,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5834,7 +5895,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -5893,7 +5954,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5905,7 +5966,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5918,7 +5979,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -5980,7 +6041,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5992,7 +6053,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6005,7 +6066,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Report) GetError() string {
@@ -6145,7 +6206,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6157,7 +6218,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6170,7 +6231,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Health) GetZone() string {
@@ -6356,7 +6417,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6368,7 +6429,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6381,7 +6442,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6436,7 +6497,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6448,7 +6509,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6461,7 +6522,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6491,7 +6552,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6503,7 +6564,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6516,7 +6577,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6593,7 +6654,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6605,7 +6666,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6618,7 +6679,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -6837,7 +6898,7 @@ type Leading struct {
 
 func (x *Leading) Reset() {
 	*x = Leading{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6849,7 +6910,7 @@ func (x *Leading) String() string {
 func (*Leading) ProtoMessage() {}
 
 func (x *Leading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6862,7 +6923,7 @@ func (x *Leading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leading.ProtoReflect.Descriptor instead.
 func (*Leading) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Leading) GetMissing() uint32 {
@@ -6906,7 +6967,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6918,7 +6979,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6931,7 +6992,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -6981,7 +7042,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6993,7 +7054,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7006,7 +7067,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -7085,7 +7146,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7097,7 +7158,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7110,7 +7171,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -7153,7 +7214,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7165,7 +7226,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7178,7 +7239,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -7215,7 +7276,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7227,7 +7288,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7240,7 +7301,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Refused) GetAddress() string {
@@ -7283,7 +7344,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7295,7 +7356,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7308,7 +7369,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7346,7 +7407,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7358,7 +7419,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7371,7 +7432,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7434,7 +7495,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7446,7 +7507,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7459,7 +7520,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -7593,7 +7654,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7605,7 +7666,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7618,7 +7679,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -7697,7 +7758,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7709,7 +7770,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7722,7 +7783,7 @@ func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion_Call.ProtoReflect.Descriptor instead.
 func (*FateQuestion_Call) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *FateQuestion_Call) GetCaller() []byte {
@@ -7764,7 +7825,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/groups.proto\x1a\x15api/v1/services.proto\"\xe1\r\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/groups.proto\x1a\x15api/v1/services.proto\"\xb7\r\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -7796,21 +7857,25 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"dropModule\x12?\n" +
 	"\vmodule_gone\x183 \x01(\v2\x1c.meridian.control.ModuleGoneH\x00R\n" +
 	"moduleGone\x12%\n" +
-	"\rmodule_budget\x184 \x01(\x03H\x00R\fmoduleBudget\x12\"\n" +
-	"\vrestored_at\x18\x90\x03 \x01(\x03H\x00R\n" +
-	"restoredAt\x129\n" +
-	"\brestored\x18\x91\x03 \x01(\v2\x1a.meridian.control.RestoredH\x00R\brestored\x12/\n" +
+	"\rmodule_budget\x184 \x01(\x03H\x00R\fmoduleBudget\x123\n" +
+	"\x06losses\x18\x91\x03 \x01(\v2\x18.meridian.control.LossesH\x00R\x06losses\x12/\n" +
 	"\x05quota\x18F \x01(\v2\x17.meridian.control.QuotaH\x00R\x05quota\x129\n" +
 	"\tquota_use\x18G \x01(\v2\x1a.meridian.control.QuotaUseH\x00R\bquotaUse\x126\n" +
 	"\amigrate\x18\xa4\x03 \x01(\v2\x19.meridian.control.MigrateH\x00R\amigrate\x129\n" +
 	"\bmigrated\x18\xa5\x03 \x01(\v2\x1a.meridian.control.MigratedH\x00R\bmigrated\x12\x1d\n" +
 	"\bslowdown\x18\xea\x03 \x01(\rH\x00R\bslowdownB\x06\n" +
-	"\x04kind\"U\n" +
-	"\bRestored\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1a\n" +
-	"\bunwaited\x18\x02 \x01(\x03R\bunwaited\x12\x1d\n" +
+	"\x04kind\"\x99\x01\n" +
+	"\x06Losses\x12\x1d\n" +
 	"\n" +
-	"era_series\x18\x03 \x01(\x04R\teraSeries\"K\n" +
+	"era_series\x18\x03 \x01(\x04R\teraSeries\x120\n" +
+	"\arestore\x18\x04 \x01(\v2\x16.meridian.control.LossR\arestore\x122\n" +
+	"\brevivals\x18\x05 \x03(\v2\x16.meridian.control.LossR\brevivalsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x80\x01\n" +
+	"\x04Loss\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
+	"\x06steady\x18\x03 \x01(\x03R\x06steady\x12\x1c\n" +
+	"\tunvouched\x18\x04 \x01(\bR\tunvouched\x12\x1a\n" +
+	"\bservices\x18\x05 \x03(\rR\bservices\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x04rows\x18\x02 \x03(\v2\x15.meridian.control.RowR\x04rows\"\xf1\x02\n" +
@@ -8472,7 +8537,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                 // 0: meridian.control.Strain
 	(Fate)(0),                   // 1: meridian.control.Fate
@@ -8483,203 +8548,206 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Refused_Cause)(0),          // 6: meridian.control.Refused.Cause
 	(BlockedService_Cause)(0),   // 7: meridian.control.BlockedService.Cause
 	(*Message)(nil),             // 8: meridian.control.Message
-	(*Restored)(nil),            // 9: meridian.control.Restored
-	(*Rows)(nil),                // 10: meridian.control.Rows
-	(*Row)(nil),                 // 11: meridian.control.Row
-	(*Owners)(nil),              // 12: meridian.control.Owners
-	(*Succession)(nil),          // 13: meridian.control.Succession
-	(*Deed)(nil),                // 14: meridian.control.Deed
-	(*Access)(nil),              // 15: meridian.control.Access
-	(*Quota)(nil),               // 16: meridian.control.Quota
-	(*QuotaUse)(nil),            // 17: meridian.control.QuotaUse
-	(*TenantRecord)(nil),        // 18: meridian.control.TenantRecord
-	(*Retire)(nil),              // 19: meridian.control.Retire
-	(*Flush)(nil),               // 20: meridian.control.Flush
-	(*Module)(nil),              // 21: meridian.control.Module
-	(*Migrate)(nil),             // 22: meridian.control.Migrate
-	(*Migrated)(nil),            // 23: meridian.control.Migrated
-	(*ModuleReady)(nil),         // 24: meridian.control.ModuleReady
-	(*DropModule)(nil),          // 25: meridian.control.DropModule
-	(*ModuleGone)(nil),          // 26: meridian.control.ModuleGone
-	(*Begin)(nil),               // 27: meridian.control.Begin
-	(*Begun)(nil),               // 28: meridian.control.Begun
-	(*Expect)(nil),              // 29: meridian.control.Expect
-	(*Pace)(nil),                // 30: meridian.control.Pace
-	(*Ready)(nil),               // 31: meridian.control.Ready
-	(*Mirror)(nil),              // 32: meridian.control.Mirror
-	(*Changes)(nil),             // 33: meridian.control.Changes
-	(*Held)(nil),                // 34: meridian.control.Held
-	(*Seal)(nil),                // 35: meridian.control.Seal
-	(*Frozen)(nil),              // 36: meridian.control.Frozen
-	(*Prepared)(nil),            // 37: meridian.control.Prepared
-	(*Left)(nil),                // 38: meridian.control.Left
-	(*Settled)(nil),             // 39: meridian.control.Settled
-	(*Release)(nil),             // 40: meridian.control.Release
-	(*Abort)(nil),               // 41: meridian.control.Abort
-	(*Failed)(nil),              // 42: meridian.control.Failed
-	(*Progress)(nil),            // 43: meridian.control.Progress
-	(*Observations)(nil),        // 44: meridian.control.Observations
-	(*Overtime)(nil),            // 45: meridian.control.Overtime
-	(*DiskCredit)(nil),          // 46: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),       // 47: meridian.control.ReplicaStatus
-	(*Canvass)(nil),             // 48: meridian.control.Canvass
-	(*Delay)(nil),               // 49: meridian.control.Delay
-	(*Ping)(nil),                // 50: meridian.control.Ping
-	(*SlowReplica)(nil),         // 51: meridian.control.SlowReplica
-	(*Squeeze)(nil),             // 52: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),         // 53: meridian.control.SpaceAdvice
-	(*Question)(nil),            // 54: meridian.control.Question
-	(*Asker)(nil),               // 55: meridian.control.Asker
-	(*FateQuestion)(nil),        // 56: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),     // 57: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),         // 58: meridian.control.LogQuestion
-	(*LogPage)(nil),             // 59: meridian.control.LogPage
-	(*LogRecord)(nil),           // 60: meridian.control.LogRecord
-	(*UsageQuestion)(nil),       // 61: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),         // 62: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),        // 63: meridian.control.ServiceUsage
-	(*Lives)(nil),               // 64: meridian.control.Lives
-	(*TimelineQuestion)(nil),    // 65: meridian.control.TimelineQuestion
-	(*Timeline)(nil),            // 66: meridian.control.Timeline
-	(*Addresses)(nil),           // 67: meridian.control.Addresses
-	(*HandOver)(nil),            // 68: meridian.control.HandOver
-	(*LoadQuestion)(nil),        // 69: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),      // 70: meridian.control.ExportQuestion
-	(*Report)(nil),              // 71: meridian.control.Report
-	(*Health)(nil),              // 72: meridian.control.Health
-	(*Clock)(nil),               // 73: meridian.control.Clock
-	(*GatewayClock)(nil),        // 74: meridian.control.GatewayClock
-	(*Backlog)(nil),             // 75: meridian.control.Backlog
-	(*Load)(nil),                // 76: meridian.control.Load
-	(*Leading)(nil),             // 77: meridian.control.Leading
-	(*ApplyTotals)(nil),         // 78: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),          // 79: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 80: meridian.control.LongWait
-	(*Pool)(nil),                // 81: meridian.control.Pool
-	(*Refused)(nil),             // 82: meridian.control.Refused
-	(*CalendarLead)(nil),        // 83: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 84: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 85: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 86: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),   // 87: meridian.control.FateQuestion.Call
-	(*v1.Class)(nil),            // 88: meridian.v1.Class
-	(*v1.Exported)(nil),         // 89: meridian.v1.Exported
-	(*v1.SnapshotRequest)(nil),  // 90: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),   // 91: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil), // 92: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),  // 93: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),     // 94: meridian.v1.InstanceLoad
+	(*Losses)(nil),              // 9: meridian.control.Losses
+	(*Loss)(nil),                // 10: meridian.control.Loss
+	(*Rows)(nil),                // 11: meridian.control.Rows
+	(*Row)(nil),                 // 12: meridian.control.Row
+	(*Owners)(nil),              // 13: meridian.control.Owners
+	(*Succession)(nil),          // 14: meridian.control.Succession
+	(*Deed)(nil),                // 15: meridian.control.Deed
+	(*Access)(nil),              // 16: meridian.control.Access
+	(*Quota)(nil),               // 17: meridian.control.Quota
+	(*QuotaUse)(nil),            // 18: meridian.control.QuotaUse
+	(*TenantRecord)(nil),        // 19: meridian.control.TenantRecord
+	(*Retire)(nil),              // 20: meridian.control.Retire
+	(*Flush)(nil),               // 21: meridian.control.Flush
+	(*Module)(nil),              // 22: meridian.control.Module
+	(*Migrate)(nil),             // 23: meridian.control.Migrate
+	(*Migrated)(nil),            // 24: meridian.control.Migrated
+	(*ModuleReady)(nil),         // 25: meridian.control.ModuleReady
+	(*DropModule)(nil),          // 26: meridian.control.DropModule
+	(*ModuleGone)(nil),          // 27: meridian.control.ModuleGone
+	(*Begin)(nil),               // 28: meridian.control.Begin
+	(*Begun)(nil),               // 29: meridian.control.Begun
+	(*Expect)(nil),              // 30: meridian.control.Expect
+	(*Pace)(nil),                // 31: meridian.control.Pace
+	(*Ready)(nil),               // 32: meridian.control.Ready
+	(*Mirror)(nil),              // 33: meridian.control.Mirror
+	(*Changes)(nil),             // 34: meridian.control.Changes
+	(*Held)(nil),                // 35: meridian.control.Held
+	(*Seal)(nil),                // 36: meridian.control.Seal
+	(*Frozen)(nil),              // 37: meridian.control.Frozen
+	(*Prepared)(nil),            // 38: meridian.control.Prepared
+	(*Left)(nil),                // 39: meridian.control.Left
+	(*Settled)(nil),             // 40: meridian.control.Settled
+	(*Release)(nil),             // 41: meridian.control.Release
+	(*Abort)(nil),               // 42: meridian.control.Abort
+	(*Failed)(nil),              // 43: meridian.control.Failed
+	(*Progress)(nil),            // 44: meridian.control.Progress
+	(*Observations)(nil),        // 45: meridian.control.Observations
+	(*Overtime)(nil),            // 46: meridian.control.Overtime
+	(*DiskCredit)(nil),          // 47: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),       // 48: meridian.control.ReplicaStatus
+	(*Canvass)(nil),             // 49: meridian.control.Canvass
+	(*Delay)(nil),               // 50: meridian.control.Delay
+	(*Ping)(nil),                // 51: meridian.control.Ping
+	(*SlowReplica)(nil),         // 52: meridian.control.SlowReplica
+	(*Squeeze)(nil),             // 53: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),         // 54: meridian.control.SpaceAdvice
+	(*Question)(nil),            // 55: meridian.control.Question
+	(*Asker)(nil),               // 56: meridian.control.Asker
+	(*FateQuestion)(nil),        // 57: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),     // 58: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),         // 59: meridian.control.LogQuestion
+	(*LogPage)(nil),             // 60: meridian.control.LogPage
+	(*LogRecord)(nil),           // 61: meridian.control.LogRecord
+	(*UsageQuestion)(nil),       // 62: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),         // 63: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),        // 64: meridian.control.ServiceUsage
+	(*Lives)(nil),               // 65: meridian.control.Lives
+	(*TimelineQuestion)(nil),    // 66: meridian.control.TimelineQuestion
+	(*Timeline)(nil),            // 67: meridian.control.Timeline
+	(*Addresses)(nil),           // 68: meridian.control.Addresses
+	(*HandOver)(nil),            // 69: meridian.control.HandOver
+	(*LoadQuestion)(nil),        // 70: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),      // 71: meridian.control.ExportQuestion
+	(*Report)(nil),              // 72: meridian.control.Report
+	(*Health)(nil),              // 73: meridian.control.Health
+	(*Clock)(nil),               // 74: meridian.control.Clock
+	(*GatewayClock)(nil),        // 75: meridian.control.GatewayClock
+	(*Backlog)(nil),             // 76: meridian.control.Backlog
+	(*Load)(nil),                // 77: meridian.control.Load
+	(*Leading)(nil),             // 78: meridian.control.Leading
+	(*ApplyTotals)(nil),         // 79: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),          // 80: meridian.control.ModuleLoad
+	(*LongWait)(nil),            // 81: meridian.control.LongWait
+	(*Pool)(nil),                // 82: meridian.control.Pool
+	(*Refused)(nil),             // 83: meridian.control.Refused
+	(*CalendarLead)(nil),        // 84: meridian.control.CalendarLead
+	(*BlockedService)(nil),      // 85: meridian.control.BlockedService
+	(*ServiceLoad)(nil),         // 86: meridian.control.ServiceLoad
+	(*ExportPage)(nil),          // 87: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),   // 88: meridian.control.FateQuestion.Call
+	(*v1.Class)(nil),            // 89: meridian.v1.Class
+	(*v1.Exported)(nil),         // 90: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),  // 91: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),   // 92: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil), // 93: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),  // 94: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),     // 95: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
-	10,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	21,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	24,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	27,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	28,  // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	29,  // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	31,  // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	33,  // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	37,  // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	38,  // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	39,  // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	40,  // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	41,  // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	42,  // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	43,  // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	30,  // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	19,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	20,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
-	12,  // 18: meridian.control.Message.owners:type_name -> meridian.control.Owners
-	14,  // 19: meridian.control.Message.deed:type_name -> meridian.control.Deed
-	32,  // 20: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	34,  // 21: meridian.control.Message.held:type_name -> meridian.control.Held
-	25,  // 22: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	26,  // 23: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
-	9,   // 24: meridian.control.Message.restored:type_name -> meridian.control.Restored
-	16,  // 25: meridian.control.Message.quota:type_name -> meridian.control.Quota
-	17,  // 26: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
-	22,  // 27: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
-	23,  // 28: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
-	11,  // 29: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	15,  // 30: meridian.control.Row.access:type_name -> meridian.control.Access
-	88,  // 31: meridian.control.Row.class:type_name -> meridian.v1.Class
-	11,  // 32: meridian.control.Owners.rows:type_name -> meridian.control.Row
-	13,  // 33: meridian.control.Owners.successions:type_name -> meridian.control.Succession
-	13,  // 34: meridian.control.Deed.successions:type_name -> meridian.control.Succession
-	16,  // 35: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	89,  // 36: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	2,   // 37: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	35,  // 38: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	35,  // 39: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	35,  // 40: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	3,   // 41: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	43,  // 42: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	0,   // 43: meridian.control.Observations.strain:type_name -> meridian.control.Strain
-	36,  // 44: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	46,  // 45: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	45,  // 46: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	43,  // 47: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	46,  // 48: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	49,  // 49: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	50,  // 50: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	53,  // 51: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	52,  // 52: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	48,  // 53: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
-	4,   // 54: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	49,  // 55: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	67,  // 56: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	68,  // 57: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
-	69,  // 58: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	70,  // 59: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	90,  // 60: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	64,  // 61: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	65,  // 62: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	61,  // 63: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	58,  // 64: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	57,  // 65: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	56,  // 66: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	55,  // 67: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	87,  // 68: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	91,  // 69: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	63,  // 70: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	5,   // 71: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	10,  // 72: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	72,  // 73: meridian.control.Report.health:type_name -> meridian.control.Health
-	76,  // 74: meridian.control.Report.load:type_name -> meridian.control.Load
-	86,  // 75: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	92,  // 76: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	66,  // 77: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	62,  // 78: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	59,  // 79: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	93,  // 80: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	1,   // 81: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	75,  // 82: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	73,  // 83: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	74,  // 84: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	80,  // 85: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	51,  // 86: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	51,  // 87: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	80,  // 88: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	73,  // 89: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	85,  // 90: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	84,  // 91: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	83,  // 92: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	81,  // 93: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	81,  // 94: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	81,  // 95: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	82,  // 96: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	80,  // 97: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	79,  // 98: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	78,  // 99: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	77,  // 100: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	6,   // 101: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	7,   // 102: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	94,  // 103: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	11,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
+	22,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	25,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	28,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	29,  // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	30,  // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	32,  // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	34,  // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	38,  // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	39,  // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	40,  // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	41,  // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	42,  // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	43,  // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	44,  // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	31,  // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	20,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	21,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	13,  // 18: meridian.control.Message.owners:type_name -> meridian.control.Owners
+	15,  // 19: meridian.control.Message.deed:type_name -> meridian.control.Deed
+	33,  // 20: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	35,  // 21: meridian.control.Message.held:type_name -> meridian.control.Held
+	26,  // 22: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	27,  // 23: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	9,   // 24: meridian.control.Message.losses:type_name -> meridian.control.Losses
+	17,  // 25: meridian.control.Message.quota:type_name -> meridian.control.Quota
+	18,  // 26: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
+	23,  // 27: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
+	24,  // 28: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
+	10,  // 29: meridian.control.Losses.restore:type_name -> meridian.control.Loss
+	10,  // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
+	12,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	16,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
+	89,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
+	12,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
+	14,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
+	14,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
+	17,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	90,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	2,   // 39: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	36,  // 40: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	36,  // 41: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	36,  // 42: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	3,   // 43: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	44,  // 44: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	0,   // 45: meridian.control.Observations.strain:type_name -> meridian.control.Strain
+	37,  // 46: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	47,  // 47: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	46,  // 48: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	44,  // 49: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	47,  // 50: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	50,  // 51: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	51,  // 52: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	54,  // 53: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	53,  // 54: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	49,  // 55: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
+	4,   // 56: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	50,  // 57: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	68,  // 58: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	69,  // 59: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	70,  // 60: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	71,  // 61: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	91,  // 62: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	65,  // 63: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	66,  // 64: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	62,  // 65: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	59,  // 66: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	58,  // 67: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	57,  // 68: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	56,  // 69: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	88,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	92,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	64,  // 72: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	5,   // 73: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	11,  // 74: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	73,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
+	77,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
+	87,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	93,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	67,  // 79: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	63,  // 80: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	60,  // 81: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	94,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	1,   // 83: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	76,  // 84: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	74,  // 85: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	75,  // 86: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	81,  // 87: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	52,  // 88: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	52,  // 89: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	81,  // 90: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	74,  // 91: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	86,  // 92: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	85,  // 93: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	84,  // 94: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	82,  // 95: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	82,  // 96: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	82,  // 97: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	83,  // 98: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	81,  // 99: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	80,  // 100: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	79,  // 101: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	78,  // 102: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	6,   // 103: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	7,   // 104: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	95,  // 105: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -8716,18 +8784,17 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Message_DropModule)(nil),
 		(*Message_ModuleGone)(nil),
 		(*Message_ModuleBudget)(nil),
-		(*Message_RestoredAt)(nil),
-		(*Message_Restored)(nil),
+		(*Message_Losses)(nil),
 		(*Message_Quota)(nil),
 		(*Message_QuotaUse)(nil),
 		(*Message_Migrate)(nil),
 		(*Message_Migrated)(nil),
 		(*Message_Slowdown)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[36].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[39].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[46].OneofWrappers = []any{
+	file_internal_protocol_control_control_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[37].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[40].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[47].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_HandOver)(nil),
@@ -8743,17 +8810,17 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Inspect)(nil),
 		(*Question_Fate)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[52].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[61].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[68].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[72].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[53].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[62].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[69].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[73].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   80,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,8 +20,8 @@ type AttemptID uint32
 // such a call is too new to have run and been forgotten, whatever its stamp says: see host/sessions/eras.go. 0 is none.
 type Era uint64
 
-// An EraSeries is the high bits of an era. It is 0 in a grid that was never restored. A restore takes the services' clocks back, so
-// it begins another series, and no era of the old grid passes for one of the new.
+// An EraSeries is the high bits of an era. It is 0 for a service that has never gone back to a backup. Each restore or revival
+// begins another series, so that no era of the lost service passes for one of the new.
 type EraSeries uint64
 
 const (
@@ -31,6 +31,14 @@ const (
 
 // NewEraSeries draws one from the nanoseconds of a restore's time. To count restores would give two grids from one backup the same.
 func NewEraSeries(at Time) EraSeries { return 1 + EraSeries(at)%lastEraSeries }
+
+// Plus returns the series that begins so many revivals later.
+func (s EraSeries) Plus(revivals uint32) EraSeries {
+	if revivals == 0 {
+		return s
+	}
+	return 1 + (s+EraSeries(revivals)-1)%lastEraSeries
+}
 
 // Era returns the one with this count.
 func (s EraSeries) Era(count uint64) Era { return Era(s)<<eraCountBits | Era(count) }

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -57,7 +58,7 @@ func State(from []int, group grid.GroupID, s *store.Store, saved []byte) (conver
 	}
 	head := same(&r, skipMachine)
 	logic := r.Rest()
-	if err := cmp.Or(r.Err(), convertCuts(s)); err != nil {
+	if err := cmp.Or(r.Err(), convertCuts(s, head)); err != nil {
 		return nil, 0, err
 	}
 	converted = append([]byte{machineFormat.new}, head...)
@@ -118,19 +119,36 @@ func skipStream(r *wire.Reader) {
 	}
 }
 
-func convertCuts(s *store.Store) error {
+func convertCuts(s *store.Store, machine []byte) error {
 	const space, key = 340, "cuts"
 	value, ok := s.Get(space, []byte(key))
 	if !ok {
 		return nil
 	}
 	r := wire.Read(value)
-	cuts := &layout.Cuts{Last: r.Uint(), RestoredWall: int64(r.Uint()), RestoredSteady: int64(r.Uint()), Founder: r.More() && r.Bool()}
-	if r.More() { // since format 26
-		cuts.Unwaited, cuts.EraSeries = int64(r.Uint()), r.Uint()
-	}
+	cuts := &layout.Cuts{Last: r.Uint(), Losses: readRestore(&r, machine)}
 	s.Set(space, []byte(key), control.Append(nil, cuts))
 	return r.Err()
+}
+
+// readRestore returns nil for a grid that was never restored. One that was goes on trusting its clocks. If it still refuses the old grid's
+// stamps, it refuses the same ones from now on.
+func readRestore(r *wire.Reader, machine []byte) *control.Losses {
+	const heededFor, stampLead = int64(5 * time.Minute), int64(time.Minute)
+	lastStamp, steady, founder := int64(r.Uint()), int64(r.Uint()), r.More() && r.Bool()
+	if !r.More() { // format 26 has added the rest, and no earlier restore is recent
+		return nil
+	}
+	unwaited, losses := int64(r.Uint()), &control.Losses{EraSeries: r.Uint()}
+	head := wire.Read(machine)
+	_, now, _, wallOffset := head.Uint(), int64(head.Uint()), head.Fixed(), int64(head.Uint())
+	if founder {
+		lastStamp = max(lastStamp, steady+wallOffset)
+	}
+	if lastStamp != 0 && now-steady <= heededFor+unwaited {
+		losses.Restore = &control.Loss{At: lastStamp + unwaited - stampLead, Steady: steady}
+	}
+	return losses
 }
 
 // convertRegistry needs no reader of its own: the registry has always saved messages of protobuf.

@@ -54,7 +54,7 @@ func (w *shard) onClientCall(s *service, message []byte) int64 {
 	case action == sessions.Refuse:
 		w.refuse(message, o.Status)
 	case action == sessions.RefuseForEra:
-		w.refuseForEra(s, &c, o.Status)
+		w.refuseForEra(s, &c, &o)
 	case c.Avoid != 0 || !w.mayHold(s, message):
 		w.refuse(message, grid.Gap)
 	default:
@@ -92,12 +92,10 @@ func (w *shard) runClientCall(s *service, c *grid.ClientCall) int64 {
 }
 
 // refuseForEra turns away a call that would fare better with the service's era, and tells its client that era.
-func (w *shard) refuseForEra(s *service, c *grid.ClientCall, status grid.Status) {
+func (w *shard) refuseForEra(s *service, c *grid.ClientCall, why *sessions.Outcome) {
 	w.env.Note("call refused for its era")
-	a := w.answerToAttempt(s, c, status)
-	if a.Era = s.sessions.Era(); status == grid.BadStamp {
-		a.Body = []byte("the service has not issued the call's era: use 0, or one that it has given")
-	}
+	a := w.answerToAttempt(s, c, why.Status)
+	a.Era, a.Body = s.sessions.Era(), why.Body
 	w.tell(c.Gateway, &a)
 }
 

@@ -134,6 +134,8 @@ func (d *head) Clock() grid.Time { return d.clock }
 func (d *head) Deleted() bool    { return d.deleted }
 func (d *head) StandIn() bool    { return d.standIn }
 
+func (s *service) ID() grid.ServiceID { return s.id }
+
 var headKey = []byte{record.TagHead}
 
 func (h *Host) create(id grid.ServiceID, row *control.Row) {

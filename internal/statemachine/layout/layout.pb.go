@@ -9,6 +9,7 @@ package layout
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	control "meridian/internal/protocol/control"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -21,17 +22,13 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Cuts is a machine's record of backups and restores: see machine/cuts.go.
+// Cuts is a machine's record of backups and restores: see machine/cuts.go and machine/losses.go.
 type Cuts struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Last           uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
-	RestoredWall   int64                  `protobuf:"varint,2,opt,name=restored_wall,json=restoredWall,proto3" json:"restored_wall,omitempty"`
-	RestoredSteady int64                  `protobuf:"varint,3,opt,name=restored_steady,json=restoredSteady,proto3" json:"restored_steady,omitempty"`
-	Founder        bool                   `protobuf:"varint,4,opt,name=founder,proto3" json:"founder,omitempty"`
-	Unwaited       int64                  `protobuf:"varint,5,opt,name=unwaited,proto3" json:"unwaited,omitempty"`
-	EraSeries      uint64                 `protobuf:"varint,6,opt,name=era_series,json=eraSeries,proto3" json:"era_series,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	Losses        *control.Losses        `protobuf:"bytes,2,opt,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cuts) Reset() {
@@ -71,39 +68,11 @@ func (x *Cuts) GetLast() uint64 {
 	return 0
 }
 
-func (x *Cuts) GetRestoredWall() int64 {
+func (x *Cuts) GetLosses() *control.Losses {
 	if x != nil {
-		return x.RestoredWall
+		return x.Losses
 	}
-	return 0
-}
-
-func (x *Cuts) GetRestoredSteady() int64 {
-	if x != nil {
-		return x.RestoredSteady
-	}
-	return 0
-}
-
-func (x *Cuts) GetFounder() bool {
-	if x != nil {
-		return x.Founder
-	}
-	return false
-}
-
-func (x *Cuts) GetUnwaited() int64 {
-	if x != nil {
-		return x.Unwaited
-	}
-	return 0
-}
-
-func (x *Cuts) GetEraSeries() uint64 {
-	if x != nil {
-		return x.EraSeries
-	}
-	return 0
+	return nil
 }
 
 // Row is a group's copy of one row of the registry's table: see host/routes.
@@ -1698,15 +1667,10 @@ var File_internal_statemachine_layout_layout_proto protoreflect.FileDescriptor
 
 const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\n" +
-	")internal/statemachine/layout/layout.proto\x12\x0fmeridian.layout\"\xbd\x01\n" +
+	")internal/statemachine/layout/layout.proto\x12\x0fmeridian.layout\x1a'internal/protocol/control/control.proto\"L\n" +
 	"\x04Cuts\x12\x12\n" +
-	"\x04last\x18\x01 \x01(\x04R\x04last\x12#\n" +
-	"\rrestored_wall\x18\x02 \x01(\x03R\frestoredWall\x12'\n" +
-	"\x0frestored_steady\x18\x03 \x01(\x03R\x0erestoredSteady\x12\x18\n" +
-	"\afounder\x18\x04 \x01(\bR\afounder\x12\x1a\n" +
-	"\bunwaited\x18\x05 \x01(\x03R\bunwaited\x12\x1d\n" +
-	"\n" +
-	"era_series\x18\x06 \x01(\x04R\teraSeries\"\x95\x01\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x120\n" +
+	"\x06losses\x18\x02 \x01(\v2\x18.meridian.control.LossesR\x06losses\"\x95\x01\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
@@ -1894,62 +1858,64 @@ func file_internal_statemachine_layout_layout_proto_rawDescGZIP() []byte {
 
 var file_internal_statemachine_layout_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_statemachine_layout_layout_proto_goTypes = []any{
-	(*Cuts)(nil),       // 0: meridian.layout.Cuts
-	(*Row)(nil),        // 1: meridian.layout.Row
-	(*Host)(nil),       // 2: meridian.layout.Host
-	(*Service)(nil),    // 3: meridian.layout.Service
-	(*Sum)(nil),        // 4: meridian.layout.Sum
-	(*DiskCredit)(nil), // 5: meridian.layout.DiskCredit
-	(*Deletion)(nil),   // 6: meridian.layout.Deletion
-	(*Overflow)(nil),   // 7: meridian.layout.Overflow
-	(*Residence)(nil),  // 8: meridian.layout.Residence
-	(*Doubts)(nil),     // 9: meridian.layout.Doubts
-	(*Doubt)(nil),      // 10: meridian.layout.Doubt
-	(*OwedFlush)(nil),  // 11: meridian.layout.OwedFlush
-	(*Offer)(nil),      // 12: meridian.layout.Offer
-	(*Departure)(nil),  // 13: meridian.layout.Departure
-	(*Mirror)(nil),     // 14: meridian.layout.Mirror
-	(*Arrival)(nil),    // 15: meridian.layout.Arrival
-	(*LocalCopy)(nil),  // 16: meridian.layout.LocalCopy
-	(*HeldCopies)(nil), // 17: meridian.layout.HeldCopies
-	(*OldCopy)(nil),    // 18: meridian.layout.OldCopy
-	nil,                // 19: meridian.layout.Host.ServicesEntry
-	nil,                // 20: meridian.layout.Host.OverflowsEntry
-	nil,                // 21: meridian.layout.Host.SettlingEntry
-	nil,                // 22: meridian.layout.Host.OldCopiesEntry
-	nil,                // 23: meridian.layout.OwedFlush.MarksEntry
+	(*Cuts)(nil),           // 0: meridian.layout.Cuts
+	(*Row)(nil),            // 1: meridian.layout.Row
+	(*Host)(nil),           // 2: meridian.layout.Host
+	(*Service)(nil),        // 3: meridian.layout.Service
+	(*Sum)(nil),            // 4: meridian.layout.Sum
+	(*DiskCredit)(nil),     // 5: meridian.layout.DiskCredit
+	(*Deletion)(nil),       // 6: meridian.layout.Deletion
+	(*Overflow)(nil),       // 7: meridian.layout.Overflow
+	(*Residence)(nil),      // 8: meridian.layout.Residence
+	(*Doubts)(nil),         // 9: meridian.layout.Doubts
+	(*Doubt)(nil),          // 10: meridian.layout.Doubt
+	(*OwedFlush)(nil),      // 11: meridian.layout.OwedFlush
+	(*Offer)(nil),          // 12: meridian.layout.Offer
+	(*Departure)(nil),      // 13: meridian.layout.Departure
+	(*Mirror)(nil),         // 14: meridian.layout.Mirror
+	(*Arrival)(nil),        // 15: meridian.layout.Arrival
+	(*LocalCopy)(nil),      // 16: meridian.layout.LocalCopy
+	(*HeldCopies)(nil),     // 17: meridian.layout.HeldCopies
+	(*OldCopy)(nil),        // 18: meridian.layout.OldCopy
+	nil,                    // 19: meridian.layout.Host.ServicesEntry
+	nil,                    // 20: meridian.layout.Host.OverflowsEntry
+	nil,                    // 21: meridian.layout.Host.SettlingEntry
+	nil,                    // 22: meridian.layout.Host.OldCopiesEntry
+	nil,                    // 23: meridian.layout.OwedFlush.MarksEntry
+	(*control.Losses)(nil), // 24: meridian.control.Losses
 }
 var file_internal_statemachine_layout_layout_proto_depIdxs = []int32{
-	5,  // 0: meridian.layout.Host.disk:type_name -> meridian.layout.DiskCredit
-	19, // 1: meridian.layout.Host.services:type_name -> meridian.layout.Host.ServicesEntry
-	20, // 2: meridian.layout.Host.overflows:type_name -> meridian.layout.Host.OverflowsEntry
-	8,  // 3: meridian.layout.Host.residences:type_name -> meridian.layout.Residence
-	9,  // 4: meridian.layout.Host.doubts:type_name -> meridian.layout.Doubts
-	13, // 5: meridian.layout.Host.departures:type_name -> meridian.layout.Departure
-	15, // 6: meridian.layout.Host.arrivals:type_name -> meridian.layout.Arrival
-	17, // 7: meridian.layout.Host.held_copies:type_name -> meridian.layout.HeldCopies
-	21, // 8: meridian.layout.Host.settling:type_name -> meridian.layout.Host.SettlingEntry
-	22, // 9: meridian.layout.Host.old_copies:type_name -> meridian.layout.Host.OldCopiesEntry
-	6,  // 10: meridian.layout.Service.deletion:type_name -> meridian.layout.Deletion
-	4,  // 11: meridian.layout.Deletion.sum:type_name -> meridian.layout.Sum
-	10, // 12: meridian.layout.Doubts.all:type_name -> meridian.layout.Doubt
-	11, // 13: meridian.layout.Doubts.owed:type_name -> meridian.layout.OwedFlush
-	23, // 14: meridian.layout.OwedFlush.marks:type_name -> meridian.layout.OwedFlush.MarksEntry
-	12, // 15: meridian.layout.Departure.offer:type_name -> meridian.layout.Offer
-	14, // 16: meridian.layout.Departure.mirror:type_name -> meridian.layout.Mirror
-	4,  // 17: meridian.layout.Mirror.delta:type_name -> meridian.layout.Sum
-	4,  // 18: meridian.layout.Mirror.noted_delta:type_name -> meridian.layout.Sum
-	4,  // 19: meridian.layout.Arrival.sum:type_name -> meridian.layout.Sum
-	16, // 20: meridian.layout.Arrival.copy:type_name -> meridian.layout.LocalCopy
-	12, // 21: meridian.layout.OldCopy.offer:type_name -> meridian.layout.Offer
-	3,  // 22: meridian.layout.Host.ServicesEntry.value:type_name -> meridian.layout.Service
-	7,  // 23: meridian.layout.Host.OverflowsEntry.value:type_name -> meridian.layout.Overflow
-	18, // 24: meridian.layout.Host.OldCopiesEntry.value:type_name -> meridian.layout.OldCopy
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	24, // 0: meridian.layout.Cuts.losses:type_name -> meridian.control.Losses
+	5,  // 1: meridian.layout.Host.disk:type_name -> meridian.layout.DiskCredit
+	19, // 2: meridian.layout.Host.services:type_name -> meridian.layout.Host.ServicesEntry
+	20, // 3: meridian.layout.Host.overflows:type_name -> meridian.layout.Host.OverflowsEntry
+	8,  // 4: meridian.layout.Host.residences:type_name -> meridian.layout.Residence
+	9,  // 5: meridian.layout.Host.doubts:type_name -> meridian.layout.Doubts
+	13, // 6: meridian.layout.Host.departures:type_name -> meridian.layout.Departure
+	15, // 7: meridian.layout.Host.arrivals:type_name -> meridian.layout.Arrival
+	17, // 8: meridian.layout.Host.held_copies:type_name -> meridian.layout.HeldCopies
+	21, // 9: meridian.layout.Host.settling:type_name -> meridian.layout.Host.SettlingEntry
+	22, // 10: meridian.layout.Host.old_copies:type_name -> meridian.layout.Host.OldCopiesEntry
+	6,  // 11: meridian.layout.Service.deletion:type_name -> meridian.layout.Deletion
+	4,  // 12: meridian.layout.Deletion.sum:type_name -> meridian.layout.Sum
+	10, // 13: meridian.layout.Doubts.all:type_name -> meridian.layout.Doubt
+	11, // 14: meridian.layout.Doubts.owed:type_name -> meridian.layout.OwedFlush
+	23, // 15: meridian.layout.OwedFlush.marks:type_name -> meridian.layout.OwedFlush.MarksEntry
+	12, // 16: meridian.layout.Departure.offer:type_name -> meridian.layout.Offer
+	14, // 17: meridian.layout.Departure.mirror:type_name -> meridian.layout.Mirror
+	4,  // 18: meridian.layout.Mirror.delta:type_name -> meridian.layout.Sum
+	4,  // 19: meridian.layout.Mirror.noted_delta:type_name -> meridian.layout.Sum
+	4,  // 20: meridian.layout.Arrival.sum:type_name -> meridian.layout.Sum
+	16, // 21: meridian.layout.Arrival.copy:type_name -> meridian.layout.LocalCopy
+	12, // 22: meridian.layout.OldCopy.offer:type_name -> meridian.layout.Offer
+	3,  // 23: meridian.layout.Host.ServicesEntry.value:type_name -> meridian.layout.Service
+	7,  // 24: meridian.layout.Host.OverflowsEntry.value:type_name -> meridian.layout.Overflow
+	18, // 25: meridian.layout.Host.OldCopiesEntry.value:type_name -> meridian.layout.OldCopy
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_layout_layout_proto_init() }

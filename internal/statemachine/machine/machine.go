@@ -92,9 +92,9 @@ type Env struct {
 	// Event, if set, is told the name of each rare thing that happens. The simulation counts them.
 	Event func(name string)
 
-	wall     wallTime
-	restored restoration
-	leading  bool
+	wall    wallTime
+	losses  losses
+	leading bool
 	// Large answers have frames of their own. A link that is full drops large frames first, and the small answers of
 	// other services must not be lost with them.
 	answers, largeAnswers []Frame

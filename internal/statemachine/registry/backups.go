@@ -4,21 +4,28 @@ import (
 	"cmp"
 	"fmt"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	apiv1 "meridian/api/v1"
-	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry/request"
 )
 
-// backup numbers a cut, or records a backup. A cut is numbered only after its backup has begun, so it comes after every call
-// that had been confirmed by then.
+// lastYear leaves room below the end of grid.Time.
+const lastYear = 2200
+
+// backup numbers a cut, records a backup, or takes an operator's word for the clocks. A cut is numbered only after its backup has begun,
+// so it comes after every call that had been confirmed by then.
 func (r *Registry) backup(c *request.Command, q *apiv1.BackupRequest) (*apiv1.BackupResponse, error) {
-	finished, maxAge := q.GetFinish(), q.MaxAge.AsDuration()
+	finished, maxAge, clock := q.GetFinish(), q.MaxAge.AsDuration(), q.GetTrustClocks()
 	switch {
 	case len(q.GetBegin()) > maxNameBytes || len(finished.GetId()) > maxNameBytes:
 		return nil, invalid("the name of a grid or a backup has at most %d bytes", maxNameBytes)
 	case maxAge < 0 || finished != nil && !finished.Began.IsValid():
 		return nil, invalid("a backup has a valid time, and its greatest age is not negative")
+	case clock != nil && (!clock.IsValid() || clock.Seconds < 0 || clock.AsTime().Year() > lastYear):
+		return nil, invalid("the time that is vouched for is between the years 1970 and %d", lastYear)
 	case q.GetBegin() != "" && r.state.Rollout.GetHoldsMoves():
 		return nil, conflict("a rollout is under way: take the backup when it has ended")
 	}
@@ -32,6 +39,9 @@ func (r *Registry) backup(c *request.Command, q *apiv1.BackupRequest) (*apiv1.Ba
 	}
 	if q.GetBegin() != "" {
 		s.Grid, s.LastCut = cmp.Or(s.Grid, q.GetBegin()), s.LastCut+1
+		if s.History == "" { // so that this backup is told from those of any grid that an earlier release restores
+			s.History, s.LastUnnamed = fmt.Sprint(int64(r.env.Wall())), s.Last.GetId()
+		}
 		r.audit(c, 0, "begin-backup", "cut %d", s.LastCut)
 	} else if finished != nil {
 		s.Last = finished
@@ -39,6 +49,9 @@ func (r *Registry) backup(c *request.Command, q *apiv1.BackupRequest) (*apiv1.Ba
 	}
 	response := &apiv1.BackupResponse{Status: s, Now: r.now()}
 	response.Groups, response.Retired = r.Membership()
+	if clock != nil {
+		response.Wait = durationpb.New(r.trustClocks(c, grid.Time(clock.AsTime().UnixNano())))
+	}
 	if q.LostGroup != nil {
 		r.describeLoss(q.GetLostGroup(), response)
 	}
@@ -70,20 +83,10 @@ func (r *Registry) Restored(restore machine.Restore) {
 			g.Signature = signature
 		}
 	}
+	r.showLosses()
 	r.state.Replicas, r.state.Rollout = nil, nil
 	r.state.DeedKeyEnds = 0
 	r.state.DirectoryVersion++
 	r.forgetTokens(func(*apiv1.Token) bool { return true })
 	r.audit(new(request.Command), 0, "restore", "the grid was restored to this moment, and all its tokens ended")
-}
-
-// tellOfRestore keeps a new group from running calls that the restore has lost. It comes before any service does.
-func (r *Registry) tellOfRestore(group uint32) {
-	at, unwaited := r.env.RecentRestore()
-	if series := r.env.EraSeries(); series != 0 {
-		restored := &control.Restored{At: int64(at), Unwaited: int64(unwaited), EraSeries: uint64(series)}
-		r.tell(group, &control.Message{Kind: &control.Message_Restored{Restored: restored}})
-	} else if at != 0 { // an earlier release has restored the grid, and the group may still run that
-		r.tell(group, &control.Message{Kind: &control.Message_RestoredAt{RestoredAt: int64(at)}})
-	}
 }

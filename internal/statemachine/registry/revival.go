@@ -105,6 +105,7 @@ func (r *Registry) readyRevivals(c *request.Command, g *record.Group) ([]revival
 func (r *Registry) revive(g *record.Group, revivals []revival) {
 	if len(revivals) > 0 {
 		r.state.Version++
+		r.noteRevivals(revivals)
 	}
 	for _, v := range revivals {
 		s := v.service

@@ -82,7 +82,7 @@ func (r *Registry) sendMissedRows(g *record.Group) {
 	}
 }
 
-// sendTable tells a group the rows of others' services that have changed since a version, the quotas, and of any recent restore.
+// sendTable tells a group the rows of others' services that have changed since a version, the quotas, and the losses.
 func (r *Registry) sendTable(group uint32, from uint64) {
 	var rows [][]byte
 	for _, s := range r.services {
@@ -92,7 +92,7 @@ func (r *Registry) sendTable(group uint32, from uint64) {
 	}
 	r.tellRows(group, rows, true)
 	r.sendQuotas(group)
-	r.tellOfRestore(group)
+	r.tellLosses(group)
 }
 
 // encodeForOthers leaves out what only the owner needs. The module's hash would be most of the row.

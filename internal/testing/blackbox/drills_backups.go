@@ -40,7 +40,7 @@ func backUpAndRestore(t *target) {
 	s, dir := t.newSide(""), place+"-restored"
 	defer s.close()
 	// The old grid goes on, but the new one is sent only calls from before the restore, and all clocks are right.
-	_, failure := t.meridian("restore", place, "--dir", dir, "--replicas", 3, "--port", 0)
+	_, failure := t.meridian("restore", place, "--dir", dir, "--replicas", 3, "--port", 0, "--clocks-are-right")
 	restored, err := localgrid.Open(dir)
 	if err == nil {
 		defer restored.Stop()
@@ -136,7 +136,7 @@ func reviveGroup(t *target) {
 	maps.DeleteFunc(v.Former, func(address string, _ *Service) bool { return t.owners(address)[address] != spare.id })
 	t.holds(len(v.Former) >= len(doomed)-1, Commands, "without --yes, revive has left %v", t.owners(doomed...))
 	t.interrupt(func() bool { return t.owners(doomed[0])[doomed[0]] != spare.id }, "revive", spare.id, place, "--yes")
-	t.insistOn("revive", spare.id, place, "--yes")
+	t.insistOn("revive", spare.id, place, "--yes", "--clocks-are-right")
 	v.Revived = t.now()
 	t.write(func(rec *Record) {
 		rec.Retirements = append(rec.Retirements, Retirement{uint32(spare.id), Period{t.struck, t.now() + t.limit(outcomeLimit)}})

@@ -311,7 +311,43 @@ func TestNoOpenCallIsRevivedFromAHistoryThatARestoreHasLeft(t *testing.T) {
 	if err == nil {
 		t.Fatalf("the revival has ended, and the waiter has heard: %s", r.run("call waiter last"))
 	}
-	r.contains(said, "nothing was changed", "another history: waiter\n")
+	r.contains(said, "nothing was changed", "another history: waiter\n", "--lose-calls")
 	r.mentions("revive 1 "+place+" --yes --resume", "Resumed 2 services")
 	r.prints("call waiter last", "nothing")
+}
+
+// L2130. The restored grid has given the call's number to another call, whose reply is still to come, or it has no such callee.
+func TestAnOpenCallOfAnotherHistoryEndsAsLostOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	for _, hasCallee := range []bool{true, false} {
+		t.Run(fmt.Sprint("has callee: ", hasCallee), func(t *testing.T) {
+			t.Parallel()
+			u, place := newUser(t), filepath.Join(t.TempDir(), "backups")
+			u.must(os.CopyFS(filepath.Join(u.home, "waiter"), os.DirFS("testdata/waiter")))
+			u.run("up --detach --groups 2 --replicas 1 --port 0")
+			u.run("deploy waiter --address waiter --group 1")
+			if !hasCallee {
+				u.run("backup %s", place)
+			}
+			u.run("deploy waiter --address keeper --group 0")
+			if hasCallee {
+				u.run("backup %s", place)
+			}
+			u.run("call waiter ask hold")
+			u.run("backup %s", place)
+
+			r := u.downAndRestore(place, "--id 1")
+			if hasCallee {
+				r.run("call waiter ask hold")
+			}
+			r.fault("kill", "1")
+			r.fails("revive 1 "+place+" --id 2 --yes", "nothing was changed", "--lose-calls")
+			r.run("revive 1 %s --id 2 --yes --lose-calls --resume", place)
+			r.shows("call waiter last", "hold was answered with the outcome was lost")
+			if hasCallee {
+				r.run("call waiter ask last")
+				r.shows("call waiter last", "last was answered with nothing")
+			}
+		})
+	}
 }

@@ -398,7 +398,7 @@ func TestALostCallWhoseStampIsAheadDoesNotRunAfterARestore(t *testing.T) {
 		t.Fatal(body)
 	}
 	u.run("down")
-	r.run("restore %s --port 0", filepath.Join(u.home, "backups"))
+	r.run("restore %s --port 0 --clocks-are-right", filepath.Join(u.home, "backups"))
 	if _, body := r.post("/v1/call/visits/add", "5", lost...); !strings.Contains(body, "expired") {
 		t.Errorf("the resend was told: %s", body)
 	}
@@ -412,7 +412,6 @@ func TestALostCallDoesNotRunAfterARestoreThatDidNotWait(t *testing.T) {
 	u.run("up --groups 1 --replicas 1 --port 0 --detach")
 	u.run("deploy hoard --address visits")
 	u.run("backup backups")
-	time.Sleep(grid.MaxStampLead) // so that the backup no longer shows the flag to be wrong
 	era, stamp := "", time.Now().Add(55*time.Second).UnixMilli()
 	lost := map[string]string{}
 	for _, session := range []string{"plain", "first", "later"} {
@@ -427,7 +426,7 @@ func TestALostCallDoesNotRunAfterARestoreThatDidNotWait(t *testing.T) {
 		era, lost[identity] = response.Header.Get("Meridian-Era"), want
 	}
 	u.run("down")
-	r.run("restore %s --port 0 --no-wait", filepath.Join(u.home, "backups"))
+	r.run("restore %s --port 0 --no-wait --clocks-are-right", filepath.Join(u.home, "backups"))
 	for identity, want := range lost {
 		if _, body := r.post("/v1/call/visits/add", "5", "Meridian-Call", identity); !regexp.MustCompile(want).MatchString(body) {
 			t.Errorf("the resend of %s was told: %s", identity, body)

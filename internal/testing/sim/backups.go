@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	apiv1 "meridian/api/v1"
 	"meridian/internal/backup"
 	"meridian/internal/backup/place"
@@ -33,8 +35,9 @@ type backups struct {
 	restoreOn     build
 	restorersSkew time.Duration // of the clock of the machine that restores
 	restoredAfter time.Duration // more than a second after the old grid's end, by the new grid's clocks
-	unwaited      time.Duration
-	restoredAt    grid.Time // by the clock of the machine that restores
+	unvouched     bool          // nobody says at the restore that the clocks are right
+	noWait        bool          // the new grid starts before the old one's last stamps have passed
+	restoredAt    grid.Time     // by the clock of the machine that restores
 }
 
 // A takenBackup is a finished one, with what had been confirmed when it began.
@@ -137,7 +140,9 @@ func (b *backups) checkRestore(plot func(restored *simulation)) {
 	s.setup, s.coverage, s.reached, s.interruption, s.load = old.setup, old.coverage, old.reached, old.interruption, old.load
 	s.setup.weather, s.setup.groups, s.origin = simworld.Calm, b.last.GroupNumbers(), b
 	s.Leap(old.TrueTime().Sub(s.TrueTime()) + time.Second + b.restoredAfter)
-	b.restoredAt = s.TrueTime().Add(b.restorersSkew)
+	if b.restoredAt = s.TrueTime().Add(b.restorersSkew); !b.unvouched && !b.noWait {
+		s.Leap(old.shared.Client.MaxStampLead.Get())
+	}
 	result := s.play(func() {
 		s.inherit(old)
 		s.boot()
@@ -148,6 +153,17 @@ func (b *backups) checkRestore(plot func(restored *simulation)) {
 	if old.count("backup restored"); result.Err != nil {
 		old.fail("in the grid that was restored from backup %s, %w", b.last.ID, result.Err)
 	}
+}
+
+// trustClocks is the operator's word for the true time. It returns how long it takes until calls with no era can run.
+func (s *simulation) trustClocks() time.Duration {
+	b := &backups{s: s, until: s.Now() + waitLimit}
+	now := timestamppb.New(time.Unix(0, int64(s.TrueTime())))
+	trusted, err := b.Backup(context.Background(), &apiv1.BackupRequest{Step: &apiv1.BackupRequest_TrustClocks{TrustClocks: now}})
+	if err != nil {
+		s.fail("the clocks can't be vouched for: %v", err)
+	}
+	return trusted.Wait.AsDuration()
 }
 
 // callAll is the plot of a seed's restored grid.
@@ -169,7 +185,7 @@ func (s *simulation) format(m *member) error {
 		return replica.Format(m.config())
 	}
 	m.installed.build = b.restoreOn
-	index, err := backup.Restore(context.Background(), b.place, b.last.Manifest, b.last.Groups[i], m.config(), machine.Restore{At: b.restoredAt, Unwaited: b.unwaited})
+	index, err := backup.Restore(context.Background(), b.place, b.last.Manifest, b.last.Groups[i], m.config(), machine.Restore{At: b.restoredAt, Vouched: !b.unvouched})
 	if err != nil {
 		return err
 	}

@@ -178,3 +178,14 @@ func TestALostCallDoesNotRunAgainEvenOnAGroupThatIsNewerThanTheRestore(t *testin
 		})
 	})
 }
+
+// L2130. So no grid that an earlier release restores from an older backup takes these for its own.
+func TestAGridThatWasNeverRestoredNamesTheHistoryOfItsBackups(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		b := s.newBackups()
+		b.mustTake()
+		first := b.last.History
+		b.mustTake()
+		s.expect(first != "" && b.last.History == first, "its backups have the histories %q and %q", first, b.last.History)
+	})
+}

@@ -4,29 +4,26 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/backup"
 	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/grid"
 	code "meridian/internal/protocol/outcome"
-	"meridian/internal/testing/knownbug"
 )
 
 // lostJustBefore is the old grid's last call. The restore begins at once, on machines whose clocks are all so far behind. Its backup is
 // too old to show either.
 func lostJustBefore(behind time.Duration) lostCall {
-	const age = 2 * time.Minute
-	return lostCall{afterBackup: age, lead: 50 * time.Second, restoredAfter: backup.RestoreWait(age-behind, false) - behind}
+	return lostCall{afterBackup: 2*time.Minute + behind, lead: 50 * time.Second, restoredAfter: -behind}
 }
 
 func TestALostCallExpiresThoughItsGridHasOnlyJustStopped(t *testing.T) {
 	resendAfterRestore(t, lostJustBefore(0))
 }
 
+// L1320.
 func TestALostCallExpiresThoughAllNewClocksAreSlow(t *testing.T) {
-	if knownbug.Open(t, "L1320", `the resend was told (?i:repl)`) {
-		return
-	}
-	resendAfterRestore(t, lostJustBefore(time.Minute))
+	c := lostJustBefore(8 * time.Minute)
+	c.unvouched = true
+	eachWayToResend(t, c, -c.restoredAfter)
 }
 
 // eachWayToResend sends a lost call again at once, when its stamp has passed, and on a group that is newer than the restore.
@@ -52,8 +49,7 @@ func eachWayToResend(t *testing.T, c lostCall, later time.Duration) {
 // L1320.
 func TestALostCallExpiresThoughNoWaitWasGivenTooSoon(t *testing.T) {
 	c := lostJustBefore(0)
-	c.restoredAfter = backup.RestoreWait(c.afterBackup, true)
-	c.unwaited = backup.RestoreWait(c.afterBackup, false) - c.restoredAfter
+	c.noWait = true
 	eachWayToResend(t, c, grid.OutcomeTTL+10*time.Second)
 }
 
@@ -89,7 +85,7 @@ func TestTwoGridsFromOneBackupTakeNoneOfEachOthersEras(t *testing.T) {
 }
 
 func TestCallsWithNoEraAreServedAMinuteAfterARestoreThatDidNotWait(t *testing.T) {
-	resendAfterRestore(t, lostCall{unwaited: time.Minute, meanwhile: func(s *simulation, bank *service) {
+	resendAfterRestore(t, lostCall{noWait: true, meanwhile: func(s *simulation, bank *service) {
 		s.pass(time.Minute + time.Second)
 		s.expectReply(bank, "total", "", "0")
 	}})

@@ -11,13 +11,13 @@ import (
 
 // A lostCall is one that a restore loses.
 type lostCall struct {
-	afterBackup   time.Duration
-	lead          time.Duration // of its stamp
-	restorersSkew time.Duration
-	restoredAfter time.Duration
-	unwaited      time.Duration
-	withEra       bool
-	meanwhile     func(restored *simulation, bank *service) // before the resend; may be nil
+	afterBackup       time.Duration
+	lead              time.Duration // of its stamp
+	restorersSkew     time.Duration
+	restoredAfter     time.Duration
+	unvouched, noWait bool
+	withEra           bool
+	meanwhile         func(restored *simulation, bank *service) // before the resend; may be nil
 }
 
 // resendAfterRestore loses a call, and sends it again.
@@ -28,7 +28,7 @@ func resendAfterRestore(t *testing.T, c lostCall) {
 		address, b := s.create(module, 0)[0].address, s.newBackups()
 		s.await(waitLimit, s.operator.pending)
 		s.services, b.restorersSkew, b.restoredAfter = nil, c.restorersSkew, c.restoredAfter // it keeps no diary
-		b.unwaited = c.unwaited
+		b.unvouched, b.noWait = c.unvouched, c.noWait
 		b.mustTake()
 		s.pass(c.afterBackup)
 		lost := router.Call{Address: []byte(address), Method: []byte("deposit"), Body: []byte("ann 5"), Session: grid.SessionID{1}, Number: 1, FirstSent: s.TrueTime().Add(c.lead)}
@@ -43,7 +43,7 @@ func resendAfterRestore(t *testing.T, c lostCall) {
 			o := s.attemptOnce(lost)
 			s.expect(o.Code == code.Expired, "the resend was told %v %q", o.Code, o.Body)
 			fresh := router.Call{Address: lost.Address, Method: []byte("total"), Session: grid.SessionID{2}, Number: 1, FirstSent: s.TrueTime()}
-			if c.unwaited > 0 {
+			if c.unvouched || c.noWait {
 				fresh.Eras = router.RoutersEra
 			}
 			o = s.attemptOnce(fresh)
@@ -57,5 +57,5 @@ func TestALostCallExpiresThoughItsEraIsNewerThanTheBackup(t *testing.T) {
 }
 
 func TestALostCallExpiresThoughTheRestoringMachinesClockIsSlow(t *testing.T) {
-	resendAfterRestore(t, lostCall{afterBackup: 30 * time.Second, restorersSkew: -5 * time.Minute})
+	resendAfterRestore(t, lostCall{afterBackup: 30 * time.Second, restorersSkew: -5 * time.Minute, unvouched: true})
 }

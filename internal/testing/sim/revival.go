@@ -90,6 +90,9 @@ func (s *simulation) revival() {
 		s.persist(row.Address, "loaded", b.load)
 	}
 	s.pass(s.Between(time.Millisecond, time.Second))
+	if s.Chance(0.5) {
+		s.trustClocks()
+	}
 	for _, row := range s.revivedFrom(g) {
 		s.persist(row.Address, "resumed", func(*apiv1.Service) error {
 			err := s.sendPage(row.Address, grid.MethodResume, nil)
@@ -238,7 +241,7 @@ func (s *simulation) checkRevived(c *service, beforeBackup []*outcome) {
 	c.edition = unsureEdition
 	s.awaitOutcomes(func() string {
 		c.reader = s.newSession(c)
-		c.reader.eras = router.ClientsEra // or it is refused for a minute
+		c.reader.eras = router.ClientsEra // or it may be refused
 		fresh, open, read := 0, 0, false
 		s.readPage(c, func(f, o int) { fresh, open, read = f, o, true })
 		s.await(waitLimit, func() string { return unless(read, c.address+" answers no read after its revival") })

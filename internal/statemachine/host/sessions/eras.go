@@ -29,24 +29,14 @@ const eraLength = grid.Time(time.Second)
 
 // Era returns the service's era, which is never 0.
 func (t *Table) Era() grid.Era {
-	return t.env.EraSeries().Era(uint64(t.service.Clock()/eraLength) + 1)
+	return t.series().Era(uint64(t.service.Clock()/eraLength) + 1)
 }
 
 // recent reports whether an era has begun, and the service has forgotten no session that has had a call run since.
 // A stand-in has lost the records of its sessions, so it takes no era for recent.
 func (t *Table) recent(era grid.Era) bool {
-	begun := era.Series() == t.env.EraSeries() && era.Count() != 0 && era <= t.Era()
+	begun := era.Series() == t.series() && era.Count() != 0 && era <= t.Era()
 	return begun && !t.service.StandIn() && t.service.Clock().Sub(grid.Time(era.Count()-1)*eraLength) < t.ttl.SessionTTL.Get()
-}
-
-// mayBeLost reports whether a call may have run in the grid that this one was restored from, though its stamp is later than the
-// restore. An era tells that for ever, whatever any clock shows. A call that has none can only be judged by its stamp.
-func (t *Table) mayBeLost(c *grid.ClientCall) bool {
-	if c.Era == 0 {
-		return t.env.MayBeBeforeRestore(c.FirstSent)
-	}
-	own := t.env.EraSeries()
-	return own != 0 && c.Era.Series() != own
 }
 
 // ExpiredCalls covers the calls that have expired for their age, and whose eras are still recent. Those from before the wall
@@ -106,9 +96,6 @@ func (t *Table) expire(c *grid.ClientCall) {
 
 // mayBeForgotten reports whether a call may have run or expired, and left no record.
 func (t *Table) mayBeForgotten(c *grid.ClientCall) bool {
-	if t.env.BeforeRestore(c.FirstSent) {
-		return true
-	}
 	if !t.forgot(ID(c.Session), c.FirstSent) {
 		return false
 	}

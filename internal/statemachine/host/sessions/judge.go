@@ -29,14 +29,14 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 		t.env.Note("resend answered from the shelf")
 		return Answer, o
 	}
-	past := t.tooOld(c) || t.env.BeforeRestore(c.FirstSent) // then its era may be one that a restore has taken back
-	if c.Era > t.Era() && !t.service.StandIn() && !past && !t.mayBeLost(c) {
-		return RefuseForEra, Outcome{Status: grid.BadStamp}
+	past, lost := t.tooOld(c), t.mayBeLost(c)
+	if c.Era > t.Era() && !t.service.StandIn() && !past && !lost {
+		return RefuseForEra, Outcome{Status: grid.BadStamp, Body: []byte("the service has not issued the call's era: use 0, or one that it has given")}
 	}
 	if recorded := c.Number <= s.Ran && c.FirstSent <= s.newestStamp; !recorded && past {
 		// Only now can the service still say that the call is behind a hole, and has not run. That frees all the calls behind it
 		// too. Else each of those might be too old by the time that it is the first, and its client would wait for them all.
-		stuck := c.Number > s.Ran+1 && c.Received == c.Number-1 && !t.mayBeForgotten(c)
+		stuck := c.Number > s.Ran+1 && c.Received == c.Number-1 && !lost && !t.mayBeForgotten(c)
 		if t.expire(c); stuck {
 			return refuse(t.GapStatus(id.Session))
 		}
@@ -48,18 +48,15 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 	case c.Number <= s.Dropped:
 		return Dropped, Outcome{}
 	case c.Number <= s.Ran:
-		return t.judgeResend(id, c.FirstSent)
+		return t.judgeResend(id, c.FirstSent, lost)
+	case lost:
+		return t.refuseLost(c)
 	case t.mayBeForgotten(c):
-		if c.FirstSent > 0 && !t.service.StandIn() && !t.env.BeforeRestore(c.FirstSent) && !t.outOfStep(c.FirstSent) {
+		if c.FirstSent > 0 && !t.service.StandIn() && !t.outOfStep(c.FirstSent) {
 			return RefuseForEra, Outcome{Status: grid.Expired}
 		}
 		t.env.Note("expired resend")
 		return refuse(grid.Expired)
-	case t.mayBeLost(c):
-		if c.Era == 0 { // its stamp won't count as the old grid's for ever
-			t.expire(c)
-		}
-		return RefuseForEra, Outcome{Status: grid.Expired}
 	case t.outOfStep(c.FirstSent):
 		t.env.Note("stamp out of step")
 		return refuse(grid.BadStamp)
@@ -92,9 +89,9 @@ func (t *Table) HasRun(id CallID, stamp grid.Time) bool {
 	return t.tooOld(&grid.ClientCall{FirstSent: stamp}) && t.MayHaveForgotten(id.Session, stamp)
 }
 
-// MayHaveForgotten is forgot for a call with a stamp, and charges nothing.
+// MayHaveForgotten is forgot for a call with a stamp, and allows for a revival. It charges nothing.
 func (t *Table) MayHaveForgotten(id ID, stamp grid.Time) bool {
-	return stamp > 0 && (t.head.Forgotten.has(stamp) || stamp <= t.head.Watermarks.newest && stamp <= t.readWatermark(id))
+	return stamp > 0 && (t.sentBeforeRevival(stamp) || t.head.Forgotten.has(stamp) || stamp <= t.head.Watermarks.newest && stamp <= t.readWatermark(id))
 }
 
 func (t *Table) acknowledge(c *grid.ClientCall) *Session {
@@ -103,13 +100,13 @@ func (t *Table) acknowledge(c *grid.ClientCall) *Session {
 	return s
 }
 
-func (t *Table) judgeResend(id CallID, stamp grid.Time) (Action, Outcome) {
+func (t *Table) judgeResend(id CallID, stamp grid.Time, lost bool) (Action, Outcome) {
 	t.env.Note("resend answered from its record")
 	o := readOutcome(t.savedOutcome(id))
 	t.account.Charge(budgets.OutcomeWork, len(o.Body)*budgets.WriteByteWork)
 	// A call of an earlier session with this name need not have run, and then no watermark covers it.
 	apart := t.ttl.OutcomeTTL.Exceeded(o.Stamp.Sub(stamp).Abs())
-	if o.Stamp != stamp && stamp != 0 && (apart || t.forgot(id.Session, stamp)) {
+	if o.Stamp != stamp && stamp != 0 && (apart || lost || t.forgot(id.Session, stamp)) {
 		return refuse(grid.Expired)
 	}
 	return Answer, o

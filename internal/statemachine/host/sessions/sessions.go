@@ -95,6 +95,7 @@ type Head struct {
 
 // A Service is what the table needs to know of the one that it belongs to.
 type Service interface {
+	ID() grid.ServiceID
 	// Clock returns its steady time.
 	Clock() grid.Time
 	// SweepBy has Table.Sweep called at about this time, if not sooner.
