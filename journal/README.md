@@ -72,6 +72,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [a-calls-targets](a-calls-targets.md): each target for a call with its latest figure, where the rest of the time goes, and what threads and the router's pause cost.
 - [short-hot-path](short-hot-path.md): the host in parts, cheap copies of outcomes, and what is left of a call's bookkeeping.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
+- [deferred-replies](deferred-replies.md): why a deferred reply has no time limit, and what ends a forgotten one.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
 - [many-groups](many-groups.md): 140 groups and 300,000 services, what an idle replica costs, and a soak.
 - [pacing-streams](pacing-streams.md): how often and how much a leader sends to other groups, and how round trips are measured.

@@ -108,9 +108,8 @@ func (c *Context) SendBy(deadline int64, address, method string, body []byte) er
 }
 
 // Defer leaves the current call unanswered, for a later handler to ReplyTo.
-// If none does within two minutes, the caller's outcome is NoReply. Outages don't count,
-// nor does waiting for the outcomes of this handler's calls, but pauses shorter than 3 s can.
-// DeferUntil doesn't depend on any of that.
+// It has no time limit. If no handler replies, the caller waits until the service's owner runs
+// "meridian abandon" or deletes the service, or until a client gives up its call. Use DeferUntil to set a limit.
 // Only a call's handler may defer, and only once.
 func (c *Context) Defer() Ticket { return Ticket(c.host.Defer()) }
 
@@ -122,7 +121,7 @@ func (c *Context) DeferUntil(at int64, onTimeout string, body []byte) Ticket {
 	return Ticket(c.host.DeferUntil(at, onTimeout, body))
 }
 
-// ReplyTo answers a deferred call. It fails with ErrNoTicket if it is too late.
+// ReplyTo answers a deferred call. It fails with ErrNoTicket if the call has ended.
 // After ErrNoRoom or ErrTooLarge the call is still to be answered.
 func (c *Context) ReplyTo(t Ticket, body []byte) error { return c.host.ReplyTo(uint64(t), body) }
 

@@ -64,7 +64,7 @@ type Status uint8
 const (
 	Replied  Status = iota // the call ran, and replied
 	Rejected               // the call had no effect, and never will
-	NoReply                // the call ran, and gave no reply in the time that a reply may be deferred
+	NoReply                // the call ran, and its deferred reply ended without being given
 	// Lost is given only when an operator retires a dead group, and the outcome was lost with it. The call may
 	// have run or been rejected, and will not run from now on.
 	Lost

@@ -9,6 +9,7 @@ package apiv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -833,6 +834,7 @@ type DeferredReply struct {
 	Ticket        uint64                 `protobuf:"varint,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Caller        string                 `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`   // empty for a client
 	Timeout       *Timer                 `protobuf:"bytes,3,opt,name=timeout,proto3" json:"timeout,omitempty"` // if the service has named one
+	Age           *durationpb.Duration   `protobuf:"bytes,4,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,6 +890,109 @@ func (x *DeferredReply) GetTimeout() *Timer {
 	return nil
 }
 
+func (x *DeferredReply) GetAge() *durationpb.Duration {
+	if x != nil {
+		return x.Age
+	}
+	return nil
+}
+
+type AbandonRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	OlderThan     *durationpb.Duration   `protobuf:"bytes,2,opt,name=older_than,json=olderThan,proto3" json:"older_than,omitempty"` // required; 0 means all
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonRequest) Reset() {
+	*x = AbandonRequest{}
+	mi := &file_api_v1_debug_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonRequest) ProtoMessage() {}
+
+func (x *AbandonRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_debug_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonRequest.ProtoReflect.Descriptor instead.
+func (*AbandonRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_debug_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AbandonRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *AbandonRequest) GetOlderThan() *durationpb.Duration {
+	if x != nil {
+		return x.OlderThan
+	}
+	return nil
+}
+
+type AbandonResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Abandoned     uint64                 `protobuf:"varint,1,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonResponse) Reset() {
+	*x = AbandonResponse{}
+	mi := &file_api_v1_debug_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonResponse) ProtoMessage() {}
+
+func (x *AbandonResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_debug_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonResponse.ProtoReflect.Descriptor instead.
+func (*AbandonResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_debug_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AbandonResponse) GetAbandoned() uint64 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return 0
+}
+
 type InspectResponse_Keys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         []*StoredPair          `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`  // by key
@@ -900,7 +1005,7 @@ type InspectResponse_Keys struct {
 
 func (x *InspectResponse_Keys) Reset() {
 	*x = InspectResponse_Keys{}
-	mi := &file_api_v1_debug_proto_msgTypes[11]
+	mi := &file_api_v1_debug_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1017,7 @@ func (x *InspectResponse_Keys) String() string {
 func (*InspectResponse_Keys) ProtoMessage() {}
 
 func (x *InspectResponse_Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_debug_proto_msgTypes[11]
+	mi := &file_api_v1_debug_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1072,7 @@ type InspectResponse_Timers struct {
 
 func (x *InspectResponse_Timers) Reset() {
 	*x = InspectResponse_Timers{}
-	mi := &file_api_v1_debug_proto_msgTypes[12]
+	mi := &file_api_v1_debug_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1084,7 @@ func (x *InspectResponse_Timers) String() string {
 func (*InspectResponse_Timers) ProtoMessage() {}
 
 func (x *InspectResponse_Timers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_debug_proto_msgTypes[12]
+	mi := &file_api_v1_debug_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1132,7 @@ type InspectResponse_Calls struct {
 
 func (x *InspectResponse_Calls) Reset() {
 	*x = InspectResponse_Calls{}
-	mi := &file_api_v1_debug_proto_msgTypes[13]
+	mi := &file_api_v1_debug_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1144,7 @@ func (x *InspectResponse_Calls) String() string {
 func (*InspectResponse_Calls) ProtoMessage() {}
 
 func (x *InspectResponse_Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_debug_proto_msgTypes[13]
+	mi := &file_api_v1_debug_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,13 +1186,14 @@ type InspectResponse_Replies struct {
 	Items         []*DeferredReply       `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"` // oldest first
 	Next          []byte                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	Total         int64                  `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Overdue       int64                  `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"` // of those, the ones that have no timeout and are over 2 minutes old
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectResponse_Replies) Reset() {
 	*x = InspectResponse_Replies{}
-	mi := &file_api_v1_debug_proto_msgTypes[14]
+	mi := &file_api_v1_debug_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1205,7 @@ func (x *InspectResponse_Replies) String() string {
 func (*InspectResponse_Replies) ProtoMessage() {}
 
 func (x *InspectResponse_Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_debug_proto_msgTypes[14]
+	mi := &file_api_v1_debug_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,11 +1242,18 @@ func (x *InspectResponse_Replies) GetTotal() int64 {
 	return 0
 }
 
+func (x *InspectResponse_Replies) GetOverdue() int64 {
+	if x != nil {
+		return x.Overdue
+	}
+	return 0
+}
+
 var File_api_v1_debug_proto protoreflect.FileDescriptor
 
 const file_api_v1_debug_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/debug.proto\x12\vmeridian.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"=\n" +
+	"\x12api/v1/debug.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"=\n" +
 	"\vLogsRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"b\n" +
@@ -1178,7 +1291,7 @@ const file_api_v1_debug_proto_rawDesc = "" +
 	"\vLIST_TIMERS\x10\x02\x12\x0e\n" +
 	"\n" +
 	"LIST_CALLS\x10\x03\x12\x10\n" +
-	"\fLIST_REPLIES\x10\x04\"\xfe\x05\n" +
+	"\fLIST_REPLIES\x10\x04\"\x98\x06\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\fR\x06module\x12\x18\n" +
@@ -1200,11 +1313,12 @@ const file_api_v1_debug_proto_rawDesc = "" +
 	"\x05Calls\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.meridian.v1.OpenCallR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x14\n" +
-	"\x05total\x18\x03 \x01(\x03R\x05total\x1ae\n" +
+	"\x05total\x18\x03 \x01(\x03R\x05total\x1a\x7f\n" +
 	"\aReplies\x120\n" +
 	"\x05items\x18\x01 \x03(\v2\x1a.meridian.v1.DeferredReplyR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x14\n" +
-	"\x05total\x18\x03 \x01(\x03R\x05total\"3\n" +
+	"\x05total\x18\x03 \x01(\x03R\x05total\x12\x18\n" +
+	"\aoverdue\x18\x04 \x01(\x03R\aoverdue\"3\n" +
 	"\aExcerpt\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\"J\n" +
@@ -1227,11 +1341,18 @@ const file_api_v1_debug_proto_rawDesc = "" +
 	"\n" +
 	"on_outcome\x18\x03 \x01(\fR\tonOutcome\x12.\n" +
 	"\acontext\x18\x04 \x01(\v2\x14.meridian.v1.ExcerptR\acontext\x125\n" +
-	"\afailure\x18\x05 \x01(\v2\x1b.meridian.v1.HandlerFailureR\afailure\"m\n" +
+	"\afailure\x18\x05 \x01(\v2\x1b.meridian.v1.HandlerFailureR\afailure\"\x9a\x01\n" +
 	"\rDeferredReply\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x16\n" +
 	"\x06caller\x18\x02 \x01(\tR\x06caller\x12,\n" +
-	"\atimeout\x18\x03 \x01(\v2\x12.meridian.v1.TimerR\atimeoutB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
+	"\atimeout\x18\x03 \x01(\v2\x12.meridian.v1.TimerR\atimeout\x12+\n" +
+	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"d\n" +
+	"\x0eAbandonRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x128\n" +
+	"\n" +
+	"older_than\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tolderThan\"/\n" +
+	"\x0fAbandonResponse\x12\x1c\n" +
+	"\tabandoned\x18\x01 \x01(\x04R\tabandonedB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_debug_proto_rawDescOnce sync.Once
@@ -1246,7 +1367,7 @@ func file_api_v1_debug_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_debug_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_v1_debug_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_v1_debug_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_v1_debug_proto_goTypes = []any{
 	(LogLine_Kind)(0),               // 0: meridian.v1.LogLine.Kind
 	(InspectRequest_List)(0),        // 1: meridian.v1.InspectRequest.List
@@ -1261,37 +1382,42 @@ var file_api_v1_debug_proto_goTypes = []any{
 	(*HandlerFailure)(nil),          // 10: meridian.v1.HandlerFailure
 	(*OpenCall)(nil),                // 11: meridian.v1.OpenCall
 	(*DeferredReply)(nil),           // 12: meridian.v1.DeferredReply
-	(*InspectResponse_Keys)(nil),    // 13: meridian.v1.InspectResponse.Keys
-	(*InspectResponse_Timers)(nil),  // 14: meridian.v1.InspectResponse.Timers
-	(*InspectResponse_Calls)(nil),   // 15: meridian.v1.InspectResponse.Calls
-	(*InspectResponse_Replies)(nil), // 16: meridian.v1.InspectResponse.Replies
-	(*timestamppb.Timestamp)(nil),   // 17: google.protobuf.Timestamp
+	(*AbandonRequest)(nil),          // 13: meridian.v1.AbandonRequest
+	(*AbandonResponse)(nil),         // 14: meridian.v1.AbandonResponse
+	(*InspectResponse_Keys)(nil),    // 15: meridian.v1.InspectResponse.Keys
+	(*InspectResponse_Timers)(nil),  // 16: meridian.v1.InspectResponse.Timers
+	(*InspectResponse_Calls)(nil),   // 17: meridian.v1.InspectResponse.Calls
+	(*InspectResponse_Replies)(nil), // 18: meridian.v1.InspectResponse.Replies
+	(*timestamppb.Timestamp)(nil),   // 19: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),     // 20: google.protobuf.Duration
 }
 var file_api_v1_debug_proto_depIdxs = []int32{
 	4,  // 0: meridian.v1.LogsResponse.lines:type_name -> meridian.v1.LogLine
 	0,  // 1: meridian.v1.LogLine.kind:type_name -> meridian.v1.LogLine.Kind
-	17, // 2: meridian.v1.LogLine.time:type_name -> google.protobuf.Timestamp
+	19, // 2: meridian.v1.LogLine.time:type_name -> google.protobuf.Timestamp
 	1,  // 3: meridian.v1.InspectRequest.list:type_name -> meridian.v1.InspectRequest.List
-	13, // 4: meridian.v1.InspectResponse.keys:type_name -> meridian.v1.InspectResponse.Keys
-	14, // 5: meridian.v1.InspectResponse.timers:type_name -> meridian.v1.InspectResponse.Timers
-	15, // 6: meridian.v1.InspectResponse.calls:type_name -> meridian.v1.InspectResponse.Calls
-	16, // 7: meridian.v1.InspectResponse.replies:type_name -> meridian.v1.InspectResponse.Replies
+	15, // 4: meridian.v1.InspectResponse.keys:type_name -> meridian.v1.InspectResponse.Keys
+	16, // 5: meridian.v1.InspectResponse.timers:type_name -> meridian.v1.InspectResponse.Timers
+	17, // 6: meridian.v1.InspectResponse.calls:type_name -> meridian.v1.InspectResponse.Calls
+	18, // 7: meridian.v1.InspectResponse.replies:type_name -> meridian.v1.InspectResponse.Replies
 	7,  // 8: meridian.v1.StoredPair.value:type_name -> meridian.v1.Excerpt
-	17, // 9: meridian.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	19, // 9: meridian.v1.Timer.due:type_name -> google.protobuf.Timestamp
 	7,  // 10: meridian.v1.Timer.body:type_name -> meridian.v1.Excerpt
 	10, // 11: meridian.v1.Timer.failure:type_name -> meridian.v1.HandlerFailure
 	7,  // 12: meridian.v1.OpenCall.context:type_name -> meridian.v1.Excerpt
 	10, // 13: meridian.v1.OpenCall.failure:type_name -> meridian.v1.HandlerFailure
 	9,  // 14: meridian.v1.DeferredReply.timeout:type_name -> meridian.v1.Timer
-	8,  // 15: meridian.v1.InspectResponse.Keys.items:type_name -> meridian.v1.StoredPair
-	9,  // 16: meridian.v1.InspectResponse.Timers.items:type_name -> meridian.v1.Timer
-	11, // 17: meridian.v1.InspectResponse.Calls.items:type_name -> meridian.v1.OpenCall
-	12, // 18: meridian.v1.InspectResponse.Replies.items:type_name -> meridian.v1.DeferredReply
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 15: meridian.v1.DeferredReply.age:type_name -> google.protobuf.Duration
+	20, // 16: meridian.v1.AbandonRequest.older_than:type_name -> google.protobuf.Duration
+	8,  // 17: meridian.v1.InspectResponse.Keys.items:type_name -> meridian.v1.StoredPair
+	9,  // 18: meridian.v1.InspectResponse.Timers.items:type_name -> meridian.v1.Timer
+	11, // 19: meridian.v1.InspectResponse.Calls.items:type_name -> meridian.v1.OpenCall
+	12, // 20: meridian.v1.InspectResponse.Replies.items:type_name -> meridian.v1.DeferredReply
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_debug_proto_init() }
@@ -1305,7 +1431,7 @@ func file_api_v1_debug_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_debug_proto_rawDesc), len(file_api_v1_debug_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

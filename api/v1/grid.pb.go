@@ -24,7 +24,7 @@ var File_api_v1_grid_proto protoreflect.FileDescriptor
 
 const file_api_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\xc0\x18\n" +
+	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\x86\x19\n" +
 	"\x04Grid\x12;\n" +
 	"\x04Call\x12\x18.meridian.v1.CallRequest\x1a\x19.meridian.v1.CallResponse\x12>\n" +
 	"\x05Where\x12\x19.meridian.v1.WhereRequest\x1a\x1a.meridian.v1.WhereResponse\x12A\n" +
@@ -33,7 +33,8 @@ const file_api_v1_grid_proto_rawDesc = "" +
 	"\x06Delete\x12\x1a.meridian.v1.DeleteRequest\x1a\x1b.meridian.v1.DeleteResponse\x12S\n" +
 	"\fListServices\x12 .meridian.v1.ListServicesRequest\x1a!.meridian.v1.ListServicesResponse\x12;\n" +
 	"\x04Logs\x12\x18.meridian.v1.LogsRequest\x1a\x19.meridian.v1.LogsResponse\x12D\n" +
-	"\aInspect\x12\x1b.meridian.v1.InspectRequest\x1a\x1c.meridian.v1.InspectResponse\x12C\n" +
+	"\aInspect\x12\x1b.meridian.v1.InspectRequest\x1a\x1c.meridian.v1.InspectResponse\x12D\n" +
+	"\aAbandon\x12\x1b.meridian.v1.AbandonRequest\x1a\x1c.meridian.v1.AbandonResponse\x12C\n" +
 	"\x06Export\x12\x1a.meridian.v1.ExportRequest\x1a\x1b.meridian.v1.ExportResponse0\x01\x12A\n" +
 	"\x06Import\x12\x1a.meridian.v1.ImportRequest\x1a\x1b.meridian.v1.ImportResponse\x12>\n" +
 	"\x05Order\x12\x19.meridian.v1.OrderRequest\x1a\x1a.meridian.v1.OrderResponse\x12D\n" +
@@ -84,83 +85,85 @@ var file_api_v1_grid_proto_goTypes = []any{
 	(*ListServicesRequest)(nil),     // 5: meridian.v1.ListServicesRequest
 	(*LogsRequest)(nil),             // 6: meridian.v1.LogsRequest
 	(*InspectRequest)(nil),          // 7: meridian.v1.InspectRequest
-	(*ExportRequest)(nil),           // 8: meridian.v1.ExportRequest
-	(*ImportRequest)(nil),           // 9: meridian.v1.ImportRequest
-	(*OrderRequest)(nil),            // 10: meridian.v1.OrderRequest
-	(*MoveBackRequest)(nil),         // 11: meridian.v1.MoveBackRequest
-	(*ListMovesRequest)(nil),        // 12: meridian.v1.ListMovesRequest
-	(*WaitsRequest)(nil),            // 13: meridian.v1.WaitsRequest
-	(*SlowCallsRequest)(nil),        // 14: meridian.v1.SlowCallsRequest
-	(*ExplainRequest)(nil),          // 15: meridian.v1.ExplainRequest
-	(*CancelRequest)(nil),           // 16: meridian.v1.CancelRequest
-	(*SteerRequest)(nil),            // 17: meridian.v1.SteerRequest
-	(*PlanRequest)(nil),             // 18: meridian.v1.PlanRequest
-	(*PinRequest)(nil),              // 19: meridian.v1.PinRequest
-	(*GetAutopilotRequest)(nil),     // 20: meridian.v1.GetAutopilotRequest
-	(*SetAutopilotRequest)(nil),     // 21: meridian.v1.SetAutopilotRequest
-	(*StatusRequest)(nil),           // 22: meridian.v1.StatusRequest
-	(*TopRequest)(nil),              // 23: meridian.v1.TopRequest
-	(*DirectoryRequest)(nil),        // 24: meridian.v1.DirectoryRequest
-	(*AddGroupRequest)(nil),         // 25: meridian.v1.AddGroupRequest
-	(*SetModuleBudgetRequest)(nil),  // 26: meridian.v1.SetModuleBudgetRequest
-	(*DrainRequest)(nil),            // 27: meridian.v1.DrainRequest
-	(*RetireGroupRequest)(nil),      // 28: meridian.v1.RetireGroupRequest
-	(*SetReplicaRequest)(nil),       // 29: meridian.v1.SetReplicaRequest
-	(*TrustDisksRequest)(nil),       // 30: meridian.v1.TrustDisksRequest
-	(*RolloutRequest)(nil),          // 31: meridian.v1.RolloutRequest
-	(*BackupRequest)(nil),           // 32: meridian.v1.BackupRequest
-	(*SnapshotRequest)(nil),         // 33: meridian.v1.SnapshotRequest
-	(*CreateTenantRequest)(nil),     // 34: meridian.v1.CreateTenantRequest
-	(*SetTenantRequest)(nil),        // 35: meridian.v1.SetTenantRequest
-	(*DeleteTenantRequest)(nil),     // 36: meridian.v1.DeleteTenantRequest
-	(*ListTenantsRequest)(nil),      // 37: meridian.v1.ListTenantsRequest
-	(*SetAudienceRequest)(nil),      // 38: meridian.v1.SetAudienceRequest
-	(*UsageRequest)(nil),            // 39: meridian.v1.UsageRequest
-	(*IssueTokenRequest)(nil),       // 40: meridian.v1.IssueTokenRequest
-	(*RevokeTokenRequest)(nil),      // 41: meridian.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),       // 42: meridian.v1.ListTokensRequest
-	(*AuditRequest)(nil),            // 43: meridian.v1.AuditRequest
-	(*CallResponse)(nil),            // 44: meridian.v1.CallResponse
-	(*WhereResponse)(nil),           // 45: meridian.v1.WhereResponse
-	(*DeployResponse)(nil),          // 46: meridian.v1.DeployResponse
-	(*UpgradeResponse)(nil),         // 47: meridian.v1.UpgradeResponse
-	(*DeleteResponse)(nil),          // 48: meridian.v1.DeleteResponse
-	(*ListServicesResponse)(nil),    // 49: meridian.v1.ListServicesResponse
-	(*LogsResponse)(nil),            // 50: meridian.v1.LogsResponse
-	(*InspectResponse)(nil),         // 51: meridian.v1.InspectResponse
-	(*ExportResponse)(nil),          // 52: meridian.v1.ExportResponse
-	(*ImportResponse)(nil),          // 53: meridian.v1.ImportResponse
-	(*OrderResponse)(nil),           // 54: meridian.v1.OrderResponse
-	(*ListMovesResponse)(nil),       // 55: meridian.v1.ListMovesResponse
-	(*WaitsResponse)(nil),           // 56: meridian.v1.WaitsResponse
-	(*SlowCallsResponse)(nil),       // 57: meridian.v1.SlowCallsResponse
-	(*Explanation)(nil),             // 58: meridian.v1.Explanation
-	(*CancelResponse)(nil),          // 59: meridian.v1.CancelResponse
-	(*SteerResponse)(nil),           // 60: meridian.v1.SteerResponse
-	(*PlanResponse)(nil),            // 61: meridian.v1.PlanResponse
-	(*PinResponse)(nil),             // 62: meridian.v1.PinResponse
-	(*Autopilot)(nil),               // 63: meridian.v1.Autopilot
-	(*StatusResponse)(nil),          // 64: meridian.v1.StatusResponse
-	(*TopResponse)(nil),             // 65: meridian.v1.TopResponse
-	(*DirectoryResponse)(nil),       // 66: meridian.v1.DirectoryResponse
-	(*AddGroupResponse)(nil),        // 67: meridian.v1.AddGroupResponse
-	(*SetModuleBudgetResponse)(nil), // 68: meridian.v1.SetModuleBudgetResponse
-	(*DrainResponse)(nil),           // 69: meridian.v1.DrainResponse
-	(*RetireGroupResponse)(nil),     // 70: meridian.v1.RetireGroupResponse
-	(*SetReplicaResponse)(nil),      // 71: meridian.v1.SetReplicaResponse
-	(*TrustDisksResponse)(nil),      // 72: meridian.v1.TrustDisksResponse
-	(*RolloutResponse)(nil),         // 73: meridian.v1.RolloutResponse
-	(*BackupResponse)(nil),          // 74: meridian.v1.BackupResponse
-	(*SnapshotResponse)(nil),        // 75: meridian.v1.SnapshotResponse
-	(*Tenant)(nil),                  // 76: meridian.v1.Tenant
-	(*DeleteTenantResponse)(nil),    // 77: meridian.v1.DeleteTenantResponse
-	(*ListTenantsResponse)(nil),     // 78: meridian.v1.ListTenantsResponse
-	(*SetAudienceResponse)(nil),     // 79: meridian.v1.SetAudienceResponse
-	(*UsageResponse)(nil),           // 80: meridian.v1.UsageResponse
-	(*IssueTokenResponse)(nil),      // 81: meridian.v1.IssueTokenResponse
-	(*RevokeTokenResponse)(nil),     // 82: meridian.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),      // 83: meridian.v1.ListTokensResponse
-	(*AuditResponse)(nil),           // 84: meridian.v1.AuditResponse
+	(*AbandonRequest)(nil),          // 8: meridian.v1.AbandonRequest
+	(*ExportRequest)(nil),           // 9: meridian.v1.ExportRequest
+	(*ImportRequest)(nil),           // 10: meridian.v1.ImportRequest
+	(*OrderRequest)(nil),            // 11: meridian.v1.OrderRequest
+	(*MoveBackRequest)(nil),         // 12: meridian.v1.MoveBackRequest
+	(*ListMovesRequest)(nil),        // 13: meridian.v1.ListMovesRequest
+	(*WaitsRequest)(nil),            // 14: meridian.v1.WaitsRequest
+	(*SlowCallsRequest)(nil),        // 15: meridian.v1.SlowCallsRequest
+	(*ExplainRequest)(nil),          // 16: meridian.v1.ExplainRequest
+	(*CancelRequest)(nil),           // 17: meridian.v1.CancelRequest
+	(*SteerRequest)(nil),            // 18: meridian.v1.SteerRequest
+	(*PlanRequest)(nil),             // 19: meridian.v1.PlanRequest
+	(*PinRequest)(nil),              // 20: meridian.v1.PinRequest
+	(*GetAutopilotRequest)(nil),     // 21: meridian.v1.GetAutopilotRequest
+	(*SetAutopilotRequest)(nil),     // 22: meridian.v1.SetAutopilotRequest
+	(*StatusRequest)(nil),           // 23: meridian.v1.StatusRequest
+	(*TopRequest)(nil),              // 24: meridian.v1.TopRequest
+	(*DirectoryRequest)(nil),        // 25: meridian.v1.DirectoryRequest
+	(*AddGroupRequest)(nil),         // 26: meridian.v1.AddGroupRequest
+	(*SetModuleBudgetRequest)(nil),  // 27: meridian.v1.SetModuleBudgetRequest
+	(*DrainRequest)(nil),            // 28: meridian.v1.DrainRequest
+	(*RetireGroupRequest)(nil),      // 29: meridian.v1.RetireGroupRequest
+	(*SetReplicaRequest)(nil),       // 30: meridian.v1.SetReplicaRequest
+	(*TrustDisksRequest)(nil),       // 31: meridian.v1.TrustDisksRequest
+	(*RolloutRequest)(nil),          // 32: meridian.v1.RolloutRequest
+	(*BackupRequest)(nil),           // 33: meridian.v1.BackupRequest
+	(*SnapshotRequest)(nil),         // 34: meridian.v1.SnapshotRequest
+	(*CreateTenantRequest)(nil),     // 35: meridian.v1.CreateTenantRequest
+	(*SetTenantRequest)(nil),        // 36: meridian.v1.SetTenantRequest
+	(*DeleteTenantRequest)(nil),     // 37: meridian.v1.DeleteTenantRequest
+	(*ListTenantsRequest)(nil),      // 38: meridian.v1.ListTenantsRequest
+	(*SetAudienceRequest)(nil),      // 39: meridian.v1.SetAudienceRequest
+	(*UsageRequest)(nil),            // 40: meridian.v1.UsageRequest
+	(*IssueTokenRequest)(nil),       // 41: meridian.v1.IssueTokenRequest
+	(*RevokeTokenRequest)(nil),      // 42: meridian.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),       // 43: meridian.v1.ListTokensRequest
+	(*AuditRequest)(nil),            // 44: meridian.v1.AuditRequest
+	(*CallResponse)(nil),            // 45: meridian.v1.CallResponse
+	(*WhereResponse)(nil),           // 46: meridian.v1.WhereResponse
+	(*DeployResponse)(nil),          // 47: meridian.v1.DeployResponse
+	(*UpgradeResponse)(nil),         // 48: meridian.v1.UpgradeResponse
+	(*DeleteResponse)(nil),          // 49: meridian.v1.DeleteResponse
+	(*ListServicesResponse)(nil),    // 50: meridian.v1.ListServicesResponse
+	(*LogsResponse)(nil),            // 51: meridian.v1.LogsResponse
+	(*InspectResponse)(nil),         // 52: meridian.v1.InspectResponse
+	(*AbandonResponse)(nil),         // 53: meridian.v1.AbandonResponse
+	(*ExportResponse)(nil),          // 54: meridian.v1.ExportResponse
+	(*ImportResponse)(nil),          // 55: meridian.v1.ImportResponse
+	(*OrderResponse)(nil),           // 56: meridian.v1.OrderResponse
+	(*ListMovesResponse)(nil),       // 57: meridian.v1.ListMovesResponse
+	(*WaitsResponse)(nil),           // 58: meridian.v1.WaitsResponse
+	(*SlowCallsResponse)(nil),       // 59: meridian.v1.SlowCallsResponse
+	(*Explanation)(nil),             // 60: meridian.v1.Explanation
+	(*CancelResponse)(nil),          // 61: meridian.v1.CancelResponse
+	(*SteerResponse)(nil),           // 62: meridian.v1.SteerResponse
+	(*PlanResponse)(nil),            // 63: meridian.v1.PlanResponse
+	(*PinResponse)(nil),             // 64: meridian.v1.PinResponse
+	(*Autopilot)(nil),               // 65: meridian.v1.Autopilot
+	(*StatusResponse)(nil),          // 66: meridian.v1.StatusResponse
+	(*TopResponse)(nil),             // 67: meridian.v1.TopResponse
+	(*DirectoryResponse)(nil),       // 68: meridian.v1.DirectoryResponse
+	(*AddGroupResponse)(nil),        // 69: meridian.v1.AddGroupResponse
+	(*SetModuleBudgetResponse)(nil), // 70: meridian.v1.SetModuleBudgetResponse
+	(*DrainResponse)(nil),           // 71: meridian.v1.DrainResponse
+	(*RetireGroupResponse)(nil),     // 72: meridian.v1.RetireGroupResponse
+	(*SetReplicaResponse)(nil),      // 73: meridian.v1.SetReplicaResponse
+	(*TrustDisksResponse)(nil),      // 74: meridian.v1.TrustDisksResponse
+	(*RolloutResponse)(nil),         // 75: meridian.v1.RolloutResponse
+	(*BackupResponse)(nil),          // 76: meridian.v1.BackupResponse
+	(*SnapshotResponse)(nil),        // 77: meridian.v1.SnapshotResponse
+	(*Tenant)(nil),                  // 78: meridian.v1.Tenant
+	(*DeleteTenantResponse)(nil),    // 79: meridian.v1.DeleteTenantResponse
+	(*ListTenantsResponse)(nil),     // 80: meridian.v1.ListTenantsResponse
+	(*SetAudienceResponse)(nil),     // 81: meridian.v1.SetAudienceResponse
+	(*UsageResponse)(nil),           // 82: meridian.v1.UsageResponse
+	(*IssueTokenResponse)(nil),      // 83: meridian.v1.IssueTokenResponse
+	(*RevokeTokenResponse)(nil),     // 84: meridian.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),      // 85: meridian.v1.ListTokensResponse
+	(*AuditResponse)(nil),           // 86: meridian.v1.AuditResponse
 }
 var file_api_v1_grid_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Grid.Call:input_type -> meridian.v1.CallRequest
@@ -171,88 +174,90 @@ var file_api_v1_grid_proto_depIdxs = []int32{
 	5,  // 5: meridian.v1.Grid.ListServices:input_type -> meridian.v1.ListServicesRequest
 	6,  // 6: meridian.v1.Grid.Logs:input_type -> meridian.v1.LogsRequest
 	7,  // 7: meridian.v1.Grid.Inspect:input_type -> meridian.v1.InspectRequest
-	8,  // 8: meridian.v1.Grid.Export:input_type -> meridian.v1.ExportRequest
-	9,  // 9: meridian.v1.Grid.Import:input_type -> meridian.v1.ImportRequest
-	10, // 10: meridian.v1.Grid.Order:input_type -> meridian.v1.OrderRequest
-	11, // 11: meridian.v1.Grid.MoveBack:input_type -> meridian.v1.MoveBackRequest
-	12, // 12: meridian.v1.Grid.ListMoves:input_type -> meridian.v1.ListMovesRequest
-	13, // 13: meridian.v1.Grid.Waits:input_type -> meridian.v1.WaitsRequest
-	14, // 14: meridian.v1.Grid.SlowCalls:input_type -> meridian.v1.SlowCallsRequest
-	15, // 15: meridian.v1.Grid.Explain:input_type -> meridian.v1.ExplainRequest
-	16, // 16: meridian.v1.Grid.Cancel:input_type -> meridian.v1.CancelRequest
-	17, // 17: meridian.v1.Grid.Steer:input_type -> meridian.v1.SteerRequest
-	18, // 18: meridian.v1.Grid.Plan:input_type -> meridian.v1.PlanRequest
-	19, // 19: meridian.v1.Grid.Pin:input_type -> meridian.v1.PinRequest
-	20, // 20: meridian.v1.Grid.GetAutopilot:input_type -> meridian.v1.GetAutopilotRequest
-	21, // 21: meridian.v1.Grid.SetAutopilot:input_type -> meridian.v1.SetAutopilotRequest
-	22, // 22: meridian.v1.Grid.Status:input_type -> meridian.v1.StatusRequest
-	23, // 23: meridian.v1.Grid.Top:input_type -> meridian.v1.TopRequest
-	24, // 24: meridian.v1.Grid.Directory:input_type -> meridian.v1.DirectoryRequest
-	25, // 25: meridian.v1.Grid.AddGroup:input_type -> meridian.v1.AddGroupRequest
-	26, // 26: meridian.v1.Grid.SetModuleBudget:input_type -> meridian.v1.SetModuleBudgetRequest
-	27, // 27: meridian.v1.Grid.Drain:input_type -> meridian.v1.DrainRequest
-	28, // 28: meridian.v1.Grid.RetireGroup:input_type -> meridian.v1.RetireGroupRequest
-	29, // 29: meridian.v1.Grid.SetReplica:input_type -> meridian.v1.SetReplicaRequest
-	30, // 30: meridian.v1.Grid.TrustDisks:input_type -> meridian.v1.TrustDisksRequest
-	31, // 31: meridian.v1.Grid.Rollout:input_type -> meridian.v1.RolloutRequest
-	32, // 32: meridian.v1.Grid.Backup:input_type -> meridian.v1.BackupRequest
-	33, // 33: meridian.v1.Grid.Snapshot:input_type -> meridian.v1.SnapshotRequest
-	34, // 34: meridian.v1.Grid.CreateTenant:input_type -> meridian.v1.CreateTenantRequest
-	35, // 35: meridian.v1.Grid.SetTenant:input_type -> meridian.v1.SetTenantRequest
-	36, // 36: meridian.v1.Grid.DeleteTenant:input_type -> meridian.v1.DeleteTenantRequest
-	37, // 37: meridian.v1.Grid.ListTenants:input_type -> meridian.v1.ListTenantsRequest
-	38, // 38: meridian.v1.Grid.SetAudience:input_type -> meridian.v1.SetAudienceRequest
-	39, // 39: meridian.v1.Grid.Usage:input_type -> meridian.v1.UsageRequest
-	40, // 40: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	41, // 41: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	42, // 42: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	43, // 43: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
-	44, // 44: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
-	45, // 45: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
-	46, // 46: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
-	47, // 47: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
-	48, // 48: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
-	49, // 49: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
-	50, // 50: meridian.v1.Grid.Logs:output_type -> meridian.v1.LogsResponse
-	51, // 51: meridian.v1.Grid.Inspect:output_type -> meridian.v1.InspectResponse
-	52, // 52: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
-	53, // 53: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
-	54, // 54: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
-	54, // 55: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
-	55, // 56: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
-	56, // 57: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
-	57, // 58: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
-	58, // 59: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
-	59, // 60: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
-	60, // 61: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
-	61, // 62: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
-	62, // 63: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
-	63, // 64: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
-	63, // 65: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
-	64, // 66: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
-	65, // 67: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
-	66, // 68: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
-	67, // 69: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
-	68, // 70: meridian.v1.Grid.SetModuleBudget:output_type -> meridian.v1.SetModuleBudgetResponse
-	69, // 71: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
-	70, // 72: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
-	71, // 73: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
-	72, // 74: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
-	73, // 75: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
-	74, // 76: meridian.v1.Grid.Backup:output_type -> meridian.v1.BackupResponse
-	75, // 77: meridian.v1.Grid.Snapshot:output_type -> meridian.v1.SnapshotResponse
-	76, // 78: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
-	76, // 79: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
-	77, // 80: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
-	78, // 81: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
-	79, // 82: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
-	80, // 83: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
-	81, // 84: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	82, // 85: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
-	83, // 86: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	84, // 87: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
-	44, // [44:88] is the sub-list for method output_type
-	0,  // [0:44] is the sub-list for method input_type
+	8,  // 8: meridian.v1.Grid.Abandon:input_type -> meridian.v1.AbandonRequest
+	9,  // 9: meridian.v1.Grid.Export:input_type -> meridian.v1.ExportRequest
+	10, // 10: meridian.v1.Grid.Import:input_type -> meridian.v1.ImportRequest
+	11, // 11: meridian.v1.Grid.Order:input_type -> meridian.v1.OrderRequest
+	12, // 12: meridian.v1.Grid.MoveBack:input_type -> meridian.v1.MoveBackRequest
+	13, // 13: meridian.v1.Grid.ListMoves:input_type -> meridian.v1.ListMovesRequest
+	14, // 14: meridian.v1.Grid.Waits:input_type -> meridian.v1.WaitsRequest
+	15, // 15: meridian.v1.Grid.SlowCalls:input_type -> meridian.v1.SlowCallsRequest
+	16, // 16: meridian.v1.Grid.Explain:input_type -> meridian.v1.ExplainRequest
+	17, // 17: meridian.v1.Grid.Cancel:input_type -> meridian.v1.CancelRequest
+	18, // 18: meridian.v1.Grid.Steer:input_type -> meridian.v1.SteerRequest
+	19, // 19: meridian.v1.Grid.Plan:input_type -> meridian.v1.PlanRequest
+	20, // 20: meridian.v1.Grid.Pin:input_type -> meridian.v1.PinRequest
+	21, // 21: meridian.v1.Grid.GetAutopilot:input_type -> meridian.v1.GetAutopilotRequest
+	22, // 22: meridian.v1.Grid.SetAutopilot:input_type -> meridian.v1.SetAutopilotRequest
+	23, // 23: meridian.v1.Grid.Status:input_type -> meridian.v1.StatusRequest
+	24, // 24: meridian.v1.Grid.Top:input_type -> meridian.v1.TopRequest
+	25, // 25: meridian.v1.Grid.Directory:input_type -> meridian.v1.DirectoryRequest
+	26, // 26: meridian.v1.Grid.AddGroup:input_type -> meridian.v1.AddGroupRequest
+	27, // 27: meridian.v1.Grid.SetModuleBudget:input_type -> meridian.v1.SetModuleBudgetRequest
+	28, // 28: meridian.v1.Grid.Drain:input_type -> meridian.v1.DrainRequest
+	29, // 29: meridian.v1.Grid.RetireGroup:input_type -> meridian.v1.RetireGroupRequest
+	30, // 30: meridian.v1.Grid.SetReplica:input_type -> meridian.v1.SetReplicaRequest
+	31, // 31: meridian.v1.Grid.TrustDisks:input_type -> meridian.v1.TrustDisksRequest
+	32, // 32: meridian.v1.Grid.Rollout:input_type -> meridian.v1.RolloutRequest
+	33, // 33: meridian.v1.Grid.Backup:input_type -> meridian.v1.BackupRequest
+	34, // 34: meridian.v1.Grid.Snapshot:input_type -> meridian.v1.SnapshotRequest
+	35, // 35: meridian.v1.Grid.CreateTenant:input_type -> meridian.v1.CreateTenantRequest
+	36, // 36: meridian.v1.Grid.SetTenant:input_type -> meridian.v1.SetTenantRequest
+	37, // 37: meridian.v1.Grid.DeleteTenant:input_type -> meridian.v1.DeleteTenantRequest
+	38, // 38: meridian.v1.Grid.ListTenants:input_type -> meridian.v1.ListTenantsRequest
+	39, // 39: meridian.v1.Grid.SetAudience:input_type -> meridian.v1.SetAudienceRequest
+	40, // 40: meridian.v1.Grid.Usage:input_type -> meridian.v1.UsageRequest
+	41, // 41: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	42, // 42: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	43, // 43: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	44, // 44: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
+	45, // 45: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
+	46, // 46: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
+	47, // 47: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
+	48, // 48: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
+	49, // 49: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
+	50, // 50: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
+	51, // 51: meridian.v1.Grid.Logs:output_type -> meridian.v1.LogsResponse
+	52, // 52: meridian.v1.Grid.Inspect:output_type -> meridian.v1.InspectResponse
+	53, // 53: meridian.v1.Grid.Abandon:output_type -> meridian.v1.AbandonResponse
+	54, // 54: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
+	55, // 55: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
+	56, // 56: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
+	56, // 57: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
+	57, // 58: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
+	58, // 59: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
+	59, // 60: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
+	60, // 61: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
+	61, // 62: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
+	62, // 63: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
+	63, // 64: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
+	64, // 65: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
+	65, // 66: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
+	65, // 67: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
+	66, // 68: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
+	67, // 69: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
+	68, // 70: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
+	69, // 71: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
+	70, // 72: meridian.v1.Grid.SetModuleBudget:output_type -> meridian.v1.SetModuleBudgetResponse
+	71, // 73: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
+	72, // 74: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
+	73, // 75: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
+	74, // 76: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
+	75, // 77: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
+	76, // 78: meridian.v1.Grid.Backup:output_type -> meridian.v1.BackupResponse
+	77, // 79: meridian.v1.Grid.Snapshot:output_type -> meridian.v1.SnapshotResponse
+	78, // 80: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
+	78, // 81: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
+	79, // 82: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
+	80, // 83: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
+	81, // 84: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
+	82, // 85: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
+	83, // 86: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	84, // 87: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
+	85, // 88: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	86, // 89: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
+	45, // [45:90] is the sub-list for method output_type
+	0,  // [0:45] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -205,7 +205,7 @@ func (x TopRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TopRequest_By.Descriptor instead.
 func (TopRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type StatusRequest struct {
@@ -766,14 +766,16 @@ type GroupLoad struct {
 	Calls           uint64               `protobuf:"varint,10,opt,name=calls,proto3" json:"calls,omitempty"`
 	Rejects         uint64               `protobuf:"varint,11,opt,name=rejects,proto3" json:"rejects,omitempty"`
 	Forwarded       uint64               `protobuf:"varint,12,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	WaitingMemory   *Usage               `protobuf:"bytes,13,opt,name=waiting_memory,json=waitingMemory,proto3" json:"waiting_memory,omitempty"`       // bytes of the messages that wait for its services
-	RecordMemory    *Usage               `protobuf:"bytes,14,opt,name=record_memory,json=recordMemory,proto3" json:"record_memory,omitempty"`          // bytes of their unanswered calls, deferred replies, sessions and timers
-	UnansweredCalls *Usage               `protobuf:"bytes,15,opt,name=unanswered_calls,json=unansweredCalls,proto3" json:"unanswered_calls,omitempty"` // that they have made
-	LongestWait     *durationpb.Duration `protobuf:"bytes,16,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`             // that a further call to any of them may expect in the group
-	Refused         *Refusals            `protobuf:"bytes,17,opt,name=refused,proto3" json:"refused,omitempty"`                                        // on account of its services
-	Modules         uint32               `protobuf:"varint,50,opt,name=modules,proto3" json:"modules,omitempty"`                                       // different ones that its services have
-	LoadedModules   uint32               `protobuf:"varint,51,opt,name=loaded_modules,json=loadedModules,proto3" json:"loaded_modules,omitempty"`      // those of them that are in memory
-	ModuleMemory    *Usage               `protobuf:"bytes,52,opt,name=module_memory,json=moduleMemory,proto3" json:"module_memory,omitempty"`          // what they all count for, and its budget
+	WaitingMemory   *Usage               `protobuf:"bytes,13,opt,name=waiting_memory,json=waitingMemory,proto3" json:"waiting_memory,omitempty"`        // bytes of the messages that wait for its services
+	RecordMemory    *Usage               `protobuf:"bytes,14,opt,name=record_memory,json=recordMemory,proto3" json:"record_memory,omitempty"`           // bytes of their unanswered calls, deferred replies, sessions and timers
+	UnansweredCalls *Usage               `protobuf:"bytes,15,opt,name=unanswered_calls,json=unansweredCalls,proto3" json:"unanswered_calls,omitempty"`  // that they have made
+	LongestWait     *durationpb.Duration `protobuf:"bytes,16,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`              // that a further call to any of them may expect in the group
+	Refused         *Refusals            `protobuf:"bytes,17,opt,name=refused,proto3" json:"refused,omitempty"`                                         // on account of its services
+	Modules         uint32               `protobuf:"varint,50,opt,name=modules,proto3" json:"modules,omitempty"`                                        // different ones that its services have
+	LoadedModules   uint32               `protobuf:"varint,51,opt,name=loaded_modules,json=loadedModules,proto3" json:"loaded_modules,omitempty"`       // those of them that are in memory
+	ModuleMemory    *Usage               `protobuf:"bytes,52,opt,name=module_memory,json=moduleMemory,proto3" json:"module_memory,omitempty"`           // what they all count for, and its budget
+	OverdueReplies  int64                `protobuf:"varint,630,opt,name=overdue_replies,json=overdueReplies,proto3" json:"overdue_replies,omitempty"`   // deferred replies that have no timeout, and are over 2 minutes old
+	OverdueServices []*OverdueService    `protobuf:"bytes,631,rep,name=overdue_services,json=overdueServices,proto3" json:"overdue_services,omitempty"` // up to 8 of the services that have those, with the oldest first
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -948,6 +950,80 @@ func (x *GroupLoad) GetModuleMemory() *Usage {
 	return nil
 }
 
+func (x *GroupLoad) GetOverdueReplies() int64 {
+	if x != nil {
+		return x.OverdueReplies
+	}
+	return 0
+}
+
+func (x *GroupLoad) GetOverdueServices() []*OverdueService {
+	if x != nil {
+		return x.OverdueServices
+	}
+	return nil
+}
+
+type OverdueService struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Replies       int64                  `protobuf:"varint,2,opt,name=replies,proto3" json:"replies,omitempty"`
+	Oldest        *durationpb.Duration   `protobuf:"bytes,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverdueService) Reset() {
+	*x = OverdueService{}
+	mi := &file_api_v1_groups_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverdueService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverdueService) ProtoMessage() {}
+
+func (x *OverdueService) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_groups_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverdueService.ProtoReflect.Descriptor instead.
+func (*OverdueService) Descriptor() ([]byte, []int) {
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *OverdueService) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *OverdueService) GetReplies() int64 {
+	if x != nil {
+		return x.Replies
+	}
+	return 0
+}
+
+func (x *OverdueService) GetOldest() *durationpb.Duration {
+	if x != nil {
+		return x.Oldest
+	}
+	return nil
+}
+
 // Usage is how much is held of something that is limited.
 type Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -960,7 +1036,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_v1_groups_proto_msgTypes[6]
+	mi := &file_api_v1_groups_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1048,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[6]
+	mi := &file_api_v1_groups_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1061,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Usage) GetHeld() int64 {
@@ -1021,7 +1097,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_api_v1_groups_proto_msgTypes[7]
+	mi := &file_api_v1_groups_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1109,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[7]
+	mi := &file_api_v1_groups_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1122,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Refusals) GetPerSecond() float64 {
@@ -1075,7 +1151,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_api_v1_groups_proto_msgTypes[8]
+	mi := &file_api_v1_groups_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1163,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[8]
+	mi := &file_api_v1_groups_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1176,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Backlog) GetTo() string {
@@ -1136,7 +1212,7 @@ type TopRequest struct {
 
 func (x *TopRequest) Reset() {
 	*x = TopRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[9]
+	mi := &file_api_v1_groups_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1224,7 @@ func (x *TopRequest) String() string {
 func (*TopRequest) ProtoMessage() {}
 
 func (x *TopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[9]
+	mi := &file_api_v1_groups_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1237,7 @@ func (x *TopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
 func (*TopRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TopRequest) GetGroup() uint32 {
@@ -1202,7 +1278,7 @@ type TopResponse struct {
 
 func (x *TopResponse) Reset() {
 	*x = TopResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[10]
+	mi := &file_api_v1_groups_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1290,7 @@ func (x *TopResponse) String() string {
 func (*TopResponse) ProtoMessage() {}
 
 func (x *TopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[10]
+	mi := &file_api_v1_groups_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1303,7 @@ func (x *TopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopResponse.ProtoReflect.Descriptor instead.
 func (*TopResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TopResponse) GetServices() []*ServiceLoad {
@@ -1264,7 +1340,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_api_v1_groups_proto_msgTypes[11]
+	mi := &file_api_v1_groups_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1352,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[11]
+	mi := &file_api_v1_groups_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1365,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServiceLoad) GetAddress() string {
@@ -1388,7 +1464,7 @@ type InstanceLoad struct {
 
 func (x *InstanceLoad) Reset() {
 	*x = InstanceLoad{}
-	mi := &file_api_v1_groups_proto_msgTypes[12]
+	mi := &file_api_v1_groups_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1476,7 @@ func (x *InstanceLoad) String() string {
 func (*InstanceLoad) ProtoMessage() {}
 
 func (x *InstanceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[12]
+	mi := &file_api_v1_groups_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1489,7 @@ func (x *InstanceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceLoad.ProtoReflect.Descriptor instead.
 func (*InstanceLoad) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InstanceLoad) GetAddress() string {
@@ -1445,7 +1521,7 @@ type DirectoryRequest struct {
 
 func (x *DirectoryRequest) Reset() {
 	*x = DirectoryRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[13]
+	mi := &file_api_v1_groups_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1533,7 @@ func (x *DirectoryRequest) String() string {
 func (*DirectoryRequest) ProtoMessage() {}
 
 func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[13]
+	mi := &file_api_v1_groups_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1546,7 @@ func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
 func (*DirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{14}
 }
 
 type DirectoryResponse struct {
@@ -1484,7 +1560,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[14]
+	mi := &file_api_v1_groups_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1572,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[14]
+	mi := &file_api_v1_groups_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1585,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DirectoryResponse) GetGroups() []*Group {
@@ -1547,7 +1623,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_v1_groups_proto_msgTypes[15]
+	mi := &file_api_v1_groups_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1635,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[15]
+	mi := &file_api_v1_groups_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1648,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -1630,7 +1706,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_v1_groups_proto_msgTypes[16]
+	mi := &file_api_v1_groups_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1718,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[16]
+	mi := &file_api_v1_groups_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1731,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Replica) GetGroup() string {
@@ -1705,7 +1781,7 @@ type AddGroupRequest struct {
 
 func (x *AddGroupRequest) Reset() {
 	*x = AddGroupRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[17]
+	mi := &file_api_v1_groups_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1793,7 @@ func (x *AddGroupRequest) String() string {
 func (*AddGroupRequest) ProtoMessage() {}
 
 func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[17]
+	mi := &file_api_v1_groups_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1806,7 @@ func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddGroupRequest) GetGroup() uint32 {
@@ -1763,7 +1839,7 @@ type AddGroupResponse struct {
 
 func (x *AddGroupResponse) Reset() {
 	*x = AddGroupResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[18]
+	mi := &file_api_v1_groups_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1851,7 @@ func (x *AddGroupResponse) String() string {
 func (*AddGroupResponse) ProtoMessage() {}
 
 func (x *AddGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[18]
+	mi := &file_api_v1_groups_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1864,7 @@ func (x *AddGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupResponse.ProtoReflect.Descriptor instead.
 func (*AddGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddGroupResponse) GetAdded() bool {
@@ -1809,7 +1885,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[19]
+	mi := &file_api_v1_groups_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1897,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[19]
+	mi := &file_api_v1_groups_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1910,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DrainRequest) GetGroup() uint32 {
@@ -1863,7 +1939,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[20]
+	mi := &file_api_v1_groups_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1951,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[20]
+	mi := &file_api_v1_groups_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1964,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DrainResponse) GetPlan() *PlanResponse {
@@ -1939,7 +2015,7 @@ type RetireGroupRequest struct {
 
 func (x *RetireGroupRequest) Reset() {
 	*x = RetireGroupRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[21]
+	mi := &file_api_v1_groups_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2027,7 @@ func (x *RetireGroupRequest) String() string {
 func (*RetireGroupRequest) ProtoMessage() {}
 
 func (x *RetireGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[21]
+	mi := &file_api_v1_groups_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2040,7 @@ func (x *RetireGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireGroupRequest.ProtoReflect.Descriptor instead.
 func (*RetireGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RetireGroupRequest) GetGroup() uint32 {
@@ -2017,7 +2093,7 @@ type RetireGroupResponse struct {
 
 func (x *RetireGroupResponse) Reset() {
 	*x = RetireGroupResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[22]
+	mi := &file_api_v1_groups_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2105,7 @@ func (x *RetireGroupResponse) String() string {
 func (*RetireGroupResponse) ProtoMessage() {}
 
 func (x *RetireGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[22]
+	mi := &file_api_v1_groups_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2118,7 @@ func (x *RetireGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireGroupResponse.ProtoReflect.Descriptor instead.
 func (*RetireGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{23}
 }
 
 type SetReplicaRequest struct {
@@ -2058,7 +2134,7 @@ type SetReplicaRequest struct {
 
 func (x *SetReplicaRequest) Reset() {
 	*x = SetReplicaRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[23]
+	mi := &file_api_v1_groups_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2146,7 @@ func (x *SetReplicaRequest) String() string {
 func (*SetReplicaRequest) ProtoMessage() {}
 
 func (x *SetReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[23]
+	mi := &file_api_v1_groups_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2159,7 @@ func (x *SetReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaRequest.ProtoReflect.Descriptor instead.
 func (*SetReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetReplicaRequest) GetReplica() *Replica {
@@ -2115,7 +2191,7 @@ type SetReplicaResponse struct {
 
 func (x *SetReplicaResponse) Reset() {
 	*x = SetReplicaResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[24]
+	mi := &file_api_v1_groups_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2203,7 @@ func (x *SetReplicaResponse) String() string {
 func (*SetReplicaResponse) ProtoMessage() {}
 
 func (x *SetReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[24]
+	mi := &file_api_v1_groups_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2216,7 @@ func (x *SetReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaResponse.ProtoReflect.Descriptor instead.
 func (*SetReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{25}
 }
 
 type TrustDisksRequest struct {
@@ -2154,7 +2230,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[25]
+	mi := &file_api_v1_groups_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2242,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[25]
+	mi := &file_api_v1_groups_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2255,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TrustDisksRequest) GetGroup() string {
@@ -2208,7 +2284,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[26]
+	mi := &file_api_v1_groups_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2296,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[26]
+	mi := &file_api_v1_groups_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2309,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TrustDisksResponse) GetGroup() string {
@@ -2267,7 +2343,7 @@ type SetModuleBudgetRequest struct {
 
 func (x *SetModuleBudgetRequest) Reset() {
 	*x = SetModuleBudgetRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[27]
+	mi := &file_api_v1_groups_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2355,7 @@ func (x *SetModuleBudgetRequest) String() string {
 func (*SetModuleBudgetRequest) ProtoMessage() {}
 
 func (x *SetModuleBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[27]
+	mi := &file_api_v1_groups_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2368,7 @@ func (x *SetModuleBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetModuleBudgetRequest.ProtoReflect.Descriptor instead.
 func (*SetModuleBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetModuleBudgetRequest) GetGroup() uint32 {
@@ -2317,7 +2393,7 @@ type SetModuleBudgetResponse struct {
 
 func (x *SetModuleBudgetResponse) Reset() {
 	*x = SetModuleBudgetResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[28]
+	mi := &file_api_v1_groups_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2405,7 @@ func (x *SetModuleBudgetResponse) String() string {
 func (*SetModuleBudgetResponse) ProtoMessage() {}
 
 func (x *SetModuleBudgetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[28]
+	mi := &file_api_v1_groups_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2418,7 @@ func (x *SetModuleBudgetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetModuleBudgetResponse.ProtoReflect.Descriptor instead.
 func (*SetModuleBudgetResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{29}
 }
 
 var File_api_v1_groups_proto protoreflect.FileDescriptor
@@ -2409,7 +2485,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"lastRepair\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12 \n" +
 	"\vleader_zone\x18\xe9\x02 \x01(\tR\n" +
-	"leaderZone\"\xee\x05\n" +
+	"leaderZone\"\xe1\x06\n" +
 	"\tGroupLoad\x12\x12\n" +
 	"\x04busy\x18\x01 \x01(\x01R\x04busy\x12(\n" +
 	"\x10calls_per_second\x18\x02 \x01(\x01R\x0ecallsPerSecond\x12\x1a\n" +
@@ -2432,7 +2508,13 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\arefused\x18\x11 \x01(\v2\x15.meridian.v1.RefusalsR\arefused\x12\x18\n" +
 	"\amodules\x182 \x01(\rR\amodules\x12%\n" +
 	"\x0eloaded_modules\x183 \x01(\rR\rloadedModules\x127\n" +
-	"\rmodule_memory\x184 \x01(\v2\x12.meridian.v1.UsageR\fmoduleMemory\"1\n" +
+	"\rmodule_memory\x184 \x01(\v2\x12.meridian.v1.UsageR\fmoduleMemory\x12(\n" +
+	"\x0foverdue_replies\x18\xf6\x04 \x01(\x03R\x0eoverdueReplies\x12G\n" +
+	"\x10overdue_services\x18\xf7\x04 \x03(\v2\x1b.meridian.v1.OverdueServiceR\x0foverdueServices\"w\n" +
+	"\x0eOverdueService\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\areplies\x18\x02 \x01(\x03R\areplies\x121\n" +
+	"\x06oldest\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06oldest\"1\n" +
 	"\x05Usage\x12\x12\n" +
 	"\x04held\x18\x01 \x01(\x03R\x04held\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xa4\x01\n" +
@@ -2575,7 +2657,7 @@ func file_api_v1_groups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_api_v1_groups_proto_goTypes = []any{
 	(Condition)(0),                  // 0: meridian.v1.Condition
 	(Problem)(0),                    // 1: meridian.v1.Problem
@@ -2586,70 +2668,73 @@ var file_api_v1_groups_proto_goTypes = []any{
 	(*GroupStatus)(nil),             // 6: meridian.v1.GroupStatus
 	(*ReplicaStatus)(nil),           // 7: meridian.v1.ReplicaStatus
 	(*GroupLoad)(nil),               // 8: meridian.v1.GroupLoad
-	(*Usage)(nil),                   // 9: meridian.v1.Usage
-	(*Refusals)(nil),                // 10: meridian.v1.Refusals
-	(*Backlog)(nil),                 // 11: meridian.v1.Backlog
-	(*TopRequest)(nil),              // 12: meridian.v1.TopRequest
-	(*TopResponse)(nil),             // 13: meridian.v1.TopResponse
-	(*ServiceLoad)(nil),             // 14: meridian.v1.ServiceLoad
-	(*InstanceLoad)(nil),            // 15: meridian.v1.InstanceLoad
-	(*DirectoryRequest)(nil),        // 16: meridian.v1.DirectoryRequest
-	(*DirectoryResponse)(nil),       // 17: meridian.v1.DirectoryResponse
-	(*Group)(nil),                   // 18: meridian.v1.Group
-	(*Replica)(nil),                 // 19: meridian.v1.Replica
-	(*AddGroupRequest)(nil),         // 20: meridian.v1.AddGroupRequest
-	(*AddGroupResponse)(nil),        // 21: meridian.v1.AddGroupResponse
-	(*DrainRequest)(nil),            // 22: meridian.v1.DrainRequest
-	(*DrainResponse)(nil),           // 23: meridian.v1.DrainResponse
-	(*RetireGroupRequest)(nil),      // 24: meridian.v1.RetireGroupRequest
-	(*RetireGroupResponse)(nil),     // 25: meridian.v1.RetireGroupResponse
-	(*SetReplicaRequest)(nil),       // 26: meridian.v1.SetReplicaRequest
-	(*SetReplicaResponse)(nil),      // 27: meridian.v1.SetReplicaResponse
-	(*TrustDisksRequest)(nil),       // 28: meridian.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 29: meridian.v1.TrustDisksResponse
-	(*SetModuleBudgetRequest)(nil),  // 30: meridian.v1.SetModuleBudgetRequest
-	(*SetModuleBudgetResponse)(nil), // 31: meridian.v1.SetModuleBudgetResponse
-	nil,                             // 32: meridian.v1.Refusals.ByCauseEntry
-	(*timestamppb.Timestamp)(nil),   // 33: google.protobuf.Timestamp
-	(*BackupStatus)(nil),            // 34: meridian.v1.BackupStatus
-	(*durationpb.Duration)(nil),     // 35: google.protobuf.Duration
-	(*PlanResponse)(nil),            // 36: meridian.v1.PlanResponse
+	(*OverdueService)(nil),          // 9: meridian.v1.OverdueService
+	(*Usage)(nil),                   // 10: meridian.v1.Usage
+	(*Refusals)(nil),                // 11: meridian.v1.Refusals
+	(*Backlog)(nil),                 // 12: meridian.v1.Backlog
+	(*TopRequest)(nil),              // 13: meridian.v1.TopRequest
+	(*TopResponse)(nil),             // 14: meridian.v1.TopResponse
+	(*ServiceLoad)(nil),             // 15: meridian.v1.ServiceLoad
+	(*InstanceLoad)(nil),            // 16: meridian.v1.InstanceLoad
+	(*DirectoryRequest)(nil),        // 17: meridian.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),       // 18: meridian.v1.DirectoryResponse
+	(*Group)(nil),                   // 19: meridian.v1.Group
+	(*Replica)(nil),                 // 20: meridian.v1.Replica
+	(*AddGroupRequest)(nil),         // 21: meridian.v1.AddGroupRequest
+	(*AddGroupResponse)(nil),        // 22: meridian.v1.AddGroupResponse
+	(*DrainRequest)(nil),            // 23: meridian.v1.DrainRequest
+	(*DrainResponse)(nil),           // 24: meridian.v1.DrainResponse
+	(*RetireGroupRequest)(nil),      // 25: meridian.v1.RetireGroupRequest
+	(*RetireGroupResponse)(nil),     // 26: meridian.v1.RetireGroupResponse
+	(*SetReplicaRequest)(nil),       // 27: meridian.v1.SetReplicaRequest
+	(*SetReplicaResponse)(nil),      // 28: meridian.v1.SetReplicaResponse
+	(*TrustDisksRequest)(nil),       // 29: meridian.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 30: meridian.v1.TrustDisksResponse
+	(*SetModuleBudgetRequest)(nil),  // 31: meridian.v1.SetModuleBudgetRequest
+	(*SetModuleBudgetResponse)(nil), // 32: meridian.v1.SetModuleBudgetResponse
+	nil,                             // 33: meridian.v1.Refusals.ByCauseEntry
+	(*timestamppb.Timestamp)(nil),   // 34: google.protobuf.Timestamp
+	(*BackupStatus)(nil),            // 35: meridian.v1.BackupStatus
+	(*durationpb.Duration)(nil),     // 36: google.protobuf.Duration
+	(*PlanResponse)(nil),            // 37: meridian.v1.PlanResponse
 }
 var file_api_v1_groups_proto_depIdxs = []int32{
-	33, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
+	34, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
 	6,  // 1: meridian.v1.StatusResponse.groups:type_name -> meridian.v1.GroupStatus
 	0,  // 2: meridian.v1.StatusResponse.condition:type_name -> meridian.v1.Condition
-	34, // 3: meridian.v1.StatusResponse.backups:type_name -> meridian.v1.BackupStatus
+	35, // 3: meridian.v1.StatusResponse.backups:type_name -> meridian.v1.BackupStatus
 	5,  // 4: meridian.v1.StatusResponse.zones:type_name -> meridian.v1.ZoneStatus
 	0,  // 5: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
 	7,  // 6: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
 	8,  // 7: meridian.v1.GroupStatus.load:type_name -> meridian.v1.GroupLoad
-	11, // 8: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
+	12, // 8: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
 	1,  // 9: meridian.v1.GroupStatus.problems:type_name -> meridian.v1.Problem
-	9,  // 10: meridian.v1.GroupLoad.waiting_memory:type_name -> meridian.v1.Usage
-	9,  // 11: meridian.v1.GroupLoad.record_memory:type_name -> meridian.v1.Usage
-	9,  // 12: meridian.v1.GroupLoad.unanswered_calls:type_name -> meridian.v1.Usage
-	35, // 13: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
-	10, // 14: meridian.v1.GroupLoad.refused:type_name -> meridian.v1.Refusals
-	9,  // 15: meridian.v1.GroupLoad.module_memory:type_name -> meridian.v1.Usage
-	32, // 16: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry
-	35, // 17: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
-	2,  // 18: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
-	14, // 19: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
-	9,  // 20: meridian.v1.ServiceLoad.waiting_memory:type_name -> meridian.v1.Usage
-	9,  // 21: meridian.v1.ServiceLoad.record_memory:type_name -> meridian.v1.Usage
-	35, // 22: meridian.v1.ServiceLoad.wait:type_name -> google.protobuf.Duration
-	10, // 23: meridian.v1.ServiceLoad.refused:type_name -> meridian.v1.Refusals
-	15, // 24: meridian.v1.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	18, // 25: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
-	19, // 26: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
-	36, // 27: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
-	19, // 28: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	10, // 10: meridian.v1.GroupLoad.waiting_memory:type_name -> meridian.v1.Usage
+	10, // 11: meridian.v1.GroupLoad.record_memory:type_name -> meridian.v1.Usage
+	10, // 12: meridian.v1.GroupLoad.unanswered_calls:type_name -> meridian.v1.Usage
+	36, // 13: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
+	11, // 14: meridian.v1.GroupLoad.refused:type_name -> meridian.v1.Refusals
+	10, // 15: meridian.v1.GroupLoad.module_memory:type_name -> meridian.v1.Usage
+	9,  // 16: meridian.v1.GroupLoad.overdue_services:type_name -> meridian.v1.OverdueService
+	36, // 17: meridian.v1.OverdueService.oldest:type_name -> google.protobuf.Duration
+	33, // 18: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry
+	36, // 19: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
+	2,  // 20: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
+	15, // 21: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
+	10, // 22: meridian.v1.ServiceLoad.waiting_memory:type_name -> meridian.v1.Usage
+	10, // 23: meridian.v1.ServiceLoad.record_memory:type_name -> meridian.v1.Usage
+	36, // 24: meridian.v1.ServiceLoad.wait:type_name -> google.protobuf.Duration
+	11, // 25: meridian.v1.ServiceLoad.refused:type_name -> meridian.v1.Refusals
+	16, // 26: meridian.v1.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	19, // 27: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
+	20, // 28: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
+	37, // 29: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
+	20, // 30: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_groups_proto_init() }
@@ -2660,15 +2745,15 @@ func file_api_v1_groups_proto_init() {
 	file_api_v1_backups_proto_init()
 	file_api_v1_moves_proto_init()
 	file_api_v1_groups_proto_msgTypes[3].OneofWrappers = []any{}
-	file_api_v1_groups_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_v1_groups_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_v1_groups_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_v1_groups_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_groups_proto_rawDesc), len(file_api_v1_groups_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

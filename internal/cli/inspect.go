@@ -77,9 +77,12 @@ func writeInspection(w io.Writer, address string, page *apiv1.InspectResponse) {
 		})
 	}
 	if l := page.Replies; l != nil {
-		title := strings.Replace(counted(int(l.Total), "deferred reply"), "replys", "replies", 1)
-		writeList(w, title, "replies", l.Next, l.Items, []any{"TICKET", "FOR", "TIMEOUT", "HANDLER", "BODY", ""}, func(d *apiv1.DeferredReply) []any {
-			return append([]any{d.Ticket, cmp.Or(d.Caller, "a client")}, timerCells(d.Timeout)...)
+		title := repliesText(int(l.Total))
+		if l.Overdue > 0 {
+			title += fmt.Sprintf(`, %d of them over 2 minutes old with no timeout: "meridian abandon" ends those`, l.Overdue)
+		}
+		writeList(w, title, "replies", l.Next, l.Items, []any{"TICKET", "FOR", "AGE", "TIMEOUT", "HANDLER", "BODY", ""}, func(d *apiv1.DeferredReply) []any {
+			return append([]any{d.Ticket, cmp.Or(d.Caller, "a client"), durationText(d.Age.AsDuration())}, timerCells(d.Timeout)...)
 		})
 	}
 }

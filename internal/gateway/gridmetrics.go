@@ -61,6 +61,24 @@ func (m *gridMetrics) current() *apiv1.StatusResponse {
 	return m.status
 }
 
+// overdueMetrics name services, so each scrape gets only those that its token may see.
+type overdueMetrics []*apiv1.OverdueService
+
+func (overdueMetrics) Describe(chan<- *prometheus.Desc) {}
+
+func (all overdueMetrics) Collect(out chan<- prometheus.Metric) {
+	named := map[string]bool{} // both ends of a move may have reported one
+	for _, s := range all {
+		if named[s.Address] {
+			continue
+		}
+		named[s.Address] = true
+		one := sample{out, prometheus.Labels{"address": s.Address}}
+		one.gauge("service_overdue_replies", "The service's deferred replies that have no timeout, and are over 2 minutes old.", float64(s.Replies))
+		one.gauge("service_oldest_reply_seconds", "The age of the oldest of those.", s.Oldest.AsDuration().Seconds())
+	}
+}
+
 type sample struct {
 	out    chan<- prometheus.Metric
 	labels prometheus.Labels
@@ -113,6 +131,7 @@ func (s sample) group(g *apiv1.GroupStatus) {
 		s.gauge("group_services_leaving", "Services that are moving away.", float64(l.Leaving))
 		s.gauge("group_services_arriving", "Services that are moving here.", float64(l.Arriving))
 		s.gauge("group_old_copies", "Copies left by moves, and not yet freed.", float64(l.OldCopies))
+		s.gauge("group_overdue_replies", "Deferred replies that have no timeout, and are over 2 minutes old.", float64(l.OverdueReplies))
 		s.gauge("group_longest_wait_seconds", "The longest wait that a further call to one of its services may expect in the group.", l.LongestWait.AsDuration().Seconds())
 		for pool, u := range map[string]*apiv1.Usage{"waiting_memory": l.WaitingMemory, "record_memory": l.RecordMemory, "unanswered_calls": l.UnansweredCalls} {
 			s.with("pool", pool).gauge("group_pool_used_ratio", "How full a pool is that the group's services share.", u.Fullness())

@@ -13,6 +13,7 @@ import (
 // or a subject. `meridian top` names the services whose calls are held or refused.
 type metrics struct {
 	registry      *prometheus.Registry
+	grid          *gridMetrics
 	calls         [outcome.Codes]prometheus.Counter
 	denied        *prometheus.CounterVec
 	requests      *prometheus.CounterVec
@@ -59,7 +60,8 @@ func newMetrics(g *Gateway) (*metrics, error) {
 	add.NewCounterFunc(counter("reroutes_total", "Times that a service turned out to have moved."), func() float64 { return float64(stats().Reroutes) })
 	add.NewGaugeFunc(gauge("leaders", "Groups, the registry among them, whose leader is known."), func() float64 { return float64(stats().Leaders) })
 
-	m.registry.MustRegister(&gridMetrics{gateway: g}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.grid = &gridMetrics{gateway: g}
+	m.registry.MustRegister(m.grid, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, collector := range g.cfg.Metrics {
 		if err := m.registry.Register(collector); err != nil {
 			return nil, err

@@ -20,6 +20,7 @@ const usageTimeout = 3 * time.Second
 // serveMetrics gives a tenant only its own usage. A token with no tenant gets the gateway's and the grid's metrics, and an operator all.
 func (g *Gateway) serveMetrics(w http.ResponseWriter, r *http.Request) {
 	caller, usage := admin.Caller(r.Context()), prometheus.NewRegistry()
+	usage.MustRegister(overdueMetrics(g.admin.OverdueServices(r.Context(), g.metrics.grid.current())))
 	sources := prometheus.Gatherers{usage}
 	if caller.Tenant == "" {
 		sources = append(sources, g.metrics.registry)

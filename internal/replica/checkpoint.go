@@ -56,7 +56,6 @@ type checkpoints struct {
 	hasTurn    bool
 	dueAt      time.Duration // by age
 	replayCost time.Duration // of all entries up to the last report
-	worked     time.Duration // on entries since that report
 	recountIn  time.Duration // of that cost
 }
 
@@ -101,18 +100,16 @@ func (a *applier) wishFor(needed, askedFor uint64) {
 	}
 }
 
-// takeReplayCost estimates how long the entries since its last call would take with an empty cache. It also returns the part of
-// that which was no work here.
-func (a *applier) takeReplayCost() (cost, idle time.Duration) {
+// takeReplayCost estimates how long the entries since its last call would take with an empty cache.
+func (a *applier) takeReplayCost() time.Duration {
 	before := a.replayCost
 	a.replayCost = a.busy + time.Duration(a.r.store.SparedReads())*a.r.limits.ColdRead.Use()
-	cost = max(a.replayCost-before, 0) // a restore resets the store's count
-	idle, a.worked = max(cost-a.worked, 0), 0
+	cost := max(a.replayCost-before, 0) // a restore resets the store's count
 	if a.recountIn -= cost; a.recountIn <= 0 {
 		a.recountIn = a.r.limits.ReplayTime.Get()
 		a.r.store.Recount() // other replicas have cut meanwhile, and their replays would read the keys again
 	}
-	return cost, idle
+	return cost
 }
 
 func (a *applier) applied(bytes int, observations *control.Observations) {

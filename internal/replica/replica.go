@@ -448,7 +448,6 @@ func (r *Replica) tick() {
 	r.noteFitness()
 	r.applier.catchUp.noteCommit(r.world.Elapsed(), r.node.Commit())
 	awaited := len(r.state.tasks.Reached)+len(r.state.tasks.Checks) > 0 || r.world.Elapsed()-r.state.tasksAt < r.tickInterval()
-	r.tickGateways()
 	r.seekHashes()
 	r.limitWaitForCommit()
 	r.fetchIfLogIsKept()

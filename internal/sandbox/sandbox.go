@@ -30,7 +30,7 @@ type Status uint8
 const (
 	Replied  Status = iota // it ran, and the body is its reply
 	Rejected               // it had no effect, and the body is the reason
-	NoReply                // it ran, and gave no reply before its deadline
+	NoReply                // it ran, and gave no reply
 	Lost                   // its outcome was lost with a dead group
 )
 

@@ -6,7 +6,7 @@
 
 **The cause.** That fix names no hitch if the log shows work for the time by which a pulse is late. But a leader timed its work by the clock, so a pause within an entry was logged as work. So was an estimate of the reads that its cache had spared it.
 
-**The fix** ([`process/idle.go`](../../internal/platform/process/idle.go)). While a leader applies an entry, it reads its process's CPU time every 20 ms. It logs the time in which that stood still (`idle_micros`), and only the rest counts as work.
+**The fix** (`process/idle.go`). While a leader applies an entry, it reads its process's CPU time every 20 ms. It logs the time in which that stood still (`idle_micros`), and only the rest counts as work.
 That covers a wait for the disk too.
 
 | option | |

@@ -1,5 +1,7 @@
 # L18: the time for a deferred reply ran out through an outage
 
+**Fixed** in format 27: [a deferred reply has no time limit](../deferred-replies.md). The rest of this page is about the rule before that.
+
 **How it showed.** A call was told "gave no reply" though its service replied in the first turn that it could: after 125 s in which its callee's group was down, or its own was paused
 or had no majority, or it was frozen for a move that was then aborted, or its outcome waited for disk space.
 
@@ -62,7 +64,7 @@ The tests of `host` had let time pass with one entry a second, which is a pause 
 
 *Hitches of a callee's group,* of under 2 s. To the caller they look like a long link. Taking a late acknowledgement for a late pulse was built and run first, and not kept: with a sound callee whose acknowledgements take 0.3 s or 0.6 s
 a forgotten reply ended after 3 min 24 s or 9 min 37 s, and six tests failed. Now a service that is asked after has a pulse too, with or without tickets, and answers with the latest four spans in which that was late
-([`host/hitches.go`](../../internal/statemachine/host/hitches.go)). The caller excuses them, and passes them on to its own callers. Each loses 62 ms at each hop, so no circle keeps one up, and 62 ms count before each, so a forgotten reply ends.
+(`host/hitches.go`). The caller excuses them, and passes them on to its own callers. Each loses 62 ms at each hop, so no circle keeps one up, and 62 ms count before each, so a forgotten reply ends.
 Of 166 pauses of 0.9 s, with 17 s between them in all, 22 s count: over a link of 0.3 s too, and 43 s three calls further up. Of 375 pauses of 0.4 s, with 37 s between them, 76 s count.
 `TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply` had only acknowledgements for a callee. It now has real groups, in lines and circles, and also demands that the reply ends in time afterwards, and every pulse with it.
 `TestALongLinkIsNoHitch` and `TestAForgottenReplyEndsThoughItsCalleesAlwaysHaveHitches` are new. A group that is asked makes two more entries a second, until 4 s after the last question, and a callee whose entries are always slow now delays
@@ -141,7 +143,7 @@ A second reader agreed only that `Defer` can't be exact. The longer pauses of ot
 
 **The cause.** The [roll call](L251-a-call-back-through-an-outage.md) finds only a group that is silent for over a second after it was asked. Only callees named their shorter pauses.
 
-**The fix** ([`host/hitches.go`](../../internal/statemachine/host/hitches.go)). Each group that hears the roll called has a pulse, and names in its answer the spans in which that was late.
+**The fix** (`host/hitches.go`). Each group that hears the roll called has a pulse, and names in its answer the spans in which that was late.
 A step forward of its wall time counts as such a span too, since steady time stands still while all replicas are down. The group that asked gives the union of all spans back to its tickets, at the next pulses.
 That replaces the callees' own hitches, which were passed up chains of calls and lost 62 ms at each hop.
 

@@ -1,5 +1,7 @@
 # L1971: a part of every short pause counts against a deferred reply
 
+**Fixed** in format 27: [a deferred reply has no time limit](../deferred-replies.md). The rest of this page is about the rule before that.
+
 **Open, as a case of [L18](L18-deferred-reply-runs-out-in-an-outage.md#pauses-of-other-groups).** Found by a model that attacked L1642's fix and had written none of the code, on real processes.
 
 **How it shows.** Another group was paused for 100 ms in each 140. "No reply" came when it had been up for 51 s. With 150 ms in each 350 that was 94 s (one run each). The known issues had named only pauses of under 62 ms.

@@ -5,7 +5,7 @@ The same happened round a ring of three, with the third's group down.
 
 **The cause.** [L18's rules](L18-deferred-reply-runs-out-in-an-outage.md) follow unanswered calls. The job's call had been answered, so nothing tied the ticket to the group that was down. Nothing can: any later call may bring the reply.
 
-**The fix** ([`host/rollcall.go`](../../internal/statemachine/host/rollcall.go)). The time of all tickets stands still while anything in the grid does. About once a second, a group with tickets asks every group that has had a service and is not retired.
+**The fix** (`host/rollcall.go`). The time of all tickets stands still while anything in the grid does. About once a second, a group with tickets asks every group that has had a service and is not retired.
 One that is down doesn't acknowledge that. One that is up answers if it has a stream that stands, a service that has been frozen for a second, a message or [a move](L290-a-commit-that-the-destination-had-not-heard.md) that waits for a silent registry, work that full disks have put off,
 or a leader that has heard no gateway for 3 s [of its own running](S290-a-paused-leader-blamed-its-gateways.md). A group speaks only of what it sees itself, so no circle keeps the word up, and on a sound grid a forgotten reply ends as before.
 

@@ -5,7 +5,7 @@ The worker ran nowhere, and the client was told `no_reply` after about 2 minutes
 
 **The cause.** [The roll call](L251-a-call-back-through-an-outage.md) saw a stuck move only as a frozen service at its source, and asked the registry only for a parked message. Here there was neither.
 
-**The fix** (`awaitsRegistry` in [`host/rollcall.go`](../../internal/statemachine/host/rollcall.go)). A group also asks the registry, and says that it stands still if that is silent, while it has a sealed arrival, or an old copy that has not been released.
+**The fix** (`awaitsRegistry` in `host/rollcall.go`). A group also asks the registry, and says that it stands still if that is silent, while it has a sealed arrival, or an old copy that has not been released.
 The second is for a destination that has never had a service: it is on no roll of a group that has missed the commit too, but the source is.
 
 **The test** is `TestADeferredReplyWaitsWhileADestinationHasNotHeardOfACommit` in `sim`. Each of its two cases fails without one half of the fix. Both demand that a forgotten reply ends afterwards.

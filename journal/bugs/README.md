@@ -60,7 +60,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S970](S970-a-linked-program-was-not-flushed.md): a local grid's program could be empty after a power cut.
 - [L1700](L1700-a-late-mount-beside-an-old-disk.md): a late mount beside an old disk lost calls.
 - [L1863](L1863-calls-to-many-services-expired-behind-a-quota.md): calls to many services expired behind a quota of CPU.
-- [L1971](L1971-a-part-of-every-pause-counts.md): a part of every short pause counts against a deferred reply (open).
+- [L1971](L1971-a-part-of-every-pause-counts.md): a part of every short pause counts against a deferred reply.
 - [L1701](L1701-a-mended-folder-stayed-unwritten.md): a node's mended folder stayed unwritten.
 - [L1860](L1860-an-empty-mount-point-beside-an-old-disk.md): an empty mount point beside an old disk lost calls.
 

@@ -20,8 +20,6 @@ import (
 
 // A Grid is a set of services and a clock. It is not safe for concurrent use.
 type Grid struct {
-	// ReplyDeadline is how long a reply may be deferred, unless the service names its own time.
-	ReplyDeadline time.Duration
 	// MaxUnanswered bounds each service's unanswered calls. Lower it to see sdk.ErrNoRoom.
 	MaxUnanswered int
 	// Delay is how far the clock moves while a call between services is on its way. Raise it to see deadlines pass.
@@ -58,7 +56,8 @@ type deferredCall struct {
 	timer
 	named  bool // by DeferUntil; otherwise the timer has only a time
 	answer answer
-	waits  int // the outcomes that serve it, and have yet to come
+	caller string // empty for a client
+	opened int64
 }
 
 // An answer takes a call's outcome to its caller.
@@ -70,7 +69,6 @@ const maxSteps = 1_000_000
 // New returns an empty grid, whose clock stands at the start of the year 2000.
 func New() *Grid {
 	return &Grid{
-		ReplyDeadline: maxReplyWait,
 		MaxUnanswered: 1024,
 		services:      map[string]*service{},
 		now:           time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(),
@@ -179,7 +177,7 @@ func (g *Grid) Run() {
 	}
 }
 
-// Advance moves the clock, firing timers and ending deferred calls as they fall due.
+// Advance moves the clock, firing timers and the timeouts of deferred replies as they fall due.
 func (g *Grid) Advance(d time.Duration) {
 	end := g.now + int64(d)
 	for range maxSteps {
@@ -203,7 +201,7 @@ type event struct {
 	happen func()
 }
 
-// nextEvent returns the earliest timer or deadline. Ties go by address and name.
+// nextEvent returns the earliest timer or timeout. Ties go by address and name.
 func (g *Grid) nextEvent() (event, bool) {
 	var events []event
 	for _, address := range slices.Sorted(maps.Keys(g.services)) {
@@ -212,7 +210,7 @@ func (g *Grid) nextEvent() (event, bool) {
 			events = append(events, event{s.timers[name], func() { g.runTimer(s, name) }})
 		}
 		for _, ticket := range slices.Sorted(maps.Keys(s.deferred)) {
-			if call := s.deferred[ticket]; call.named || call.waits == 0 {
+			if call := s.deferred[ticket]; call.named {
 				events = append(events, event{call.timer, func() { g.endDeferred(s, ticket) }})
 			}
 		}

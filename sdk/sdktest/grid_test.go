@@ -78,6 +78,13 @@ func TestTheThreeOutcomes(t *testing.T) {
 	for _, body := range []string{"1h", "1s", "nonsense"} {
 		g.Start("a", "ask", body)
 	}
+	g.Advance(30 * time.Minute)
+	if open := g.OpenTickets(); len(open) != 1 || open[0] != (OpenTicket{"b", open[0].Ticket, "a", 30 * time.Minute, false}) {
+		t.Errorf("the open tickets are %v", open)
+	}
+	if young, old := g.Abandon("b", time.Hour), g.Abandon("b", time.Minute); young != 0 || old != 1 || g.OpenTickets() != nil {
+		t.Errorf("%d and then %d were abandoned, and %v are open", young, old, g.OpenTickets())
+	}
 	g.Advance(2 * time.Hour)
 	if log, _ := g.Stored("a", "log"); log != "b:nonsense:1 b:1s:0 b:1h:2 " {
 		t.Errorf("the outcomes were %q", log)
@@ -153,7 +160,7 @@ func TestLimitsAreTheGroups(t *testing.T) {
 	l := &limits.Default().Host
 	here := [...]int{maxEffectBytes, maxEffects, maxTimers, maxAddress, maxMethod}
 	there := [...]int{l.MaxEffectBytes.Get(), l.MaxEffects.Get(), l.MaxTimers.Get(), grid.MaxAddressBytes, grid.MaxMethodBytes}
-	if here != there || maxReplyWait != grid.MaxReplyWait {
+	if here != there {
 		t.Errorf("%v and %v", here, there)
 	}
 }

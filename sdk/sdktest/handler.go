@@ -13,14 +13,10 @@ import (
 // A handling is the sdk.Host of one message. It works on a copy of the service's state.
 type handling struct {
 	state
-	grid    *Grid
-	service *service
-	caller  caller
-	answer  answer // of the current call, until it is deferred
-	// serves is the ticket of the deferred call that this message follows from. Its time stands still while
-	// it waits for the outcomes of this handler's calls.
-	serves    uint64
-	awaited   int     // those outcomes
+	grid      *Grid
+	service   *service
+	caller    caller
+	answer    answer  // of the current call, until it is deferred
 	fired     *timer  // the one whose handler this is
 	pastTimes []int64 // of the timers that it has set, if those have come
 
@@ -39,7 +35,7 @@ var (
 // atomically runs a handler, and keeps its effects only if it succeeds.
 func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handling, *sdk.Context) error) (err error) {
 	g.serial++
-	h := &handling{grid: g, service: s, caller: from, answer: a, serves: g.serial, state: state{
+	h := &handling{grid: g, service: s, caller: from, answer: a, state: state{
 		maps.Clone(s.store), maps.Clone(s.timers), maps.Clone(s.deferred), s.unanswered,
 	}}
 	defer func() {
@@ -54,7 +50,6 @@ func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handl
 	}
 	h.queueTimers()
 	s.state = h.state
-	g.await(s, h.serves, h.awaited, 0)
 	g.queue = append(g.queue, slices.Concat(h.calls, h.ownReply, h.replies)...)
 	return nil
 }
@@ -87,9 +82,9 @@ func (g *Grid) runCall(s *service, from caller, method string, body []byte, a an
 	}
 }
 
-func (g *Grid) runOutcome(s *service, callee, method string, o sdk.Outcome, serves uint64) {
+func (g *Grid) runOutcome(s *service, callee, method string, o sdk.Outcome) {
 	g.noteFailure(s, method, g.atomically(s, g.asCaller(callee), nil, func(h *handling, c *sdk.Context) error {
-		if h.serves = serves; s.Outcomes[method] == nil {
+		if s.Outcomes[method] == nil {
 			return unknown(method)
 		}
 		return s.Outcomes[method](c, o)
@@ -100,7 +95,7 @@ func (g *Grid) runTimer(s *service, name string) {
 	t := s.timers[name]
 	delete(s.timers, name)
 	g.noteFailure(s, t.method, g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
-		if h.serves, h.fired = t.serves, &t; s.Timers[t.method] == nil {
+		if h.fired = &t; s.Timers[t.method] == nil {
 			return unknown(t.method)
 		}
 		return s.Timers[t.method](c, t.body)
@@ -111,35 +106,25 @@ func (g *Grid) runTimer(s *service, name string) {
 // After a panic the call stays open, as it does while a real grid tries the handler again.
 func (g *Grid) endDeferred(s *service, ticket uint64) {
 	call := s.deferred[ticket]
-	if call.named {
-		fired := call.timer
-		call.at = math.MaxInt64
-		s.deferred[ticket] = call
-		err := g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
-			if h.fired, h.serves = &fired, fired.serves; s.Timeouts[call.method] == nil {
-				panic(unknown(call.method))
-			}
-			reply, err := s.Timeouts[call.method](c, sdk.Ticket(ticket), call.body)
-			if _, open := h.deferred[ticket]; err != nil || !open {
-				return err
-			}
-			h.limit("a reply", len(reply), maxBody)
-			return h.ReplyTo(ticket, reply)
-		})
-		if g.noteFailure(s, call.method, err); err == nil || errors.Is(err, errTrap) {
-			return
+	fired := call.timer
+	call.at = math.MaxInt64
+	s.deferred[ticket] = call
+	err := g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
+		if h.fired = &fired; s.Timeouts[call.method] == nil {
+			panic(unknown(call.method))
 		}
+		reply, err := s.Timeouts[call.method](c, sdk.Ticket(ticket), call.body)
+		if _, open := h.deferred[ticket]; err != nil || !open {
+			return err
+		}
+		h.limit("a reply", len(reply), maxBody)
+		return h.ReplyTo(ticket, reply)
+	})
+	if g.noteFailure(s, call.method, err); err == nil || errors.Is(err, errTrap) {
+		return
 	}
 	delete(s.deferred, ticket)
 	call.answer(sdk.NoReply, []byte{})
-}
-
-// await changes how many outcomes a deferred call waits for, if it is still open, and gives it back the time that it has waited.
-func (g *Grid) await(s *service, ticket uint64, more int, waited int64) {
-	if call, open := s.deferred[ticket]; open && !call.named {
-		call.waits, call.at = call.waits+more, min(call.at+waited, g.now+int64(g.ReplyDeadline))
-		s.deferred[ticket] = call
-	}
 }
 
 func (g *Grid) noteFailure(s *service, method string, err error) {
@@ -207,15 +192,10 @@ func (h *handling) CallBy(deadline int64, address, method string, body []byte, o
 	h.unanswered++
 	body, context = clone(body), clone(context)
 	h.effectBytes += len(method) + len(body)
-	serves, sentAt := h.serves, g.now
-	if onOutcome != "" {
-		h.awaited++
-	}
 	answer := func(status sdk.Status, reply []byte) {
 		caller.unanswered--
 		if onOutcome != "" {
-			g.runOutcome(caller, address, onOutcome, sdk.Outcome{Status: status, Body: reply, Context: context}, serves)
-			g.await(caller, serves, -1, g.now-sentAt)
+			g.runOutcome(caller, address, onOutcome, sdk.Outcome{Status: status, Body: reply, Context: context})
 		}
 	}
 	h.calls = append(h.calls, func() {
@@ -229,7 +209,7 @@ func (h *handling) CallBy(deadline int64, address, method string, body []byte, o
 }
 
 func (h *handling) Defer() uint64 {
-	return h.deferCall(deferredCall{timer: timer{at: h.grid.now + int64(h.grid.ReplyDeadline)}})
+	return h.deferCall(deferredCall{})
 }
 
 func (h *handling) DeferUntil(at int64, onTimeout string, body []byte) uint64 {
@@ -247,6 +227,7 @@ func (h *handling) deferCall(call deferredCall) uint64 {
 	}
 	ticket := h.grid.serial
 	call.answer, h.answer = h.answer, nil
+	call.caller, call.opened = h.caller.address, h.grid.now
 	h.deferred[ticket] = call
 	return ticket
 }

@@ -23,10 +23,9 @@ const (
 
 // Its other limits.
 const (
-	maxEffects   = 1024 // of one handler: its calls, its replies, and its changes to timers, each
-	maxTimers    = 1024 // of one service
-	maxReplyWait = 2 * time.Minute
-	maxTimeout   = time.Hour // how far ahead a deferred reply's timeout may be
+	maxEffects = 1024      // of one handler: its calls, its replies, and its changes to timers, each
+	maxTimers  = 1024      // of one service
+	maxTimeout = time.Hour // how far ahead a deferred reply's timeout may be
 )
 
 var (

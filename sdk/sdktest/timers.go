@@ -13,7 +13,6 @@ type timer struct {
 	at     int64
 	method string
 	body   []byte
-	serves uint64 // see handling
 
 	setBy, setIn uint64 // the handler's serial and its entry, if the time had come by then
 	turn         uint64 // that entry, if it counts as set for that very time
@@ -42,7 +41,7 @@ func (h *handling) CancelTimer(name string) {
 
 func (h *handling) newTimer(at int64, method string, body []byte) timer {
 	h.countTimerChange()
-	g, t := h.grid, timer{at: at, askedFor: at, method: method, body: clone(body), serves: h.serves}
+	g, t := h.grid, timer{at: at, askedFor: at, method: method, body: clone(body)}
 	if at <= g.now {
 		t.setBy, t.setIn, h.pastTimes = g.serial, g.entry, append(h.pastTimes, at)
 	}

@@ -49,6 +49,8 @@ const (
 	GridLogsProcedure = "/meridian.v1.Grid/Logs"
 	// GridInspectProcedure is the fully-qualified name of the Grid's Inspect RPC.
 	GridInspectProcedure = "/meridian.v1.Grid/Inspect"
+	// GridAbandonProcedure is the fully-qualified name of the Grid's Abandon RPC.
+	GridAbandonProcedure = "/meridian.v1.Grid/Abandon"
 	// GridExportProcedure is the fully-qualified name of the Grid's Export RPC.
 	GridExportProcedure = "/meridian.v1.Grid/Export"
 	// GridImportProcedure is the fully-qualified name of the Grid's Import RPC.
@@ -141,6 +143,9 @@ type GridClient interface {
 	Logs(context.Context, *connect.Request[v1.LogsRequest]) (*connect.Response[v1.LogsResponse], error)
 	// Inspect lists a service's keys, timers, open calls and deferred replies. Role: deploy.
 	Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error)
+	// Abandon ends a service's old deferred replies that have no timeout. Their callers get no_reply. The service keeps its answer to a
+	// request with an Idempotency-Key for 5 minutes. Role: deploy.
+	Abandon(context.Context, *connect.Request[v1.AbandonRequest]) (*connect.Response[v1.AbandonResponse], error)
 	// Export reads a service's state as of one moment, while it runs. Role: deploy.
 	Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.ServerStreamForClient[v1.ExportResponse], error)
 	// Import fills a service that was deployed with importing set, a page at a time. Role: deploy.
@@ -276,6 +281,12 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+GridInspectProcedure,
 			connect.WithSchema(gridMethods.ByName("Inspect")),
+			connect.WithClientOptions(opts...),
+		),
+		abandon: connect.NewClient[v1.AbandonRequest, v1.AbandonResponse](
+			httpClient,
+			baseURL+GridAbandonProcedure,
+			connect.WithSchema(gridMethods.ByName("Abandon")),
 			connect.WithClientOptions(opts...),
 		),
 		export: connect.NewClient[v1.ExportRequest, v1.ExportResponse](
@@ -507,6 +518,7 @@ type gridClient struct {
 	listServices    *connect.Client[v1.ListServicesRequest, v1.ListServicesResponse]
 	logs            *connect.Client[v1.LogsRequest, v1.LogsResponse]
 	inspect         *connect.Client[v1.InspectRequest, v1.InspectResponse]
+	abandon         *connect.Client[v1.AbandonRequest, v1.AbandonResponse]
 	export          *connect.Client[v1.ExportRequest, v1.ExportResponse]
 	_import         *connect.Client[v1.ImportRequest, v1.ImportResponse]
 	order           *connect.Client[v1.OrderRequest, v1.OrderResponse]
@@ -583,6 +595,11 @@ func (c *gridClient) Logs(ctx context.Context, req *connect.Request[v1.LogsReque
 // Inspect calls meridian.v1.Grid.Inspect.
 func (c *gridClient) Inspect(ctx context.Context, req *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {
 	return c.inspect.CallUnary(ctx, req)
+}
+
+// Abandon calls meridian.v1.Grid.Abandon.
+func (c *gridClient) Abandon(ctx context.Context, req *connect.Request[v1.AbandonRequest]) (*connect.Response[v1.AbandonResponse], error) {
+	return c.abandon.CallUnary(ctx, req)
 }
 
 // Export calls meridian.v1.Grid.Export.
@@ -783,6 +800,9 @@ type GridHandler interface {
 	Logs(context.Context, *connect.Request[v1.LogsRequest]) (*connect.Response[v1.LogsResponse], error)
 	// Inspect lists a service's keys, timers, open calls and deferred replies. Role: deploy.
 	Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error)
+	// Abandon ends a service's old deferred replies that have no timeout. Their callers get no_reply. The service keeps its answer to a
+	// request with an Idempotency-Key for 5 minutes. Role: deploy.
+	Abandon(context.Context, *connect.Request[v1.AbandonRequest]) (*connect.Response[v1.AbandonResponse], error)
 	// Export reads a service's state as of one moment, while it runs. Role: deploy.
 	Export(context.Context, *connect.Request[v1.ExportRequest], *connect.ServerStream[v1.ExportResponse]) error
 	// Import fills a service that was deployed with importing set, a page at a time. Role: deploy.
@@ -914,6 +934,12 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		GridInspectProcedure,
 		svc.Inspect,
 		connect.WithSchema(gridMethods.ByName("Inspect")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridAbandonHandler := connect.NewUnaryHandler(
+		GridAbandonProcedure,
+		svc.Abandon,
+		connect.WithSchema(gridMethods.ByName("Abandon")),
 		connect.WithHandlerOptions(opts...),
 	)
 	gridExportHandler := connect.NewServerStreamHandler(
@@ -1150,6 +1176,8 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridLogsHandler.ServeHTTP(w, r)
 		case GridInspectProcedure:
 			gridInspectHandler.ServeHTTP(w, r)
+		case GridAbandonProcedure:
+			gridAbandonHandler.ServeHTTP(w, r)
 		case GridExportProcedure:
 			gridExportHandler.ServeHTTP(w, r)
 		case GridImportProcedure:
@@ -1261,6 +1289,10 @@ func (UnimplementedGridHandler) Logs(context.Context, *connect.Request[v1.LogsRe
 
 func (UnimplementedGridHandler) Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Inspect is not implemented"))
+}
+
+func (UnimplementedGridHandler) Abandon(context.Context, *connect.Request[v1.AbandonRequest]) (*connect.Response[v1.AbandonResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Abandon is not implemented"))
 }
 
 func (UnimplementedGridHandler) Export(context.Context, *connect.Request[v1.ExportRequest], *connect.ServerStream[v1.ExportResponse]) error {

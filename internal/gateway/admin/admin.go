@@ -60,6 +60,7 @@ var Roles = map[string]token.Role{
 	apiv1connect.GridExportProcedure:      token.Deploy,
 	apiv1connect.GridImportProcedure:      token.Deploy,
 	apiv1connect.GridLogsProcedure:        token.Deploy,
+	apiv1connect.GridAbandonProcedure:     token.Deploy,
 	apiv1connect.GridInspectProcedure:     token.Deploy,
 
 	apiv1connect.GridOrderProcedure:           token.Operate,

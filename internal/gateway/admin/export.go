@@ -37,6 +37,8 @@ func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequ
 	switch {
 	case page.Importing:
 		return errorf(connect.CodeFailedPrecondition, "%q is still being imported or revived, and has only part of its state: run that command again", address)
+	case leftOut.GetReplies() > 0 && !r.Msg.DataOnly:
+		return errorf(connect.CodeFailedPrecondition, "an export of %q would leave out %s: ask for the data only (--data-only) to do without. %s", address, leftOut.Words(), control.ForgottenRepliesStay)
 	case leftOut != nil && !r.Msg.DataOnly:
 		return errorf(connect.CodeFailedPrecondition, "an export of %q would leave out %s: ask for the data only (--data-only) to do without", address, leftOut.Words())
 	}
@@ -191,20 +193,33 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 	return connect.NewResponse(new(apiv1.ImportResponse)), nil
 }
 
-// call makes one call in a session of its own.
-func (s *Server) call(ctx context.Context, address, method string, body []byte) error {
+// callIn makes one of a session's calls, for the request's caller.
+func (s *Server) callIn(ctx context.Context, session string, number uint64, address, method string, body []byte) (router.Outcome, error) {
 	caller := Caller(ctx)
 	call := router.Call{
 		Address: []byte(address), Method: []byte(method), Body: body,
-		Caller: caller.Caller(), Session: caller.Session([]byte(rand.Text())), Number: 1, Eras: router.RoutersEra,
+		Caller: caller.Caller(), Session: caller.Session([]byte(session)), Number: number, Eras: router.RoutersEra,
 		FirstSent: grid.Time(s.cfg.Router.Now().UnixNano()), Timeout: within(ctx, pageTimeout),
 	}
 	o, err := await(ctx, func(done func(router.Outcome, error)) {
 		s.cfg.Router.Call([]router.Call{call}, func(o router.Outcome) { done(o, nil) })
 	})
+	if err != nil {
+		return o, unavailable("the service has not answered, and may or may not have acted")
+	}
+	return o, nil
+}
+
+func unanswered(o router.Outcome) error {
+	return unavailable("%s", cmp.Or(strings.ToValidUTF8(string(o.Body), "?"), o.Code.Title()))
+}
+
+// call makes one call in a session of its own.
+func (s *Server) call(ctx context.Context, address, method string, body []byte) error {
+	o, err := s.callIn(ctx, rand.Text(), 1, address, method, body)
 	switch {
 	case err != nil:
-		return unavailable("the service has not answered, and may or may not have acted")
+		return err
 	case o.Code == outcome.Replied:
 		return nil
 	case o.Code == outcome.Rejected && string(o.Body) == grid.OpenAlready:
@@ -214,5 +229,5 @@ func (s *Server) call(ctx context.Context, address, method string, body []byte) 
 	case o.Code == outcome.UnknownAddress:
 		return errorf(connect.CodeNotFound, "there is no service at %q: deploy it with importing set", address)
 	}
-	return unavailable("%s", cmp.Or(strings.ToValidUTF8(string(o.Body), "?"), o.Code.Title()))
+	return unanswered(o)
 }

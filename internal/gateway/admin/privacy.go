@@ -120,6 +120,9 @@ func (s *Server) censorStatus(ctx context.Context, status *apiv1.StatusResponse)
 	status.Stuck, status.Refusing = c.lines(status.Stuck), c.lines(status.Refusing)
 	for _, g := range status.Groups {
 		g.Stuck, g.Refusing = c.lines(g.Stuck), c.lines(g.Refusing)
+		if g.Load != nil {
+			g.Load.OverdueServices = c.overdue(g.Load.OverdueServices)
+		}
 	}
 	if Caller(ctx).Tenant == "" {
 		return status

@@ -30,6 +30,7 @@ var tenantRoles = map[string]token.Role{
 	apiv1connect.GridExportProcedure:      token.Deploy,
 	apiv1connect.GridImportProcedure:      token.Deploy,
 	apiv1connect.GridLogsProcedure:        token.Deploy,
+	apiv1connect.GridAbandonProcedure:     token.Deploy,
 	apiv1connect.GridInspectProcedure:     token.Deploy,
 	apiv1connect.GridSetAudienceProcedure: token.Deploy,
 	apiv1connect.GridSetTenantProcedure:   token.Deploy,

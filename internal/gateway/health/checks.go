@@ -27,6 +27,7 @@ var checks = []func(*view, *group){
 	checkModules,
 	checkClocks,
 	checkCalendars,
+	checkReplies,
 	checkWaits,
 }
 
@@ -95,9 +96,7 @@ func checkStreams(v *view, g *group) {
 		}
 		receiver, waited := v.find(b.Group), seconds(b.StalledNanos)
 		if receiver != nil && !receiver.HasQuorum() {
-			if !b.OnlyRollCalls { // those go to every group, whether or not this one has anything for it
-				g.report(apiv1.Problem_PROBLEM_PEER_DOWN, "%d bytes have waited %v for %s, which is down", b.Bytes, waited, nameOf(b.Group))
-			}
+			g.report(apiv1.Problem_PROBLEM_PEER_DOWN, "%d bytes have waited %v for %s, which is down", b.Bytes, waited, nameOf(b.Group))
 			continue
 		}
 		g.report(apiv1.Problem_PROBLEM_STREAM_STALLED, "%d bytes have waited %v for %s to take them", b.Bytes, waited, nameOf(b.Group))
@@ -135,6 +134,21 @@ func checkMigrations(v *view, g *group) {
 		if m.Group == g.Group.Group {
 			g.report(remark, "%s has waited %v to run its migration, and can't be moved or upgraded until it has", m.Address, seconds(m.Nanos))
 		}
+	}
+}
+
+// checkReplies names the services that may have forgotten a reply. That is no problem of their group's.
+func checkReplies(_ *view, g *group) {
+	overdue := g.Load.GetOverdueReplies()
+	for _, s := range overdue.GetNamed() {
+		replies := fmt.Sprint(s.Replies, " deferred replies open for up to")
+		if s.Replies == 1 {
+			replies = "a deferred reply open for"
+		}
+		g.report(remark, `%s has had %s %v, with no timeout: see "meridian inspect", and "meridian abandon"`, s.Address, replies, seconds(s.OldestNanos))
+	}
+	if more := overdue.GetServices() - int64(len(overdue.GetNamed())); more > 0 {
+		g.report(remark, "more of its services have old deferred replies with no timeout: %d in all", overdue.Services)
 	}
 }
 

@@ -39,10 +39,6 @@ func (p *pair) backlog(age, stalled int64) {
 	p.groups[0].Replicas[0].Streams = []*control.Backlog{{Group: 1, Bytes: 8 << 20, AgeNanos: age, StalledNanos: stalled}}
 }
 
-func (p *pair) rollCall(stalled int64) {
-	p.groups[0].Replicas[0].Streams = []*control.Backlog{{Group: 1, Bytes: 8, AgeNanos: stalled, StalledNanos: stalled, OnlyRollCalls: true}}
-}
-
 func (p *pair) move(stalled bool) {
 	p.survey.Stuck = []*request.StuckMoves{{Source: 0, Destination: 1, Moves: 1, Example: "move 7 waits", Stalled: stalled}}
 }
@@ -103,12 +99,13 @@ func TestJudge(t *testing.T) {
 			"stalled: healthy, stalled calls_stalled", "has had work for 1m0s"},
 		{"a leader that is held up", func(p *pair) { p.groups[1].Replicas[0].StalledNanos, p.groups[1].Load = int64(2*time.Second), nil },
 			"degraded: healthy, degraded calls_slow", "too busy to answer"},
+		{"a forgotten reply", func(p *pair) {
+			p.groups[0].Load.OverdueReplies = &control.OverdueReplies{Services: 1, Named: []*control.OverdueReplies_Service{{Address: "cart", Replies: 2, OldestNanos: 3 * minute}}}
+		}, "healthy: healthy, healthy", "group 0: cart has had 2 deferred replies open for up to 3m0s"},
 		{"a long freeze", func(p *pair) { p.freeze(minute) }, "stalled: stalled calls_stalled, healthy", "cart has been blocked for 1m0s"},
 		{"a stream between live groups", func(p *pair) { p.backlog(minute, minute) },
 			"stalled: stalled stream_stalled, stalled stream_stalled", "8388608 bytes have waited 1m0s for group 1"},
 		{"a move between live groups", func(p *pair) { p.move(true) }, "stalled: stalled move_stalled, stalled move_stalled", "move 7"},
-		{"a roll call to a dead group", func(p *pair) { p.rollCall(minute); p.kill(1) }, "down: healthy, down no_quorum", "group 1: 0 of 3"},
-		{"a roll call between live groups", func(p *pair) { p.rollCall(minute) }, "stalled: stalled stream_stalled, stalled stream_stalled", "8 bytes have waited"},
 		{"a stream and a move to a dead group", func(p *pair) { p.backlog(minute, minute); p.move(true); p.kill(1) },
 			"down: degraded peer_down, down no_quorum", "group 1: 0 of 3"},
 	} {

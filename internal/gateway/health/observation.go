@@ -116,8 +116,16 @@ func describeLoad(l *control.Load) *apiv1.GroupLoad {
 		Calls: l.Calls, Rejects: l.Rejects, Forwarded: l.Forwarded,
 		WaitingMemory: describePool(l.WaitingMemory), RecordMemory: describePool(l.RecordMemory), UnansweredCalls: describePool(l.UnansweredCalls),
 		Modules: uint32(len(l.Modules.GetIds())), LoadedModules: l.Modules.GetLoaded(), ModuleMemory: &apiv1.Usage{Held: l.Modules.GetBytes(), Limit: l.Modules.GetBudget()},
-		LongestWait: durationpb.New(time.Duration(l.LongestWaitNanos)),
+		LongestWait:    durationpb.New(time.Duration(l.LongestWaitNanos)),
+		OverdueReplies: l.OverdueReplies.GetReplies(), OverdueServices: describeOverdue(l.OverdueReplies),
 	}
+}
+
+func describeOverdue(overdue *control.OverdueReplies) (services []*apiv1.OverdueService) {
+	for _, s := range overdue.GetNamed() {
+		services = append(services, &apiv1.OverdueService{Address: s.Address, Replies: s.Replies, Oldest: durationpb.New(time.Duration(s.OldestNanos))})
+	}
+	return services
 }
 
 func describePool(p *control.Pool) *apiv1.Usage {

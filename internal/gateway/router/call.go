@@ -181,6 +181,12 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 	}
 	c.waiters = append(c.waiters, w)
 	t.reviewBy(c, w.until)
+	if in.Deadline == grid.Withdrawn && c.wasTaken && c.deadline != grid.Withdrawn {
+		c.deadline = grid.Withdrawn // its service must hear of that, for it may end a deferred reply
+		if c.state == taken && s.reachable() {
+			t.send(c)
+		}
+	}
 	if c.ack && c.state == held && s.reachable() {
 		t.send(c) // it passes the queue, which may stand for want of it
 	}

@@ -11,6 +11,4 @@ type Client struct {
 	MaxStampLead Duration `default:"1m" draw:"1s.."`
 	// MaxGapWait is how long a call waits for one with a lower number.
 	MaxGapWait Duration `default:"5s" draw:"1ms.."`
-	// MaxReplyWait is how long a reply may be put off, while its service could give it.
-	MaxReplyWait Duration `default:"2m" draw:"1ms.."`
 }

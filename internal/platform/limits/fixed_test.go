@@ -20,7 +20,7 @@ var simulated = strings.Fields("gateway/router replica replica/consensus replica
 var fixed = map[string]string{
 	"backups': a layout, a check of a request, or a hint": `machine.cutSpace calls.IncarnationBits host.incarnationGap replica.maxBackupPageBytes replica.splitBytes replica.awaitedCheckpoints
 		replica.usualEntries replica.usualQuestions replica.backupSilence`,
-	"a name, a version or part of a format": `consensus.learnerIDs sessions.Deferred host.lookupSpace host.migrationSpace host.secretSpace host.watchSpace host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
+	"a name, a version or part of a format": `consensus.learnerIDs sessions.Deferred host.lookupSpace host.migrationSpace host.secretSpace tickets.storedAhead host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		sessions.eraLength sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
 		host.shed host.spilledCall host.spilledOutcome host.spillSpace host.deedSpace replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `consensus.dealRations host.maxFactor host.recordKinds moves.View replica.link replica.onLost replica.due replica.gatherObservations
@@ -29,10 +29,10 @@ var fixed = map[string]string{
 	"the size of a buffer":               `host.gatheredTurns host.keptBufferBytes host.messageStart machine.foreseenMessages mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
 	"it shapes only what is reported": `transfer.accountIntervals host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.send
-		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
+		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed host.namedOverdue`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers consensus.growthTicks replica.budgetMemory replica.turnsPerRest replica.shortStep host.recordsPerMicrosecond sessions.deferredRecordBytes host.calendarSlack host.leastRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.scanWeight budgets.StepWork host.calleeWork
 		budgets.OutcomeWork budgets.RecordWork budgets.ReviewWork budgets.ReadByteWork budgets.UndoByteWork budgets.WriteByteWork host.tolerance host.fullWeight
-		host.gapsBefore host.gapsAfter host.maxTrials host.maxHops host.hopsPerGap calls.LeastToAsk host.momentsPerGap sessions.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders stream.leastRoundBytes router.maxRenumbered
+		host.absenceChecks host.maxTrials host.maxHops calls.LeastToAsk sessions.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders stream.leastRoundBytes router.maxRenumbered
 		schedule.hotLoad schedule.muchBetter moves.nearlyCopied registry.addressShare registry.migrationShare registry.moduleShare placement.BudgetShare transfer.caching replica.entryOverheadBytes replica.ackDelay replica.replaySteps replica.gainPart replica.slowdownStep replica.easingIntervals replica.slowdownMemory replica.overloadedIntervals
 		replica.provenFor replica.provenPatience replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures host.KeptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `mailbox.MessageBytes mailbox.HoldBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes

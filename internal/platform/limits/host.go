@@ -170,10 +170,6 @@ type Host struct {
 	SweepGrain Duration `default:"100ms" draw:"1us..1s"`
 	// SweepRest is the time between the sweeps of one service, each of which reads all its records.
 	SweepRest Duration `default:"2s" draw:"1ms.."`
-	// ReplyTick is the longest time between them while it has put off a reply.
-	ReplyTick Duration `default:"5s" draw:"100ms.."`
-	// ReplyGap is the delay, of such a service's step or of an acknowledgement by its callee's group, that is taken for an outage.
-	ReplyGap Duration `default:"1s" draw:"500ms.."`
 	// SweepItems is how many records of one kind a sweep deals with before it lets calls run.
 	SweepItems Count `default:"1024" draw:"1.."`
 	// TidyRecords is how many records are written back in one step before a checkpoint.

@@ -33,7 +33,7 @@ func TestALimitIsReachedOnlyWhenItTakesEffect(t *testing.T) {
 func TestClientsAreToldTheDefaults(t *testing.T) {
 	c := Default().Client
 	if c.OutcomeTTL.Get() != grid.OutcomeTTL || c.SessionTTL.Get() != grid.SessionTTL || c.MaxStampLead.Get() != grid.MaxStampLead ||
-		c.MaxGapWait.Get() != grid.MaxGapWait || c.MaxReplyWait.Get() != grid.MaxReplyWait {
+		c.MaxGapWait.Get() != grid.MaxGapWait {
 		t.Error("the defaults differ from the constants in package grid")
 	}
 }

@@ -55,7 +55,6 @@ type World struct {
 	spreads     chan *spread
 	parallelism int
 	crowd       crowd
-	idleMeter   idleMeter
 
 	spareSpreads chan *spread // see InSpareTime
 	sparing      bool

@@ -137,16 +137,6 @@ func InSpareTime(w World, f func()) {
 	f()
 }
 
-// IdleIn calls f, and returns for how long the node didn't run meanwhile: it was paused, or only waited for its disk.
-// Only the lane that uses Spread may use it.
-func IdleIn(w World, f func()) time.Duration {
-	if w, ok := w.(interface{ IdleIn(func()) time.Duration }); ok {
-		return w.IdleIn(f)
-	}
-	f()
-	return 0
-}
-
 // Cores returns the most jobs that a world's Spread runs side by side.
 func Cores(w World) int {
 	if c, ok := w.(interface{ Cores() int }); ok {

@@ -453,7 +453,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -3540,8 +3540,6 @@ type Observations struct {
 	WorkMicros uint32 `protobuf:"varint,8,opt,name=work_micros,json=workMicros,proto3" json:"work_micros,omitempty"`
 	// How long the entries since the last such figure would take to apply after a restart. It makes checkpoints due.
 	ReplayMicros uint32 `protobuf:"varint,20,opt,name=replay_micros,json=replayMicros,proto3" json:"replay_micros,omitempty"`
-	// The part of that which was no work for the leader: its pauses, its waits for the disk, and the reads that its cache spared it.
-	IdleMicros uint32 `protobuf:"varint,21,opt,name=idle_micros,json=idleMicros,proto3" json:"idle_micros,omitempty"`
 	// The wall time at this entry, if it has not kept pace with the entries' stamps, which are steady time.
 	Wall *int64 `protobuf:"varint,30,opt,name=wall,proto3,oneof" json:"wall,omitempty"`
 	// A replica needs a whole state. Each follower pins a checkpoint of exactly this entry, so that any of them can serve it.
@@ -3555,8 +3553,6 @@ type Observations struct {
 	// The last index at which a majority is known to have had the same state hash, and that state hash.
 	VerifiedIndex uint64 `protobuf:"varint,15,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
 	VerifiedHash  uint64 `protobuf:"fixed64,16,opt,name=verified_hash,json=verifiedHash,proto3" json:"verified_hash,omitempty"`
-	// The leader has lately heard from no gateway, so no client can call.
-	NoGateway bool `protobuf:"varint,71,opt,name=no_gateway,json=noGateway,proto3" json:"no_gateway,omitempty"`
 	// By how many percent small moves to and from this group should take longer, for the sake of its callers.
 	Slowdown *uint32 `protobuf:"varint,490,opt,name=slowdown,proto3,oneof" json:"slowdown,omitempty"`
 	// What keys the services' random bytes from now on. The registry makes its keys for deeds from it.
@@ -3723,13 +3719,6 @@ func (x *Observations) GetReplayMicros() uint32 {
 	return 0
 }
 
-func (x *Observations) GetIdleMicros() uint32 {
-	if x != nil {
-		return x.IdleMicros
-	}
-	return 0
-}
-
 func (x *Observations) GetWall() int64 {
 	if x != nil && x.Wall != nil {
 		return *x.Wall
@@ -3777,13 +3766,6 @@ func (x *Observations) GetVerifiedHash() uint64 {
 		return x.VerifiedHash
 	}
 	return 0
-}
-
-func (x *Observations) GetNoGateway() bool {
-	if x != nil {
-		return x.NoGateway
-	}
-	return false
 }
 
 func (x *Observations) GetSlowdown() uint32 {
@@ -6544,8 +6526,7 @@ type Backlog struct {
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	AgeNanos      int64                  `protobuf:"varint,3,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
-	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"`      // for how much of that time the group has acknowledged nothing
-	OnlyRollCalls bool                   `protobuf:"varint,41,opt,name=only_roll_calls,json=onlyRollCalls,proto3" json:"only_roll_calls,omitempty"` // no call, outcome or move is among what waits
+	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"` // for how much of that time the group has acknowledged nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6608,13 +6589,6 @@ func (x *Backlog) GetStalledNanos() int64 {
 	return 0
 }
 
-func (x *Backlog) GetOnlyRollCalls() bool {
-	if x != nil {
-		return x.OnlyRollCalls
-	}
-	return false
-}
-
 // Load is what a group does, over the last few seconds.
 type Load struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -6632,9 +6606,10 @@ type Load struct {
 	Calls                uint64            `protobuf:"varint,11,opt,name=calls,proto3" json:"calls,omitempty"`
 	Rejects              uint64            `protobuf:"varint,12,opt,name=rejects,proto3" json:"rejects,omitempty"`
 	Forwarded            uint64            `protobuf:"varint,13,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	Stuck                []string          `protobuf:"bytes,14,rep,name=stuck,proto3" json:"stuck,omitempty"`                                   // whatever else an operator should know, in words
-	Blocked              []*BlockedService `protobuf:"bytes,40,rep,name=blocked,proto3" json:"blocked,omitempty"`                               // the few that have been blocked longest, longest first
-	CalendarLead         *CalendarLead     `protobuf:"bytes,30,opt,name=calendar_lead,json=calendarLead,proto3" json:"calendar_lead,omitempty"` // unset if no service's calendar is ahead
+	Stuck                []string          `protobuf:"bytes,14,rep,name=stuck,proto3" json:"stuck,omitempty"`                                          // whatever else an operator should know, in words
+	Blocked              []*BlockedService `protobuf:"bytes,40,rep,name=blocked,proto3" json:"blocked,omitempty"`                                      // the few that have been blocked longest, longest first
+	OverdueReplies       *OverdueReplies   `protobuf:"bytes,630,opt,name=overdue_replies,json=overdueReplies,proto3" json:"overdue_replies,omitempty"` // unset if there are none
+	CalendarLead         *CalendarLead     `protobuf:"bytes,30,opt,name=calendar_lead,json=calendarLead,proto3" json:"calendar_lead,omitempty"`        // unset if no service's calendar is ahead
 	WaitingMemory        *Pool             `protobuf:"bytes,70,opt,name=waiting_memory,json=waitingMemory,proto3" json:"waiting_memory,omitempty"`
 	RecordMemory         *Pool             `protobuf:"bytes,71,opt,name=record_memory,json=recordMemory,proto3" json:"record_memory,omitempty"`
 	UnansweredCalls      *Pool             `protobuf:"bytes,72,opt,name=unanswered_calls,json=unansweredCalls,proto3" json:"unanswered_calls,omitempty"`
@@ -6783,6 +6758,13 @@ func (x *Load) GetStuck() []string {
 func (x *Load) GetBlocked() []*BlockedService {
 	if x != nil {
 		return x.Blocked
+	}
+	return nil
+}
+
+func (x *Load) GetOverdueReplies() *OverdueReplies {
+	if x != nil {
+		return x.OverdueReplies
 	}
 	return nil
 }
@@ -7332,6 +7314,67 @@ func (x *Refused) GetPerSecond() float64 {
 	return 0
 }
 
+// OverdueReplies are a group's deferred replies that have no timeout, and are older than grid.OverdueReply.
+type OverdueReplies struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Services      int64                     `protobuf:"varint,1,opt,name=services,proto3" json:"services,omitempty"`
+	Replies       int64                     `protobuf:"varint,2,opt,name=replies,proto3" json:"replies,omitempty"`
+	Named         []*OverdueReplies_Service `protobuf:"bytes,3,rep,name=named,proto3" json:"named,omitempty"` // a few of those services
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverdueReplies) Reset() {
+	*x = OverdueReplies{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverdueReplies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverdueReplies) ProtoMessage() {}
+
+func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverdueReplies.ProtoReflect.Descriptor instead.
+func (*OverdueReplies) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *OverdueReplies) GetServices() int64 {
+	if x != nil {
+		return x.Services
+	}
+	return 0
+}
+
+func (x *OverdueReplies) GetReplies() int64 {
+	if x != nil {
+		return x.Replies
+	}
+	return 0
+}
+
+func (x *OverdueReplies) GetNamed() []*OverdueReplies_Service {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
 // A CalendarLead describes the services whose calendars are ahead of their group's wall time.
 type CalendarLead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7344,7 +7387,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7356,7 +7399,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7369,7 +7412,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7407,7 +7450,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7419,7 +7462,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7432,7 +7475,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7495,7 +7538,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7507,7 +7550,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7520,7 +7563,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -7654,7 +7697,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7666,7 +7709,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7679,7 +7722,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -7758,7 +7801,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7770,7 +7813,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7817,6 +7860,66 @@ func (x *FateQuestion_Call) GetNumber() uint64 {
 func (x *FateQuestion_Call) GetFirstSent() int64 {
 	if x != nil {
 		return x.FirstSent
+	}
+	return 0
+}
+
+type OverdueReplies_Service struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Replies       int64                  `protobuf:"varint,2,opt,name=replies,proto3" json:"replies,omitempty"`
+	OldestNanos   int64                  `protobuf:"varint,3,opt,name=oldest_nanos,json=oldestNanos,proto3" json:"oldest_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverdueReplies_Service) Reset() {
+	*x = OverdueReplies_Service{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverdueReplies_Service) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverdueReplies_Service) ProtoMessage() {}
+
+func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverdueReplies_Service.ProtoReflect.Descriptor instead.
+func (*OverdueReplies_Service) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76, 0}
+}
+
+func (x *OverdueReplies_Service) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *OverdueReplies_Service) GetReplies() int64 {
+	if x != nil {
+		return x.Replies
+	}
+	return 0
+}
+
+func (x *OverdueReplies_Service) GetOldestNanos() int64 {
+	if x != nil {
+		return x.OldestNanos
 	}
 	return 0
 }
@@ -8060,7 +8163,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\x9f\b\n" +
+	"\x06STAGED\x10\xac\x02\"\xeb\a\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -8083,9 +8186,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x1f\n" +
 	"\vwork_micros\x18\b \x01(\rR\n" +
 	"workMicros\x12#\n" +
-	"\rreplay_micros\x18\x14 \x01(\rR\freplayMicros\x12\x1f\n" +
-	"\vidle_micros\x18\x15 \x01(\rR\n" +
-	"idleMicros\x12\x17\n" +
+	"\rreplay_micros\x18\x14 \x01(\rR\freplayMicros\x12\x17\n" +
 	"\x04wall\x18\x1e \x01(\x03H\x00R\x04wall\x88\x01\x01\x12\x1b\n" +
 	"\tpin_image\x18< \x01(\bR\bpinImage\x126\n" +
 	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertime\x12!\n" +
@@ -8093,15 +8194,13 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vwrite_price\x18\xa4\x03 \x01(\rR\n" +
 	"writePrice\x12%\n" +
 	"\x0everified_index\x18\x0f \x01(\x04R\rverifiedIndex\x12#\n" +
-	"\rverified_hash\x18\x10 \x01(\x06R\fverifiedHash\x12\x1d\n" +
-	"\n" +
-	"no_gateway\x18G \x01(\bR\tnoGateway\x12 \n" +
+	"\rverified_hash\x18\x10 \x01(\x06R\fverifiedHash\x12 \n" +
 	"\bslowdown\x18\xea\x03 \x01(\rH\x01R\bslowdown\x88\x01\x01\x12\x17\n" +
 	"\x06secret\x18\xea\x02 \x01(\fR\x06secret\x12\x15\n" +
 	"\x05cores\x18\xf2\x02 \x01(\rR\x05coresB\a\n" +
 	"\x05_wallB\v\n" +
 	"\t_slowdownJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
-	"\"u\n" +
+	"J\x04\b\x15\x10\x16J\x04\bG\x10H\"u\n" +
 	"\bOvertime\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x16\n" +
@@ -8380,13 +8479,13 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x0ecarried_offset\x18\xc1\f \x01(\x03R\rcarriedOffset\"S\n" +
 	"\fGatewayClock\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
-	"\x05clock\x18\x02 \x01(\v2\x17.meridian.control.ClockR\x05clock\"\x9f\x01\n" +
+	"\x05clock\x18\x02 \x01(\v2\x17.meridian.control.ClockR\x05clock\"}\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12#\n" +
-	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\x12&\n" +
-	"\x0fonly_roll_calls\x18) \x01(\bR\ronlyRollCalls\"\xe2\t\n" +
+	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanosJ\x04\b)\x10*\"\xae\n" +
+	"\n" +
 	"\x04Load\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x14\n" +
@@ -8404,7 +8503,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\arejects\x18\f \x01(\x04R\arejects\x12\x1c\n" +
 	"\tforwarded\x18\r \x01(\x04R\tforwarded\x12\x14\n" +
 	"\x05stuck\x18\x0e \x03(\tR\x05stuck\x12:\n" +
-	"\ablocked\x18( \x03(\v2 .meridian.control.BlockedServiceR\ablocked\x12C\n" +
+	"\ablocked\x18( \x03(\v2 .meridian.control.BlockedServiceR\ablocked\x12J\n" +
+	"\x0foverdue_replies\x18\xf6\x04 \x01(\v2 .meridian.control.OverdueRepliesR\x0eoverdueReplies\x12C\n" +
 	"\rcalendar_lead\x18\x1e \x01(\v2\x1e.meridian.control.CalendarLeadR\fcalendarLead\x12=\n" +
 	"\x0ewaiting_memory\x18F \x01(\v2\x16.meridian.control.PoolR\rwaitingMemory\x12;\n" +
 	"\rrecord_memory\x18G \x01(\v2\x16.meridian.control.PoolR\frecordMemory\x12A\n" +
@@ -8466,7 +8566,15 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\aBACKLOG\x10\x02\x12\b\n" +
 	"\x04SHED\x10\x03\x12\f\n" +
 	"\bDEADLINE\x10\x04\x12\v\n" +
-	"\aNO_ROOM\x10\x05\"Z\n" +
+	"\aNO_ROOM\x10\x05\"\xe8\x01\n" +
+	"\x0eOverdueReplies\x12\x1a\n" +
+	"\bservices\x18\x01 \x01(\x03R\bservices\x12\x18\n" +
+	"\areplies\x18\x02 \x01(\x03R\areplies\x12>\n" +
+	"\x05named\x18\x03 \x03(\v2(.meridian.control.OverdueReplies.ServiceR\x05named\x1a`\n" +
+	"\aService\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\areplies\x18\x02 \x01(\x03R\areplies\x12!\n" +
+	"\foldest_nanos\x18\x03 \x01(\x03R\voldestNanos\"Z\n" +
 	"\fCalendarLead\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\rR\bservices\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -8537,104 +8645,106 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_internal_protocol_control_control_proto_goTypes = []any{
-	(Strain)(0),                 // 0: meridian.control.Strain
-	(Fate)(0),                   // 1: meridian.control.Fate
-	(Ready_Stage)(0),            // 2: meridian.control.Ready.Stage
-	(Progress_Stage)(0),         // 3: meridian.control.Progress.Stage
-	(Canvass_Step)(0),           // 4: meridian.control.Canvass.Step
-	(LoadQuestion_Measure)(0),   // 5: meridian.control.LoadQuestion.Measure
-	(Refused_Cause)(0),          // 6: meridian.control.Refused.Cause
-	(BlockedService_Cause)(0),   // 7: meridian.control.BlockedService.Cause
-	(*Message)(nil),             // 8: meridian.control.Message
-	(*Losses)(nil),              // 9: meridian.control.Losses
-	(*Loss)(nil),                // 10: meridian.control.Loss
-	(*Rows)(nil),                // 11: meridian.control.Rows
-	(*Row)(nil),                 // 12: meridian.control.Row
-	(*Owners)(nil),              // 13: meridian.control.Owners
-	(*Succession)(nil),          // 14: meridian.control.Succession
-	(*Deed)(nil),                // 15: meridian.control.Deed
-	(*Access)(nil),              // 16: meridian.control.Access
-	(*Quota)(nil),               // 17: meridian.control.Quota
-	(*QuotaUse)(nil),            // 18: meridian.control.QuotaUse
-	(*TenantRecord)(nil),        // 19: meridian.control.TenantRecord
-	(*Retire)(nil),              // 20: meridian.control.Retire
-	(*Flush)(nil),               // 21: meridian.control.Flush
-	(*Module)(nil),              // 22: meridian.control.Module
-	(*Migrate)(nil),             // 23: meridian.control.Migrate
-	(*Migrated)(nil),            // 24: meridian.control.Migrated
-	(*ModuleReady)(nil),         // 25: meridian.control.ModuleReady
-	(*DropModule)(nil),          // 26: meridian.control.DropModule
-	(*ModuleGone)(nil),          // 27: meridian.control.ModuleGone
-	(*Begin)(nil),               // 28: meridian.control.Begin
-	(*Begun)(nil),               // 29: meridian.control.Begun
-	(*Expect)(nil),              // 30: meridian.control.Expect
-	(*Pace)(nil),                // 31: meridian.control.Pace
-	(*Ready)(nil),               // 32: meridian.control.Ready
-	(*Mirror)(nil),              // 33: meridian.control.Mirror
-	(*Changes)(nil),             // 34: meridian.control.Changes
-	(*Held)(nil),                // 35: meridian.control.Held
-	(*Seal)(nil),                // 36: meridian.control.Seal
-	(*Frozen)(nil),              // 37: meridian.control.Frozen
-	(*Prepared)(nil),            // 38: meridian.control.Prepared
-	(*Left)(nil),                // 39: meridian.control.Left
-	(*Settled)(nil),             // 40: meridian.control.Settled
-	(*Release)(nil),             // 41: meridian.control.Release
-	(*Abort)(nil),               // 42: meridian.control.Abort
-	(*Failed)(nil),              // 43: meridian.control.Failed
-	(*Progress)(nil),            // 44: meridian.control.Progress
-	(*Observations)(nil),        // 45: meridian.control.Observations
-	(*Overtime)(nil),            // 46: meridian.control.Overtime
-	(*DiskCredit)(nil),          // 47: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),       // 48: meridian.control.ReplicaStatus
-	(*Canvass)(nil),             // 49: meridian.control.Canvass
-	(*Delay)(nil),               // 50: meridian.control.Delay
-	(*Ping)(nil),                // 51: meridian.control.Ping
-	(*SlowReplica)(nil),         // 52: meridian.control.SlowReplica
-	(*Squeeze)(nil),             // 53: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),         // 54: meridian.control.SpaceAdvice
-	(*Question)(nil),            // 55: meridian.control.Question
-	(*Asker)(nil),               // 56: meridian.control.Asker
-	(*FateQuestion)(nil),        // 57: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),     // 58: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),         // 59: meridian.control.LogQuestion
-	(*LogPage)(nil),             // 60: meridian.control.LogPage
-	(*LogRecord)(nil),           // 61: meridian.control.LogRecord
-	(*UsageQuestion)(nil),       // 62: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),         // 63: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),        // 64: meridian.control.ServiceUsage
-	(*Lives)(nil),               // 65: meridian.control.Lives
-	(*TimelineQuestion)(nil),    // 66: meridian.control.TimelineQuestion
-	(*Timeline)(nil),            // 67: meridian.control.Timeline
-	(*Addresses)(nil),           // 68: meridian.control.Addresses
-	(*HandOver)(nil),            // 69: meridian.control.HandOver
-	(*LoadQuestion)(nil),        // 70: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),      // 71: meridian.control.ExportQuestion
-	(*Report)(nil),              // 72: meridian.control.Report
-	(*Health)(nil),              // 73: meridian.control.Health
-	(*Clock)(nil),               // 74: meridian.control.Clock
-	(*GatewayClock)(nil),        // 75: meridian.control.GatewayClock
-	(*Backlog)(nil),             // 76: meridian.control.Backlog
-	(*Load)(nil),                // 77: meridian.control.Load
-	(*Leading)(nil),             // 78: meridian.control.Leading
-	(*ApplyTotals)(nil),         // 79: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),          // 80: meridian.control.ModuleLoad
-	(*LongWait)(nil),            // 81: meridian.control.LongWait
-	(*Pool)(nil),                // 82: meridian.control.Pool
-	(*Refused)(nil),             // 83: meridian.control.Refused
-	(*CalendarLead)(nil),        // 84: meridian.control.CalendarLead
-	(*BlockedService)(nil),      // 85: meridian.control.BlockedService
-	(*ServiceLoad)(nil),         // 86: meridian.control.ServiceLoad
-	(*ExportPage)(nil),          // 87: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),   // 88: meridian.control.FateQuestion.Call
-	(*v1.Class)(nil),            // 89: meridian.v1.Class
-	(*v1.Exported)(nil),         // 90: meridian.v1.Exported
-	(*v1.SnapshotRequest)(nil),  // 91: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),   // 92: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil), // 93: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),  // 94: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),     // 95: meridian.v1.InstanceLoad
+	(Strain)(0),                    // 0: meridian.control.Strain
+	(Fate)(0),                      // 1: meridian.control.Fate
+	(Ready_Stage)(0),               // 2: meridian.control.Ready.Stage
+	(Progress_Stage)(0),            // 3: meridian.control.Progress.Stage
+	(Canvass_Step)(0),              // 4: meridian.control.Canvass.Step
+	(LoadQuestion_Measure)(0),      // 5: meridian.control.LoadQuestion.Measure
+	(Refused_Cause)(0),             // 6: meridian.control.Refused.Cause
+	(BlockedService_Cause)(0),      // 7: meridian.control.BlockedService.Cause
+	(*Message)(nil),                // 8: meridian.control.Message
+	(*Losses)(nil),                 // 9: meridian.control.Losses
+	(*Loss)(nil),                   // 10: meridian.control.Loss
+	(*Rows)(nil),                   // 11: meridian.control.Rows
+	(*Row)(nil),                    // 12: meridian.control.Row
+	(*Owners)(nil),                 // 13: meridian.control.Owners
+	(*Succession)(nil),             // 14: meridian.control.Succession
+	(*Deed)(nil),                   // 15: meridian.control.Deed
+	(*Access)(nil),                 // 16: meridian.control.Access
+	(*Quota)(nil),                  // 17: meridian.control.Quota
+	(*QuotaUse)(nil),               // 18: meridian.control.QuotaUse
+	(*TenantRecord)(nil),           // 19: meridian.control.TenantRecord
+	(*Retire)(nil),                 // 20: meridian.control.Retire
+	(*Flush)(nil),                  // 21: meridian.control.Flush
+	(*Module)(nil),                 // 22: meridian.control.Module
+	(*Migrate)(nil),                // 23: meridian.control.Migrate
+	(*Migrated)(nil),               // 24: meridian.control.Migrated
+	(*ModuleReady)(nil),            // 25: meridian.control.ModuleReady
+	(*DropModule)(nil),             // 26: meridian.control.DropModule
+	(*ModuleGone)(nil),             // 27: meridian.control.ModuleGone
+	(*Begin)(nil),                  // 28: meridian.control.Begin
+	(*Begun)(nil),                  // 29: meridian.control.Begun
+	(*Expect)(nil),                 // 30: meridian.control.Expect
+	(*Pace)(nil),                   // 31: meridian.control.Pace
+	(*Ready)(nil),                  // 32: meridian.control.Ready
+	(*Mirror)(nil),                 // 33: meridian.control.Mirror
+	(*Changes)(nil),                // 34: meridian.control.Changes
+	(*Held)(nil),                   // 35: meridian.control.Held
+	(*Seal)(nil),                   // 36: meridian.control.Seal
+	(*Frozen)(nil),                 // 37: meridian.control.Frozen
+	(*Prepared)(nil),               // 38: meridian.control.Prepared
+	(*Left)(nil),                   // 39: meridian.control.Left
+	(*Settled)(nil),                // 40: meridian.control.Settled
+	(*Release)(nil),                // 41: meridian.control.Release
+	(*Abort)(nil),                  // 42: meridian.control.Abort
+	(*Failed)(nil),                 // 43: meridian.control.Failed
+	(*Progress)(nil),               // 44: meridian.control.Progress
+	(*Observations)(nil),           // 45: meridian.control.Observations
+	(*Overtime)(nil),               // 46: meridian.control.Overtime
+	(*DiskCredit)(nil),             // 47: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),          // 48: meridian.control.ReplicaStatus
+	(*Canvass)(nil),                // 49: meridian.control.Canvass
+	(*Delay)(nil),                  // 50: meridian.control.Delay
+	(*Ping)(nil),                   // 51: meridian.control.Ping
+	(*SlowReplica)(nil),            // 52: meridian.control.SlowReplica
+	(*Squeeze)(nil),                // 53: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),            // 54: meridian.control.SpaceAdvice
+	(*Question)(nil),               // 55: meridian.control.Question
+	(*Asker)(nil),                  // 56: meridian.control.Asker
+	(*FateQuestion)(nil),           // 57: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),        // 58: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),            // 59: meridian.control.LogQuestion
+	(*LogPage)(nil),                // 60: meridian.control.LogPage
+	(*LogRecord)(nil),              // 61: meridian.control.LogRecord
+	(*UsageQuestion)(nil),          // 62: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),            // 63: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),           // 64: meridian.control.ServiceUsage
+	(*Lives)(nil),                  // 65: meridian.control.Lives
+	(*TimelineQuestion)(nil),       // 66: meridian.control.TimelineQuestion
+	(*Timeline)(nil),               // 67: meridian.control.Timeline
+	(*Addresses)(nil),              // 68: meridian.control.Addresses
+	(*HandOver)(nil),               // 69: meridian.control.HandOver
+	(*LoadQuestion)(nil),           // 70: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),         // 71: meridian.control.ExportQuestion
+	(*Report)(nil),                 // 72: meridian.control.Report
+	(*Health)(nil),                 // 73: meridian.control.Health
+	(*Clock)(nil),                  // 74: meridian.control.Clock
+	(*GatewayClock)(nil),           // 75: meridian.control.GatewayClock
+	(*Backlog)(nil),                // 76: meridian.control.Backlog
+	(*Load)(nil),                   // 77: meridian.control.Load
+	(*Leading)(nil),                // 78: meridian.control.Leading
+	(*ApplyTotals)(nil),            // 79: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),             // 80: meridian.control.ModuleLoad
+	(*LongWait)(nil),               // 81: meridian.control.LongWait
+	(*Pool)(nil),                   // 82: meridian.control.Pool
+	(*Refused)(nil),                // 83: meridian.control.Refused
+	(*OverdueReplies)(nil),         // 84: meridian.control.OverdueReplies
+	(*CalendarLead)(nil),           // 85: meridian.control.CalendarLead
+	(*BlockedService)(nil),         // 86: meridian.control.BlockedService
+	(*ServiceLoad)(nil),            // 87: meridian.control.ServiceLoad
+	(*ExportPage)(nil),             // 88: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),      // 89: meridian.control.FateQuestion.Call
+	(*OverdueReplies_Service)(nil), // 90: meridian.control.OverdueReplies.Service
+	(*v1.Class)(nil),               // 91: meridian.v1.Class
+	(*v1.Exported)(nil),            // 92: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),     // 93: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 94: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 95: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 96: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 97: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	11,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -8670,12 +8780,12 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	10,  // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
 	12,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	16,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
-	89,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
+	91,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
 	12,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
 	14,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
 	14,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
 	17,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	90,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	92,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
 	2,   // 39: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
 	36,  // 40: meridian.control.Mirror.start:type_name -> meridian.control.Seal
 	36,  // 41: meridian.control.Changes.seal:type_name -> meridian.control.Seal
@@ -8699,7 +8809,7 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	69,  // 59: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
 	70,  // 60: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
 	71,  // 61: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	91,  // 62: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	93,  // 62: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
 	65,  // 63: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
 	66,  // 64: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
 	62,  // 65: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
@@ -8707,19 +8817,19 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	58,  // 67: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
 	57,  // 68: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
 	56,  // 69: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	88,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	92,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	89,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	94,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
 	64,  // 72: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
 	5,   // 73: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
 	11,  // 74: meridian.control.Report.rows:type_name -> meridian.control.Rows
 	73,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
 	77,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
-	87,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	93,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	88,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	95,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
 	67,  // 79: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
 	63,  // 80: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
 	60,  // 81: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	94,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	96,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
 	1,   // 83: meridian.control.Report.fates:type_name -> meridian.control.Fate
 	76,  // 84: meridian.control.Health.streams:type_name -> meridian.control.Backlog
 	74,  // 85: meridian.control.Health.clock:type_name -> meridian.control.Clock
@@ -8729,25 +8839,27 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	52,  // 89: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
 	81,  // 90: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
 	74,  // 91: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	86,  // 92: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	85,  // 93: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	84,  // 94: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	82,  // 95: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	82,  // 96: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	82,  // 97: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	83,  // 98: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	81,  // 99: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	80,  // 100: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	79,  // 101: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	78,  // 102: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	6,   // 103: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	7,   // 104: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	95,  // 105: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	87,  // 92: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	86,  // 93: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	84,  // 94: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	85,  // 95: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	82,  // 96: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	82,  // 97: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	82,  // 98: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	83,  // 99: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	81,  // 100: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	80,  // 101: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	79,  // 102: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	78,  // 103: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	6,   // 104: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	90,  // 105: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	7,   // 106: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	97,  // 107: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -8820,7 +8932,7 @@ func file_internal_protocol_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   81,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

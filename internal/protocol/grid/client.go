@@ -91,6 +91,7 @@ type ClientCall struct {
 
 // Withdrawn is the Deadline of a resend whose client has itself counted OutcomeTTL since the first attempt, and only wants
 // its doubt ended. It is 1 in the milliseconds that clients send. Like any deadline that has passed, it lets nothing begin.
+// It also ends a deferred reply that has no timeout.
 const Withdrawn = Time(time.Millisecond)
 
 // Methods that the platform handles itself. Only a token that may deploy can call them.
@@ -186,7 +187,7 @@ type Status uint8
 const (
 	Replied  Status = iota // the body is the reply
 	Rejected               // the call had no effect and never will; the body says why
-	NoReply                // the call ran, and the service let the deadline for its reply pass
+	NoReply                // the call ran, and its deferred reply has ended without being given
 	Lost                   // only between services: the outcome was lost with a dead group, so the call may have had its effect
 )
 

@@ -115,8 +115,8 @@ const (
 	MaxStampLead = time.Minute
 	// MaxGapWait is how long a client's call waits for a lower number that has not come.
 	MaxGapWait = 5 * time.Second
-	// MaxReplyWait is how long a service may put off a reply.
-	MaxReplyWait = 2 * time.Minute
-	// MaxReplyTimeout is how far ahead a service may set a deferred reply's own timeout, which takes the place of MaxReplyWait.
+	// OverdueReply is the age from which a deferred reply with no timeout is reported. It stays open.
+	OverdueReply = 2 * time.Minute
+	// MaxReplyTimeout is how far ahead a service may set a deferred reply's own timeout.
 	MaxReplyTimeout = time.Hour
 )

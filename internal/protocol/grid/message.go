@@ -22,14 +22,17 @@ const (
 	KindInquireAgain      // callee to caller: outcomes that I have sent you may have gone to a dead group
 	KindLost              // the caller's group to the caller: the outcome of call Number is nowhere on its way
 	KindNoRoom            // caller to the callee's group: I have no room for large replies
-	KindAskAfter          // caller to the callee's group: I have put off a reply, so tell me if the callee can't run my calls up to Number; Body is my group. With no To it asks after the whole group
-	KindStandsStill       // the answer: it can't, or waits for one that can't, for Number nanoseconds more; to a roll call, a Body is only the group's latest hitches
-	KindGiven             // callee to caller: I have sent the outcomes of your calls up to Number, but for those whose numbers are in Body
-	KindWhichLack         // callee to caller: I have many copies of outcomes for you, up to the place Number
-	KindLacks             // the answer, with that Number: Body is the number of my latest call to anyone, and those whose outcomes you still owe me. After is how far its receiver has come with it
-	KindMigrate           // a group to its own service: Body is a host.migrationOrder. It never travels
-	KindTurnBack          // a gateway to a service's group: turn back the clients' calls that wait long for it. It is only a header
+	_                     // three kinds are Obsolete
+	_
+	_
+	KindWhichLack // callee to caller: I have many copies of outcomes for you, up to the place Number
+	KindLacks     // the answer, with that Number: Body is the number of my latest call to anyone, and those whose outcomes you still owe me. After is how far its receiver has come with it
+	KindMigrate   // a group to its own service: Body is a host.migrationOrder. It never travels
+	KindTurnBack  // a gateway to a service's group: turn back the clients' calls that wait long for it. It is only a header
 )
+
+// Obsolete reports whether only formats up to 26 send this kind. Such a message may still be on its way after an upgrade, and is dropped.
+func (k Kind) Obsolete() bool { return KindNoRoom < k && k < KindWhichLack }
 
 // FromGateway reports whether messages of this kind come from a gateway, and never by a stream.
 func (k Kind) FromGateway() bool { return k == KindClientCall || k == KindTurnBack }
@@ -54,7 +57,7 @@ type Message struct {
 	Deadline Time    // of a call: the wall time after which it is rejected instead of begun, or 0
 	Status   Status  // of an outcome
 	Backlog  Backlog // of the sender, in an outcome or a KindBacklog
-	// CallersEpoch is, in an inquiry, a KindAskAfter or a KindLost, the epoch that the caller had when it asked.
+	// CallersEpoch is, in an inquiry or a KindLost, the epoch that the caller had when it asked.
 	CallersEpoch Epoch
 	Method       []byte // of a call
 	Body         []byte
@@ -142,7 +145,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = wire.Bytes(wire.Uint(wire.Uint(wire.Uint(b, distance), m.Number-m.Received), m.Deadline), m.Method)
 	case KindOutcome:
 		b = wire.Uint(b, m.Status)
-	case KindInquiry, KindAskAfter, KindLost:
+	case KindInquiry, KindLost:
 		b = wire.Uint(b, m.CallersEpoch)
 	case KindLacks:
 		b = wire.Uint(b, m.After)
@@ -167,9 +170,9 @@ func (m *Message) Decode(b []byte) error {
 		m.Deadline, m.Method = Time(r.Uint()), r.Bytes()
 	case KindOutcome:
 		m.Status = Status(r.Uint())
-	case KindInquiry, KindAskAfter, KindLost:
+	case KindInquiry, KindLost:
 		m.CallersEpoch = Epoch(r.Uint())
-	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindStandsStill, KindGiven, KindWhichLack, KindMigrate:
+	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindWhichLack, KindMigrate:
 	case KindLacks:
 		m.After = r.Uint()
 	default:

@@ -56,7 +56,7 @@ type meaning struct {
 var meanings = [...]meaning{
 	Replied:         {"replied", Reply, false, http.StatusOK, "the service replied"},
 	Rejected:        {"rejected", Reject, false, http.StatusUnprocessableEntity, "the call was rejected, and had no effect"},
-	NoReply:         {"no_reply", Unknown, false, http.StatusBadGateway, "the call ran, and the service gave no reply in time"},
+	NoReply:         {"no_reply", Unknown, false, http.StatusBadGateway, "the call ran, and the service gave no reply"},
 	Expired:         {"expired", Unknown, false, http.StatusGone, "the call may have run, but its outcome is no longer kept"},
 	Timeout:         {"timeout", Unknown, true, http.StatusGatewayTimeout, "no outcome came in time, and the call may have run"},
 	Unavailable:     {"unavailable", Refusal, true, http.StatusServiceUnavailable, "the service's group can't be reached"},

@@ -41,7 +41,7 @@ const (
 	// MaxSessionBytes bounds the name of a session.
 	MaxSessionBytes = 128
 	// MaxTimeout bounds how long a gateway works on one call that its service has not taken. It ends before the call is too old to run.
-	MaxTimeout = grid.MaxReplyWait + time.Minute
+	MaxTimeout = 3 * time.Minute
 	// MaxDeferredTimeout bounds how long it waits for a deferred reply. A service's time may run a sixteenth slow.
 	MaxDeferredTimeout = grid.MaxReplyTimeout + 10*time.Minute
 	// MaxStamp is the last millisecond that a grid.Time can hold with room to spare: in the year 2200.

@@ -126,7 +126,7 @@ func TestDeferredRepliesStopAtTheLimitOfSavedOutcomes(t *testing.T) {
 	// A reply is put off only if there is room for a small one to each, within as much again as may be saved.
 	others := tickets.ID(int(defaults.Host.MaxSavedBytes.Get())/defaults.Host.SmallReplyBytes.Get() - 1)
 	for id := range others {
-		s.tickets.Add(100+id, tickets.Ticket{Deadline: grid.Never}, false)
+		s.tickets.Add(100+id, tickets.Ticket{Opened: g.now})
 	}
 	g.expect(g.client(2, g.now, "defer"), "2 rejected "+errTickets.Error())
 	for id := range others {
@@ -156,8 +156,8 @@ func TestManyRecordsAreSavedAndExpiredInSteps(t *testing.T) {
 		g.atMost("replies expired in one entry", left-s.tickets.Len(), defaults.Host.SweepItems.Get())
 		left = s.tickets.Len()
 	}
-	for end := g.now.Add(defaults.Client.MaxReplyWait.Get() + time.Minute); g.now < end; {
-		g.now = min(g.now.Add(time.Second), s.nextPulse())
+	for end := g.now.Add(grid.SessionTTL + time.Minute); g.now < end; {
+		g.now = g.now.Add(time.Second)
 		g.drain(inSteps)
 	}
 	g.expect(left, "0")

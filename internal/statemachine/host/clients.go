@@ -46,8 +46,8 @@ func (w *shard) onClientCall(s *service, message []byte) int64 {
 	case action == sessions.Answer:
 		w.answer(s, c.Gateway, id, &o)
 	case action == sessions.Dropped:
-		if t := s.tickets.Find(s.tickets.OfLongCall(id)); t != nil && t.Stamp == c.FirstSent {
-			w.awaitReply(s, s.tickets.OfLongCall(id), &c)
+		if ticket := s.tickets.OfCall(id, c.FirstSent); ticket != 0 {
+			w.awaitReply(s, ticket, &c)
 		} else {
 			w.refuse(message, grid.Expired)
 		}
@@ -136,8 +136,15 @@ func (s *service) clientsWait() time.Duration {
 // gateway: the one that asked last need not be the one at which the client waits.
 func (w *shard) awaitReply(s *service, key tickets.ID, c *grid.ClientCall) {
 	w.taken(s, c)
-	if t := s.tickets.Find(key); t != nil && t.Gateway != c.Gateway && t.Gateway != grid.EveryGateway {
+	t := s.tickets.Find(key)
+	if t == nil {
+		return
+	}
+	if t.Gateway != c.Gateway && t.Gateway != grid.EveryGateway {
 		s.tickets.Edit(key).Gateway = grid.EveryGateway
+	}
+	if t.EndsWithClient() {
+		s.noteAsked(key, c.Deadline == grid.Withdrawn)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "meridian/api/v1"
@@ -110,13 +111,14 @@ func (l listing) listCalls() *apiv1.InspectResponse_Calls {
 }
 
 func (l listing) listReplies() *apiv1.InspectResponse_Replies {
-	page := &apiv1.InspectResponse_Replies{Total: int64(l.tickets.Len())}
+	page := &apiv1.InspectResponse_Replies{Total: int64(l.tickets.Len()), Overdue: l.overdueReplies(l.shard.env.Now).GetReplies()}
 	numbers, next := l.lowestNumbers(func(yield func(uint64) bool) {
 		l.tickets.All(func(id tickets.ID, _ *tickets.Ticket) bool { return yield(uint64(id)) })
 	})
 	for _, number := range numbers {
 		reply := &apiv1.DeferredReply{Ticket: number, Timeout: l.describeTimer(timers.Name{Ticket: tickets.ID(number)})}
-		if t := l.tickets.Find(tickets.ID(number)); !t.IsClient() {
+		t := l.tickets.Find(tickets.ID(number))
+		if reply.Age = durationpb.New(l.ticketAge(t, l.shard.env.Now)); !t.IsClient() {
 			reply.Caller = l.shard.host.rows[t.Service].Address
 		}
 		page.Items = append(page.Items, reply)

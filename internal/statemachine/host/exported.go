@@ -14,6 +14,8 @@ func (h *Host) deleteExported(s *service, export *apiv1.Exported) (failure []byt
 		return []byte("its keys have changed since the export")
 	case len(export.Module) > 0 && string(export.Module) != string(s.module[:]):
 		return []byte("it has been upgraded since the export")
+	case !export.DataOnly && s.tickets.Plain() > 0:
+		return []byte("it has timers, calls or replies under way, which the export lacks. " + control.ForgottenRepliesStay)
 	case !export.DataOnly && s.hasWork():
 		return []byte("it has timers, calls or replies under way, which the export lacks")
 	case s.leaving != nil:

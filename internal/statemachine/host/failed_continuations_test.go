@@ -21,23 +21,7 @@ import (
 // passSeconds lets time pass with an entry in each second.
 func (g *bench) passSeconds(d time.Duration) {
 	for end := g.now.Add(d); g.now < end; {
-		g.stayUp(time.Second)
-	}
-}
-
-// stayUp is wait with an entry at each pulse, as a leader makes. Without those the group has been paused.
-func (g *bench) stayUp(d time.Duration) {
-	for end := g.now.Add(d); g.now < end; {
-		next := end
-		if pulse := g.host.nextWatch(); pulse > g.now {
-			next = min(next, pulse)
-		}
-		for s := range g.host.services {
-			if pulse := s.nextPulse(); pulse != grid.Never && pulse.Add(-s.shift) > g.now {
-				next = min(next, pulse.Add(-s.shift))
-			}
-		}
-		g.wait(next.Sub(g.now))
+		g.wait(time.Second)
 	}
 }
 

@@ -37,7 +37,6 @@ type bench struct {
 	observations *control.Observations // of every entry
 	numbers      map[grid.GroupID]uint64
 	farIsUp      bool       // each entry brings group 1's acknowledgement of all that it has been sent
-	noRoll       bool       // unless far is up, the roll is never called
 	mu           sync.Mutex // for ran
 	ran          []string
 	handler      func(sandbox.Host, *sandbox.Message) error // in place of the usual one
@@ -137,19 +136,9 @@ func (g *bench) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, e
 	return 1, h.Reply(old)
 }
 
-// newBenchWithoutRoll is for the rules of tickets.go. Group 1 acknowledges nothing by itself, so a roll call would stop all
-// tickets' time, and no reply would run out whatever those rules did.
-func newBenchWithoutRoll(t testing.TB) *bench {
-	g := newBench(t)
-	g.noRoll = true
-	return g
-}
-
 func (g *bench) apply(in machine.Inputs) {
 	if g.farIsUp {
 		in = in.Ack(1, g.host.env.Streams.Mark(1))
-	} else if g.noRoll {
-		g.host.roll.calledAt = g.now
 	}
 	entry, err := machine.OpenEntry(machine.Entry(g.now, g.observations, in))
 	if err != nil {
@@ -344,16 +333,6 @@ func TestACallWithoutItsBodyNeverRuns(t *testing.T) {
 		g.expect(g.told(), want)
 		g.wait(2 * time.Second)
 	}
-}
-
-func TestAReplyThatIsNeverGivenIsNotAReject(t *testing.T) {
-	g := newBench(t)
-	g.farIsUp = true
-	g.expect(g.client(1, g.now, "defer"), "")
-	g.passSeconds(grid.MaxReplyWait - time.Second)
-	g.expect(g.told(), "")
-	g.passSeconds(grid.MaxReplyWait / 12)
-	g.expect(g.told(), "1 no reply")
 }
 
 func TestADeletedServiceStillKnowsWhatRan(t *testing.T) {

@@ -120,7 +120,8 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		Version: h.routes.Version, Busy: h.meters.busy, Stuck: h.stuck(q.Tenant), Blocked: h.blocked.longest(),
 		Leaving: uint32(len(h.departures)), Arriving: uint32(len(h.arrivals)), OldCopies: uint32(len(h.oldCopies)),
 		Calls: h.meters.calls, Forwarded: h.meters.forwarded, CalendarLead: h.describeCalendars(grid.Time(q.SteadyTime)),
-		Refusals: h.meters.refusals, Refused: h.meters.refused,
+		OverdueReplies: h.describeOverdue(grid.Time(q.SteadyTime), q.Tenant),
+		Refusals:       h.meters.refusals, Refused: h.meters.refused,
 		WaitingMemory: describePool(h.waitingPool()), RecordMemory: describePool(h.recordPool()),
 		UnansweredCalls: describePool(h.unansweredPool()), Modules: h.describeModules(),
 	}

@@ -33,7 +33,7 @@ func (g *bench) freezeA() (abort func()) {
 // The service may be refused any of its calls. But each one that is accepted runs and replies.
 func TestRepliesThatComeDuringAFreezeAreNotDropped(t *testing.T) {
 	for _, frozen := range []bool{false, true} {
-		g, accepted, heard := newBenchWithoutRoll(t), uint64(0), map[sandbox.Status]uint64{}
+		g, accepted, heard := newBench(t), uint64(0), map[sandbox.Status]uint64{}
 		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 			if m.Kind == sandbox.KindOutcome {
 				heard[m.Status]++
@@ -62,7 +62,7 @@ func TestRepliesThatComeDuringAFreezeAreNotDropped(t *testing.T) {
 // The reply is on the disk already, so keeping it needs no space.
 func TestAResendGetsALargeReplyAfterADeleteOnFullDisks(t *testing.T) {
 	for _, spare := range []int64{64 << 20, 0} {
-		g := newBenchWithoutRoll(t)
+		g := newBench(t)
 		first := g.now
 		g.client(1, first, "large") // the answer is lost on its way
 		g.restart()
@@ -77,9 +77,9 @@ func TestAResendGetsALargeReplyAfterADeleteOnFullDisks(t *testing.T) {
 
 // In each case the service replies in the first turn that it gets.
 func TestTheTimeForADeferredReplyDoesNotRunWhileItsServiceMayNot(t *testing.T) {
-	const outage = grid.MaxReplyWait + 10*time.Second
+	const outage = grid.OverdueReply + 10*time.Second
 	t.Run("a freeze that ends in an abort", func(t *testing.T) {
-		g := newBenchWithoutRoll(t)
+		g := newBench(t)
 		g.relayToFar(func(sandbox.Host) error { return nil })
 		g.client(1, g.now, "relay")
 		abort := g.freezeA()
@@ -90,7 +90,7 @@ func TestTheTimeForADeferredReplyDoesNotRunWhileItsServiceMayNot(t *testing.T) {
 		g.expect(g.told(), "1 replied sent")
 	})
 	t.Run("an outcome that full disks have put off", func(t *testing.T) {
-		g := newBenchWithoutRoll(t)
+		g := newBench(t)
 		g.relayToFar(func(h sandbox.Host) error { return h.Put([]byte("k"), nil) })
 		g.client(1, g.now, "relay")
 		g.grant(diskspace.Write, -1)
@@ -105,7 +105,7 @@ func TestTheTimeForADeferredReplyDoesNotRunWhileItsServiceMayNot(t *testing.T) {
 // The outcome has never been near the dead group.
 func TestAnOutcomeThatFullDisksHavePutOffIsNotReplacedByLost(t *testing.T) {
 	for _, retired := range []bool{false, true} {
-		g := newBenchWithoutRoll(t)
+		g := newBench(t)
 		var heard []sandbox.Status
 		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 			switch {
@@ -138,7 +138,7 @@ func TestAnOutcomeThatFullDisksHavePutOffIsNotReplacedByLost(t *testing.T) {
 // The disks are at the rank at which "services may only read and delete".
 func TestOutcomesThatFullDisksHavePutOffDoNotStopANeighboursReads(t *testing.T) {
 	for _, calls := range []uint64{1, testReserve/8/grid.MaxBodyBytes + 1} {
-		g := newBenchWithoutRoll(t)
+		g := newBench(t)
 		g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
 			if m.Kind == sandbox.KindOutcome {
 				return h.Put([]byte("latest"), m.Body)
@@ -163,7 +163,7 @@ func TestOutcomesThatFullDisksHavePutOffDoNotStopANeighboursReads(t *testing.T) 
 
 // The call ran on the dead group, and may have called others from there.
 func TestAResendToAServiceThatWasLostWithItsGroupIsNotRejected(t *testing.T) {
-	g := newBenchWithoutRoll(t)
+	g := newBench(t)
 	first := g.now
 	g.wait(time.Minute)
 	g.rows(&control.Row{Service: uint32(far), Address: "far", Owner: 1, Epoch: 1, Deleted: true})
@@ -179,7 +179,7 @@ func TestAResendToAServiceThatWasLostWithItsGroupIsNotRejected(t *testing.T) {
 
 // An export has a service's data, and so any tickets that it has stored. It doesn't have the count of its tickets.
 func TestATicketFromBeforeAnExportDoesNotAnswerAnotherCallAfterTheImport(t *testing.T) {
-	g := newBenchWithoutRoll(t)
+	g := newBench(t)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 		method, topic := string(m.Method), m.Body
 		if method == "await" {
@@ -222,7 +222,7 @@ func TestATicketFromBeforeAnExportDoesNotAnswerAnotherCallAfterTheImport(t *test
 
 func TestAnOverflowFollowsItsServiceAsTheStreamHasRoom(t *testing.T) {
 	const replies = 220
-	g := newBenchWithoutRoll(t)
+	g := newBench(t)
 	g.freezeA()
 	for n := range uint64(replies) {
 		g.stream(1, outcomeFromFar(n+1, grid.Replied, make([]byte, grid.MaxBodyBytes)))
@@ -237,9 +237,9 @@ func TestAnOverflowFollowsItsServiceAsTheStreamHasRoom(t *testing.T) {
 	g.expect(fmt.Sprint(len(g.host.overflows), len(g.outcomes())), fmt.Sprint(0, replies))
 }
 
-// Group 1 acknowledges the call, so nothing here shows why it takes so long. The client resends all along.
-func TestADeferredReplyWaitsForItsCallAndThenHasItsTime(t *testing.T) {
-	g := newBenchWithoutRoll(t)
+// Group 1 acknowledges the call, so nothing here shows why it takes so long. The client asks once more, and then leaves.
+func TestATicketOutlastsItsClientOnlyWhileACallServesIt(t *testing.T) {
+	g := newBench(t)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
 		if m.Kind == sandbox.KindCall {
 			_, _ = h.Defer()
@@ -255,15 +255,15 @@ func TestADeferredReplyWaitsForItsCallAndThenHasItsTime(t *testing.T) {
 	g.expect(g.client(1, first, "relay"), "")
 	g.stream(1, outcomeFromFar(1, grid.Replied, nil))
 	g.farIsUp = true
-	g.passSeconds(grid.MaxReplyWait - time.Second)
+	g.passSeconds(grid.SessionTTL - time.Second)
 	g.expect(g.told(), "")
-	g.passSeconds(grid.MaxReplyWait / 12)
+	g.passSeconds(3 * time.Second)
 	g.expect(g.told(), "1 no reply")
 }
 
 // Neither a call of another handler, nor a repeating timer, nor a neighbouring failure is a reason to wait.
-func TestAForgottenReplyEndsThoughItsServiceWaitsForOtherThings(t *testing.T) {
-	g := newBenchWithoutRoll(t)
+func TestATicketEndsWithItsClientThoughItsServiceWaitsForOtherThings(t *testing.T) {
+	g := newBench(t)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 		switch string(m.Method) {
 		case "defer":
@@ -280,22 +280,22 @@ func TestAForgottenReplyEndsThoughItsServiceWaitsForOtherThings(t *testing.T) {
 	g.client(1, g.now, "defer")
 	g.expect(g.client(2, g.now, "ask"), "2 replied")
 	g.acknowledgeAll(1)
-	g.passInTouch(grid.MaxReplyWait * 13 / 12)
+	g.passSeconds(grid.SessionTTL + 3*time.Second)
 	g.expect(g.told(), "1 no reply")
 }
 
 // Another client's call is to give the reply, and can't come while the group makes no entries.
 func TestAReplyThatWaitsForNewsOutlastsAPauseOfItsGroup(t *testing.T) {
-	g := newBenchWithoutRoll(t)
+	g := newBench(t)
 	g.client(1, g.now, "defer")
 	g.wait(time.Hour)
-	g.passSeconds(grid.MaxReplyWait * 11 / 12)
+	g.passSeconds(grid.OverdueReply * 11 / 12)
 	g.expect(g.host.rows[a].service.tickets.Len(), "1")
 }
 
 // The wall time has gone back, so the calendar, in which the timer is overdue, runs slower than the ticket's clock.
 func TestADeferredReplyWaitsForItsOverdueTimerWhileTheCalendarIsAhead(t *testing.T) {
-	g, broken, ticket := newBenchWithoutRoll(t), true, uint64(0)
+	g, broken, ticket := newBench(t), true, uint64(0)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 		switch {
 		case m.Kind == sandbox.KindCall:
@@ -320,7 +320,7 @@ func TestADeferredReplyWaitsForItsOverdueTimerWhileTheCalendarIsAhead(t *testing
 
 // Lesser subjects may put off three times as many replies as one. None of those tickets expires while its timer fails.
 func TestRepliesThatArePutOffDoNotKeepEachOtherFromBeingGiven(t *testing.T) {
-	g := newBenchWithoutRoll(t)
+	g := newBench(t)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 		if m.Kind == sandbox.KindCall {
 			_, _ = h.Defer()
@@ -331,7 +331,7 @@ func TestRepliesThatArePutOffDoNotKeepEachOtherFromBeingGiven(t *testing.T) {
 	g.client(1, g.now, "later")
 	others, table := tickets.ID(3*int(defaults.Host.MaxSavedBytes.Get())/defaults.Host.SmallReplyBytes.Get()), &g.host.rows[a].service.tickets
 	for id := range others {
-		table.Add(100+id, tickets.Ticket{Deadline: g.now.Add(24 * time.Hour)}, false)
+		table.Add(100+id, tickets.Ticket{Opened: g.now.Add(24 * time.Hour)})
 	}
 	g.passSeconds(time.Hour)
 	g.expect(table.Len()-int(others), "0")
@@ -339,7 +339,7 @@ func TestRepliesThatArePutOffDoNotKeepEachOtherFromBeingGiven(t *testing.T) {
 
 // The flush would otherwise end, and Lost be believed, ahead of the real outcomes.
 func TestAFlushWaitsForAnOverflowThatFollowsItsService(t *testing.T) {
-	g := newBenchWithoutRoll(t)
+	g := newBench(t)
 	g.freezeA()
 	for n := range uint64(220) {
 		g.stream(1, outcomeFromFar(n+1, grid.Replied, make([]byte, grid.MaxBodyBytes)))
@@ -355,7 +355,7 @@ func TestAFlushWaitsForAnOverflowThatFollowsItsService(t *testing.T) {
 // The callees' group has heard of two moves of the caller, and this one of neither.
 func TestOutcomesThatWaitForTheirCallersRouteOverflowToo(t *testing.T) {
 	const replies = 300
-	g := newBenchWithoutRoll(t)
+	g := newBench(t)
 	for n := range uint64(replies) {
 		g.stream(1, (&grid.Message{Kind: grid.KindOutcome, To: far, Epoch: 3, From: b, Number: n + 1, Body: make([]byte, grid.MaxBodyBytes)}).Append(nil))
 	}

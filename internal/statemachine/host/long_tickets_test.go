@@ -6,12 +6,25 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/sessions"
 )
+
+// forgetSession does what format 26 did to an idle session that had a plain ticket.
+func (g *bench) forgetSession() {
+	g.passSeconds(grid.SessionTTL + time.Minute)
+	s := g.host.rows[a].service
+	g.expect(s.sessions.Len(), "1")
+	g.now = g.now.Add(grid.OutcomeTTL)
+	s.clock = s.clock.Add(2 * grid.OutcomeTTL)
+	s.shift += grid.OutcomeTTL
+	s.sessions.Sweep(func(sessions.ID) bool { return false })
+	g.expect(s.sessions.Len(), "0")
+}
 
 // The client gives up on its call 2, and acknowledges it. Its session is forgotten, and it begins again under the same name.
 func TestATicketThatOutlivesItsSessionAnswersNoCallOfTheNext(t *testing.T) {
 	for _, newCalls := range []uint64{0, 1, 2} {
-		g := newBenchWithoutRoll(t)
+		g := newBench(t)
 		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 			if m.Kind == sandbox.KindOutcome {
 				return h.ReplyTo(1, []byte("old"))
@@ -24,7 +37,7 @@ func TestATicketThatOutlivesItsSessionAnswersNoCallOfTheNext(t *testing.T) {
 		g.client(1, g.now, "get")
 		g.client(2, g.now, "relay")
 		g.host.Deliver((&grid.ClientCall{To: a, Epoch: 1, Number: 2, Received: 2}).Append(nil))
-		g.passSeconds(grid.SessionTTL + time.Minute)
+		g.forgetSession()
 		g.told()
 		for number := range newCalls {
 			g.client(number+1, g.now, "get")
@@ -41,7 +54,7 @@ func TestATicketThatOutlivesItsSessionAnswersNoCallOfTheNext(t *testing.T) {
 
 // A session's outcomes expire in order, and this client acknowledges none. Group 1 stays down.
 func TestATicketThatWaitsLongDoesNotKeepItsServiceFullOfOldOutcomes(t *testing.T) {
-	g := newBenchWithoutRoll(t)
+	g := newBench(t)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 		if string(m.Method) != "relay" {
 			return h.Reply(make([]byte, grid.MaxBodyBytes))
@@ -61,26 +74,14 @@ func TestATicketThatWaitsLongDoesNotKeepItsServiceFullOfOldOutcomes(t *testing.T
 	}
 }
 
-// The call that is to bring the news was made by another handler, so it doesn't serve the ticket.
-func TestADeferredReplyWaitsWhileACalleesGroupAcknowledgesNothing(t *testing.T) {
-	g := newBenchWithoutRoll(t)
-	g.client(1, g.now, "ask")
-	g.client(2, g.now, "defer")
-	g.passSeconds(time.Hour)
-	g.expect(g.told(), "")
-	g.acknowledgeAll(1)
-	g.passInTouch(grid.MaxReplyWait * 13 / 12)
-	g.expect(g.told(), "2 no reply")
-}
-
 // The new session's call 2 has expired, so a resend of it may be waiting at a gateway. The old reply is not its outcome.
 func TestATicketThatOutlivesItsSessionAnswersNoExpiredCallOfTheNext(t *testing.T) {
-	g := newBenchWithoutRoll(t)
+	g := newBench(t)
 	g.handler = relayOr([]byte("new"))
 	g.client(1, g.now, "get")
 	g.client(2, g.now, "relay")
 	g.host.Deliver((&grid.ClientCall{To: a, Epoch: 1, Number: 2, Received: 2}).Append(nil))
-	g.passSeconds(grid.SessionTTL + time.Minute)
+	g.forgetSession()
 	g.told()
 	g.expect(g.client(1, g.now, "get"), "1 replied new")
 	g.expect(g.client(2, g.now, "get"), "2 replied new")
@@ -91,7 +92,7 @@ func TestATicketThatOutlivesItsSessionAnswersNoExpiredCallOfTheNext(t *testing.T
 
 // Others fill the service with outcomes. Dropping the record of the call that waits would make no room.
 func TestOtherSessionsOutcomesDoNotExpireACallThatWaits(t *testing.T) {
-	g := newBenchWithoutRoll(t)
+	g := newBench(t)
 	g.handler = relayOr(make([]byte, grid.MaxBodyBytes))
 	sent := g.now
 	g.client(1, sent, "relay")

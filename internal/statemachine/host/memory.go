@@ -152,14 +152,17 @@ func (h *Host) recountStranded(least func(*service) int) {
 	h.strandedAt, h.stranded = h.env.Now.Add(h.limits.Stalled.Get()), 0
 	var owes [grid.Registry]bool
 	for s := range h.services {
-		charge := 0
+		// Only one overdue callee counts, or a service could fill its share anew for each that it can find.
+		charge, overdue := 0, 0
 		for id, c := range s.outgoing.Callees {
 			r := &h.rows[id]
 			if owes[r.Owner] = true; h.desk().strands(r) {
 				charge += c.Charge()
+			} else if c.Overdue(h.env.Now.Add(s.shift)) {
+				overdue = max(overdue, c.Charge())
 			}
 		}
-		s.account.StrandedBytes = max(charge, least(s))
+		s.account.StrandedBytes = max(charge+overdue, least(s))
 		h.stranded += s.account.StrandedBytes
 	}
 	for group := range grid.Registry {

@@ -142,7 +142,7 @@ func TestACallThatBringsAReplyWaitsForRoomAndSoDoesTheTicket(t *testing.T) {
 	g.expect(g.client(1, g.now, "done"), "1 busy alone")
 	g.stream(2, (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: 4, Number: 7, Method: []byte("done")}).Append(nil))
 	for range 600 {
-		g.stayUp(500 * time.Millisecond)
+		g.wait(500 * time.Millisecond)
 		g.stream(1, noRoom)
 		g.acknowledgeAll(1)
 		g.acknowledgeAll(2)
@@ -173,7 +173,7 @@ func TestACallerDoesNotWaitForTheRoomOfAThirdService(t *testing.T) {
 	g.stream(2, (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: 4, Number: 7, Method: []byte("done")}).Append(nil),
 		(&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: 4, Number: 8, After: 7, Method: []byte("read")}).Append(nil))
 	for range 60 {
-		g.stayUp(500 * time.Millisecond)
+		g.wait(500 * time.Millisecond)
 		g.stream(1, noRoom)
 		g.acknowledgeAll(1)
 		g.acknowledgeAll(2)
@@ -249,7 +249,7 @@ func TestADeferredReplyWaitsForACallThatIsSetAsideElsewhere(t *testing.T) {
 	noRoom := (&grid.Message{Kind: grid.KindNoRoom, To: b, Epoch: 1, From: far}).Append(nil)
 	g.stream(1, noRoom, call(b, 1, 0, "large"))
 	for range 600 {
-		g.stayUp(500 * time.Millisecond)
+		g.wait(500 * time.Millisecond)
 		g.stream(1, noRoom)
 	}
 	g.expect(g.host.rows[b].service.mail.LineCount(), "1")
@@ -260,7 +260,7 @@ func TestADeferredReplyWaitsForACallThatIsSetAsideElsewhere(t *testing.T) {
 	g.expect(g.told(), "1 replied")
 }
 
-// withSlowCaller gives a a ticket, and has b's replies to far go one or two at a time. After those, far has no room for well under ReplyGap.
+// withSlowCaller gives a a ticket, and has b's replies to far go one or two at a time. After those, far has no room for well under a second.
 // The function that it returns lets time pass, and keeps so many of far's calls waiting.
 func withSlowCaller(t *testing.T) (g *bench, pass func(d time.Duration, waiting int)) {
 	saved := defaults.Host
@@ -296,7 +296,7 @@ func withSlowCaller(t *testing.T) (g *bench, pass func(d time.Duration, waiting 
 				messages = append(messages, call(b, calls, calls-1, "large"))
 			}
 			g.stream(1, messages...)
-			g.stayUp(20 * time.Millisecond)
+			g.wait(20 * time.Millisecond)
 		}
 	}
 }
@@ -324,33 +324,18 @@ func TestADeferredReplyWaitsForACallInALongLineThatMoves(t *testing.T) {
 	}
 }
 
-func TestAForgottenReplyEndsBesideALineInWhichNoCallWaitsLong(t *testing.T) {
+// S400.
+func TestAForgottenReplyIsReportedAndAbandonedBesideALongLineThatIsAlwaysRefilled(t *testing.T) {
 	g, pass := withSlowCaller(t)
-	pass(grid.MaxReplyWait*13/12, 3)
-	g.expect(fmt.Sprint(g.host.rows[b].service.mail.LineCount(), " ", g.told()), "1 1 no reply")
-}
-
-func TestAForgottenReplyEndsOnceALongLineHasGone(t *testing.T) {
-	g, pass := withSlowCaller(t)
-	pass(grid.MaxReplyWait*13/12, 20)
-	g.expect(g.told(), "")
-	pass(grid.MaxReplyWait*14/12, 0)
-	g.expect(g.told(), "1 no reply")
-}
-
-func TestAForgottenReplyEndsBesideALongLineThatIsAlwaysRefilled(t *testing.T) {
-	if knownbug.Open(t, "S400", `want 1 no reply`) {
-		return
-	}
-	g, pass := withSlowCaller(t)
-	pass(3*grid.MaxReplyWait, 20)
-	g.expect(g.told(), "1 no reply")
+	pass(grid.OverdueReply+time.Second, 20)
+	g.expect(g.overdue(), "[a 1]")
+	g.expect(g.abandon(1, grid.Abandon{OlderThan: grid.OverdueReply}), "1 no reply, 1 ended 1")
 }
 
 // This has the same log as the test above, until that one's end. The line may be one chain of calls, whose last makes the call back.
 func TestADeferredReplyWaitsForAChainThatPassesALineAgainAndAgain(t *testing.T) {
 	g, pass := withSlowCaller(t)
-	pass(3*grid.MaxReplyWait, 20)
+	pass(3*grid.OverdueReply, 20)
 	g.expect(g.told(), "")
 	pass(10*time.Second, 0)
 	last := g.host.rows[b].service.incoming.LastRun(far)
@@ -383,13 +368,13 @@ func TestADeferredReplyWaitsForAHandlerThatLacksRoomElsewhere(t *testing.T) {
 		noRoom := (&grid.Message{Kind: grid.KindNoRoom, To: b, Epoch: 1, From: far}).Append(nil)
 		g.stream(1, noRoom, call(b, 1, 0, "defer"), call(b, 2, 1, by))
 		for i := range 600 {
-			g.stayUp(500 * time.Millisecond)
+			g.wait(500 * time.Millisecond)
 			if g.stream(1, noRoom); i == 100 {
 				g.restart()
 			}
 		}
 		g.expect(g.told(), "")
 		g.passSeconds(70 * time.Second)
-		g.expect(fmt.Sprint(g.told(), " ", g.host.holdsUp()), "1 replied false")
+		g.expect(g.told(), "1 replied")
 	}
 }

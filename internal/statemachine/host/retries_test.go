@@ -8,7 +8,6 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
-	"meridian/internal/statemachine/host/budgets"
 )
 
 // fillWithCalls has a make calls to far until it has no room. Each outcome's handler makes a call for each of some further handlers.
@@ -71,18 +70,5 @@ func TestOutcomesThatLeaveMoreWorkThanTheyEndStayWithinBounds(t *testing.T) {
 	for range 100 {
 		g.answerCalls()
 		g.atMost("bytes of records", g.host.rows[a].service.account.Total(), defaults.Host.RecordBytes.Get()/2)
-	}
-}
-
-// H902.
-func TestAHandlerCannotClaimThatItWaitsForRoom(t *testing.T) {
-	words := budgets.ErrNoRoomToReply.Error()
-	for err, waits := range map[error]bool{budgets.ErrNoRoomToReply: true, fmt.Errorf("%w: %s", sandbox.ErrTrap, words): false, errors.New(words): false} {
-		g := newBench(t)
-		g.withTimers(func(h sandbox.Host, m *sandbox.Message) error { return setTimer(h, "t", m.Now) }, func(sandbox.Host, *sandbox.Message) error { return err })
-		g.client(1, g.now, "set")
-		g.wait(time.Millisecond)
-		g.restart()
-		g.expect(fmt.Sprint(g.ran, g.host.waitsLongForRoom()), fmt.Sprint("[t] ", waits))
 	}
 }

@@ -122,15 +122,16 @@ func (t *handler) keepsTooManyBodies(c *executor.Call) bool {
 func (w *shard) hasRoom(s *service, c *executor.Call, sent calls.Tally, retriesWeight int) bool {
 	a, r, bytes := &s.account, &w.host.rows[c.Callee], int(c.Bytes)
 	kind, part := a.Held(budgets.Calls)+sent.Charge(), 2*sent.Charge()
+	overdue := false
 	if owed := s.outgoing.Callee(c.Callee); owed != nil {
-		part += owed.Charge()
+		part, overdue = part+owed.Charge(), owed.Overdue(s.clock)
 	}
 	if retries := a.Held(budgets.Retries); retries > 0 {
 		counted := retries * retriesWeight / fullWeight
 		kind, part = kind+counted, part+2*counted-retries // the account's total has them once
 	}
 	fits := false
-	if more := budgets.CallBytes + bytes; w.strands(r) {
+	if more := budgets.CallBytes + bytes; overdue || w.strands(r) {
 		fits = a.AllowsStranded(kind, part, more)
 	} else {
 		fits = a.Allows(kind-a.Stranded(), part, more)

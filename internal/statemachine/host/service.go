@@ -69,27 +69,26 @@ type service struct {
 
 // A head is a service's own counters.
 type head struct {
-	module     moduleHash
-	clock      grid.Time     // its steady time, as of its last step: see clock.go
-	shift      time.Duration // from its group's steady time to its own
-	calendar   grid.Time     // what its handlers see, as of its last step
-	sweepAt    grid.Time     // no record expires before this
-	stoodStill time.Duration // of its clock, in which it could give no deferred reply: see tickets.go
-	countedTo  grid.Time     // up to which that has been added, which may be ahead of the clock
-	timersWait grid.Time     // no timer fires before its calendar shows this
-	handled    uint64        // messages, which seeds its randomness
-	chances    uint64        // how often its failures have been made due: see hasten
-	lastCall   uint64
-	lastTicket uint64
-	data       store.Sum // of its own keys
-	largest    int       // of the values that it has ever stored: a replaced one may still lie in a table
-	importing  bool
-	loaded     loadedState // what its revival has found, if it is still importing: see phase
-	deleted    bool
-	buried     bool  // it is deleted, and its old space has been freed
-	stripped   bool  // it is deleted, and all but its records and copies of outcomes has been freed: see deletion.go
-	standIn    bool  // it is deleted, and its records were lost with a dead group
-	drawn      seeds // see trials.go
+	module      moduleHash
+	clock       grid.Time     // its steady time, as of its last step: see clock.go
+	shift       time.Duration // from its group's steady time to its own
+	calendar    grid.Time     // what its handlers see, as of its last step
+	sweepAt     grid.Time     // no record expires before this
+	ticketShift time.Duration // from the time in which its tickets age to its clock, which jumps at a revival
+	timersWait  grid.Time     // no timer fires before its calendar shows this
+	handled     uint64        // messages, which seeds its randomness
+	chances     uint64        // how often its failures have been made due: see hasten
+	lastCall    uint64
+	lastTicket  uint64
+	data        store.Sum // of its own keys
+	largest     int       // of the values that it has ever stored: a replaced one may still lie in a table
+	importing   bool
+	loaded      loadedState // what its revival has found, if it is still importing: see phase
+	deleted     bool
+	buried      bool  // it is deleted, and its old space has been freed
+	stripped    bool  // it is deleted, and all but its records and copies of outcomes has been freed: see deletion.go
+	standIn     bool  // it is deleted, and its records were lost with a dead group
+	drawn       seeds // see trials.go
 
 	retainedBytes int64 // see calls/retained.go
 	sessions.Head
@@ -107,18 +106,19 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt), d.timersWait)
 	b = d.Forgotten.Append(d.Seen.Append(wire.Uint(wire.Uint(b, d.shift), d.calendar)))
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
-	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.LargeBytes), d.buried)
+	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.ticketShift), 0), d.LargeBytes), d.buried)
 	b = wire.Uint(d.Overdue.Append(d.Watermarks.Append(wire.Bool(wire.Bool(b, d.standIn), d.stripped))), d.retainedBytes)
 	b = d.drawn.append(b)
 	b = wire.Bool(wire.Flagged(wire.Uint(wire.Uint(appendSum(b, d.data), d.SavedBytes), d.largest), d.importing, uint64(d.loaded)), d.deleted)
 	return d.Expired.Append(b)
 }
 
+// readHead skips a number that was in use up to format 26.
 func readHead(r *wire.Reader) (d head) {
 	d.module, d.clock, d.sweepAt, d.timersWait = readModuleHash(r), grid.Time(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())
 	d.shift, d.calendar, d.Seen, d.Forgotten = time.Duration(r.Uint()), grid.Time(r.Uint()), sessions.ReadStamps(r), sessions.ReadStamps(r)
 	d.handled, d.chances, d.lastCall, d.lastTicket = r.Uint(), r.Uint(), r.Uint(), r.Uint()
-	d.stoodStill, d.countedTo, d.LargeBytes, d.buried = time.Duration(r.Uint()), grid.Time(r.Uint()), int64(r.Uint()), r.Bool()
+	d.ticketShift, _, d.LargeBytes, d.buried = time.Duration(r.Uint()), r.Uint(), int64(r.Uint()), r.Bool()
 	d.standIn, d.stripped, d.Watermarks, d.Overdue, d.retainedBytes = r.Bool(), r.Bool(), sessions.ReadHistory(r), sessions.ReadHistory(r), int64(r.Uint())
 	d.drawn = readSeeds(r)
 	d.data, d.SavedBytes, d.largest = readSum(r), int64(r.Uint()), int(r.Uint())
@@ -285,7 +285,7 @@ func (s *service) restore(key, value []byte, sum store.Sum) {
 		s.outgoing.Restore(key, value, sum)
 	case record.TagCaller:
 		s.incoming.Restore(key, value, sum)
-	case record.TagTicket:
+	case record.TagTicket, record.TagCheck:
 		s.tickets.Restore(key, value, sum)
 	case record.TagSession:
 		s.sessions.Restore(key, value, sum)

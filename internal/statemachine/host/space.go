@@ -108,7 +108,6 @@ func Weigh(slice []byte) (rank diskspace.Rank, bytes int) {
 	for r := wire.Read(slice); r.More(); {
 		switch message := r.Bytes(); {
 		case len(message) == 0 || grid.Kind(message[0]) == grid.KindControl:
-		case grid.Kind(message[0]) == grid.KindAskAfter || grid.Kind(message[0]) == grid.KindStandsStill: // they are never kept
 		case grid.Kind(message[0]) != grid.KindOutcome:
 			rank = max(rank, diskspace.Message)
 		case len(message) > keptReplyBytes:

@@ -18,7 +18,7 @@ func (s *service) SweepBy(at grid.Time) {
 // sweep ends whatever has waited too long in one service, and returns the fuel to charge for finding that.
 func (w *shard) sweep(s *service) int64 {
 	read := s.tickets.Len() + s.incoming.Len() + s.sessions.Len() + s.mail.HeldCalls()
-	idle := s.sessions.Sweep(s.tickets.HasLongCall)
+	idle := s.sessions.Sweep(s.tickets.HasSession)
 	awaited := min(w.expireTickets(s), w.expireHolds(s))
 	next := min(idle, awaited, w.askToForget(s), w.retryDeletion(s))
 	s.sweepAt = grid.Never

@@ -24,7 +24,7 @@ type poller struct {
 }
 
 func newPoller(t *testing.T, wait time.Duration) (*bench, *poller) {
-	g, p := newBenchWithoutRoll(t), &poller{wait: wait, body: []byte("no news")}
+	g, p := newBench(t), &poller{wait: wait, body: []byte("no news")}
 	g.farIsUp = true
 	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
 		switch {
@@ -46,8 +46,8 @@ func newPoller(t *testing.T, wait time.Duration) (*bench, *poller) {
 	return g, p
 }
 
-// The group is up for a millisecond between pauses. About 2,000 of those end a reply that has no timeout of its own.
-func TestThousandsOfHitchesDoNotEndAReplyThatHasItsOwnTimeout(t *testing.T) {
+// The group is up for a millisecond between pauses.
+func TestThousandsOfPausesDoNotEndAReplyThatHasItsOwnTimeout(t *testing.T) {
 	g, _ := newPoller(t, time.Hour)
 	g.client(1, g.now, "poll")
 	for range 3000 {
@@ -88,7 +88,7 @@ func TestACallStaysOpenWhileItsTimeoutsHandlerTraps(t *testing.T) {
 	g, p := newPoller(t, time.Second)
 	p.onTimeout = func() error { return sandbox.ErrTrap }
 	g.client(1, g.now, "poll")
-	g.passSeconds(2 * grid.MaxReplyWait)
+	g.passSeconds(2 * grid.OverdueReply)
 	g.restart()
 	g.expect(g.told(), "")
 	g.expect(strings.Contains(g.host.describeFailures(nil)[0], `the timeout handler "give up" has failed`), "true")

@@ -8,10 +8,10 @@ import (
 	"meridian/internal/statemachine/host/executor"
 )
 
-// A timeout is a timer that belongs to a deferred reply, and takes the place of MaxReplyWait. It is stored, charged, moved and tried
+// A timeout is a timer that belongs to a deferred reply. It is stored, charged, moved and tried
 // again like any timer, but is named by its ticket, so the service can neither cancel nor replace it. The two end together:
 //
-//   - The ticket doesn't expire while its timeout is there, unless the service is deleted.
+//   - The ticket stays while its timeout is there, whatever its client does, unless the service is deleted.
 //   - A reply removes the timeout.
 //   - If the timeout's handler succeeds or rejects its message, and has not replied, the caller is told NoReply.
 //
@@ -39,7 +39,7 @@ func (w *shard) fireTimer(s *service) int64 {
 	e := w.run(t)
 	switch e.Verdict {
 	case executor.Decided:
-		if s.giveBack(timer.Serves, s.overdue(&timer)); s.tickets.Find(name.Ticket) != nil {
+		if s.tickets.Find(name.Ticket) != nil {
 			w.redeem(s, name.Ticket, grid.NoReply, nil)
 		}
 		return e.Fuel

@@ -198,7 +198,7 @@ func TestTimersForPastTimesKeepNoForgottenReplyOpen(t *testing.T) {
 		return errors.Join(err, again(h, m))
 	}, again)
 	g.client(1, g.now, "begin")
-	for end := g.now.Add(2 * grid.MaxReplyWait); g.now < end; {
+	for end := g.now.Add(grid.SessionTTL + time.Minute); g.now < end; {
 		g.wait(20 * time.Millisecond)
 	}
 	g.expect(g.told(), "1 no reply")

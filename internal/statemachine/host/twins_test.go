@@ -140,7 +140,7 @@ func newPlay(t *testing.T, seed uint64) *play { return newPlayOf(t, seed, nil) }
 func newPlayOf(t *testing.T, seed uint64, tenants *playedTenants) *play {
 	p := &play{tenants: tenants, Rand: rand.New(rand.NewPCG(seed, 0)), t: t, now: grid.Time(100 * time.Hour), moving: map[uint64]*playedMove{}, numbers: map[[2]uint64]uint64{}}
 	p.limits = limits.NewCoverage().NewSet(func(spec limits.Spec) int64 {
-		drawn := strings.HasPrefix(spec.Name, "Host.") || strings.HasPrefix(spec.Name, "Machine.") || spec.Name == "Client.MaxReplyWait" || spec.Name == "Move.HeldCopyBytes"
+		drawn := strings.HasPrefix(spec.Name, "Host.") || strings.HasPrefix(spec.Name, "Machine.") || spec.Name == "Move.HeldCopyBytes"
 		if !drawn || p.IntN(4) > 0 || strings.Contains(spec.Name, "Module") {
 			return spec.Most
 		}
@@ -410,11 +410,11 @@ func (p *play) entry(g *twins) {
 // describe returns what the state hash doesn't cover, much of which is derived anew after a restart.
 func (r *twin) describe() string {
 	h := r.host
-	b := fmt.Appendln(nil, h.disk, h.waitingMemory(), h.recordPool(), h.unansweredPool(), h.stranded, h.overrun, h.slowUntil, h.condemned, h.overflows, control.Append(nil, h.doubts.save()), h.roll, h.watch)
+	b := fmt.Appendln(nil, h.disk, h.waitingMemory(), h.recordPool(), h.unansweredPool(), h.stranded, h.overrun, h.slowUntil, h.condemned, h.overflows, control.Append(nil, h.doubts.save()))
 	for s := range h.services {
 		b = fmt.Appendf(b, "%x", s.head.appendValue(nil))
 		b = fmt.Appendln(b, "", s.id, s.debt, s.inTurns, s.wokenTurns, s.mail.Bytes(), s.outgoing.Unanswered(), s.account.Held(budgets.Timers), s.tickets.ForClients(), s.timers.Failed(), s.account.Held(budgets.Retries), s.retries.BodyBytes(),
-			s.account.Total(), s.nextTimer(), s.nextRetry(), s.conduct, s.mail.OutcomeBytes(), s.mail.Bytes()-s.mail.ActiveBytes(), s.nextLook(), s.shard.mail.Lines, s.shard.ledger.LackedRoom, s.account.LacksRoom())
+			s.account.Total(), s.nextTimer(), s.nextRetry(), s.conduct, s.mail.OutcomeBytes(), s.mail.Bytes()-s.mail.ActiveBytes(), s.nextLook(), s.shard.mail.Lines, s.tickets.Plain())
 	}
 	return string(b)
 }
@@ -458,7 +458,7 @@ func (p *play) conclude() {
 		var left []string
 		next := p.now.Add(500 * time.Millisecond)
 		for _, g := range p.groups {
-			if g.wake > p.now { // an entry that is late is a hitch, and there are none now
+			if g.wake > p.now {
 				next = min(next, g.wake)
 			}
 		}
@@ -519,6 +519,8 @@ func (p *play) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, er
 	}
 	if p.broken {
 		return fuel, sandbox.ErrTrap
+	} else if string(m.Method) == "give up" {
+		return fuel, nil
 	}
 	r := wire.Read(m.Context)
 	if m.Kind != sandbox.KindOutcome {
@@ -560,6 +562,8 @@ func (p *play) runErrand(h sandbox.Host, m *sandbox.Message, random *rand.Rand) 
 		return sandbox.Reject("as asked")
 	case e.how == replyAtOnce:
 		err = h.Reply(make([]byte, e.replyBytes))
+	case e.how == forget && m.Caller != "": // a client's ticket ends once that has left
+		_, err = h.DeferUntil(m.Now+int64(2*time.Minute), []byte("give up"), nil)
 	case !timesOut:
 		ticket, err = h.Defer()
 	}
@@ -572,7 +576,7 @@ func (p *play) runErrand(h sandbox.Host, m *sandbox.Message, random *rand.Rand) 
 	}
 	if e.how == replyAfterTimer {
 		body := note(errand{}, true)
-		at := m.Now + random.Int64N(2)*int64(min(time.Second, p.limits.Client.MaxReplyWait.Get()/2))
+		at := m.Now + random.Int64N(2)*int64(time.Second)
 		if timesOut {
 			_, refused := h.DeferUntil(at, []byte("fire"), body)
 			err = errors.Join(err, refused)

@@ -52,8 +52,7 @@ func (h *Host) Receive(group grid.GroupID, message []byte) {
 	switch {
 	case h.deeds.key == nil || h.proves(c):
 		h.Deliver(message)
-	case kind == grid.KindAskAfter || kind == grid.KindStandsStill: // they may not wait, and can only give a deferred reply more time
-		h.Deliver(message)
+	case kind.Obsolete():
 	case !isEncodedStub(message): // no group sends a stub, and dropping it later would erase the message that it names
 		h.awaitProof(c, slices.Clone(h.fit(message, h.parkedBytes, h.waitingPool())))
 	}

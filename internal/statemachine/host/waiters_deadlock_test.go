@@ -27,7 +27,7 @@ func TestDeferredRepliesDoNotKeepOutTheCallThatWouldGiveThem(t *testing.T) {
 		}
 		g.apply(machine.Inputs{}.Calls(calls))
 		g.settle()
-		for began := g.now; !published && g.now.Sub(began) < grid.MaxReplyWait-10*time.Second; g.wait(time.Second) {
+		for began := g.now; !published && g.now.Sub(began) < grid.OverdueReply-10*time.Second; g.wait(time.Second) {
 			g.answers = nil
 			g.clientOf(a, 2, 1, nil)
 		}

@@ -177,7 +177,6 @@ type Host struct {
 	Residences    []*Residence           `protobuf:"bytes,20,rep,name=residences,proto3" json:"residences,omitempty"`
 	Compiling     [][]byte               `protobuf:"bytes,21,rep,name=compiling,proto3" json:"compiling,omitempty"`
 	Doubts        *Doubts                `protobuf:"bytes,30,opt,name=doubts,proto3" json:"doubts,omitempty"`
-	Roll          []byte                 `protobuf:"bytes,31,opt,name=roll,proto3" json:"roll,omitempty"`
 	PumpedAt      int64                  `protobuf:"varint,40,opt,name=pumped_at,json=pumpedAt,proto3" json:"pumped_at,omitempty"`
 	Overdrawn     int64                  `protobuf:"varint,41,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
 	Departures    []*Departure           `protobuf:"bytes,42,rep,name=departures,proto3" json:"departures,omitempty"`
@@ -313,13 +312,6 @@ func (x *Host) GetCompiling() [][]byte {
 func (x *Host) GetDoubts() *Doubts {
 	if x != nil {
 		return x.Doubts
-	}
-	return nil
-}
-
-func (x *Host) GetRoll() []byte {
-	if x != nil {
-		return x.Roll
 	}
 	return nil
 }
@@ -1677,8 +1669,7 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1a\n" +
 	"\brevivals\x18\x05 \x01(\rR\brevivals\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\"\x91\n" +
-	"\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xfd\t\n" +
 	"\x04Host\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12/\n" +
 	"\x04disk\x18\x02 \x01(\v2\x1b.meridian.layout.DiskCreditR\x04disk\x12\x1c\n" +
@@ -1699,8 +1690,7 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"residences\x18\x14 \x03(\v2\x1a.meridian.layout.ResidenceR\n" +
 	"residences\x12\x1c\n" +
 	"\tcompiling\x18\x15 \x03(\fR\tcompiling\x12/\n" +
-	"\x06doubts\x18\x1e \x01(\v2\x17.meridian.layout.DoubtsR\x06doubts\x12\x12\n" +
-	"\x04roll\x18\x1f \x01(\fR\x04roll\x12\x1b\n" +
+	"\x06doubts\x18\x1e \x01(\v2\x17.meridian.layout.DoubtsR\x06doubts\x12\x1b\n" +
 	"\tpumped_at\x18( \x01(\x03R\bpumpedAt\x12\x1c\n" +
 	"\toverdrawn\x18) \x01(\x03R\toverdrawn\x12:\n" +
 	"\n" +

@@ -12,7 +12,6 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
@@ -80,15 +79,14 @@ type Output struct {
 
 // Env is a Logic's whole view of its machine.
 type Env struct {
-	Group    grid.GroupID
-	Index    uint64    // of the entry being applied
-	Now      grid.Time // its stamp, in steady time: see clock.go
-	Before   grid.Time // that of the entry before it
-	RanUntil grid.Time // Before, and the work that this entry reports. The group may have been paused since
-	Blank    bool      // the entry is an election's: no leader chose to make it, and it has nothing in it
-	Limits   *limits.Shared
-	Store    *store.Store
-	Streams  stream.Set
+	Group   grid.GroupID
+	Index   uint64    // of the entry being applied
+	Now     grid.Time // its stamp, in steady time: see clock.go
+	Before  grid.Time // that of the entry before it
+	Blank   bool      // the entry is an election's: no leader chose to make it, and it has nothing in it
+	Limits  *limits.Shared
+	Store   *store.Store
+	Streams stream.Set
 	// Event, if set, is told the name of each rare thing that happens. The simulation counts them.
 	Event func(name string)
 
@@ -331,7 +329,6 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 		return m.halt(entry.Halt)
 	}
 	e.Before, e.Now, e.Blank = e.Now, max(e.Now, entry.Stamp), entry.Stamp == 0
-	e.RanUntil = e.Before.Add(max(time.Duration(entry.Observations.GetReplayMicros())-time.Duration(entry.Observations.GetIdleMicros()), 0) * time.Microsecond)
 	e.wall.advance(e.Now, entry.Observations, &e.Limits.Machine.SettlingTime)
 	e.passCut(entry.Observations.GetCut())
 	e.Streams.Begin(e.Now)

@@ -152,9 +152,6 @@ func (s *Set) Take(from grid.GroupID, number uint64) bool {
 	return true
 }
 
-// HasTaken reports whether any slice has come from a group.
-func (s *Set) HasTaken(from grid.GroupID) bool { return s.Taken(from) > 0 }
-
 // Taken returns the number of the last slice that has come from a group.
 func (s *Set) Taken(from grid.GroupID) uint64 {
 	if s.peers[from] == nil {

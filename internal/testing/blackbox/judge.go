@@ -93,7 +93,7 @@ func (j *judge) responses(c *Call) {
 			j.broken(NoReject, "rejected, and neither by the service nor for its deletion: %v", c)
 		case a.Result == NoReply && c.Method != "never" && !service.doomedBy(a.Ended):
 			j.broken(HonestError, "its reply was lost: %v", c)
-		case a.Result == NoReply && a.Ended-c.sent() < replyTTL-clockError && !service.doomedBy(a.Ended):
+		case a.Result == NoReply && a.Ended-c.sent() < replyTTL-clockError && j.clocksWereRight(a.Ended) && !service.doomedBy(a.Ended):
 			j.broken(Limits, "its service was not given the time to reply: %v", c)
 		case a.Result == Reply && c.Ancient:
 			j.broken(NeverTwice, "a call too old to have a record had its turn: %v", c)
@@ -157,7 +157,7 @@ func (j *judge) visitedRetired(address string) bool {
 // outcomeTTL is how long the documents say that an outcome is kept.
 const outcomeTTL = 5 * time.Minute
 
-// replyTTL is how long a service may take over a reply that it has put off.
+// replyTTL is the timeout that the witness gives a reply which it never gives, by its own time.
 const replyTTL = 2 * time.Minute
 
 // A sighting says that a number which never falls had this value at some moment between two times.

@@ -4,8 +4,10 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,7 +18,7 @@ import (
 )
 
 // L1642. The reply could come by a call back from the busy group, which is up for under half of the time.
-func TestShortPausesOfABusyGroupDoNotUseUpTheTimeForAReply(t *testing.T) {
+func TestAReplyOutlastsShortPausesOfABusyGroupAndIsThenReported(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.must(os.CopyFS(filepath.Join(u.home, "toiler"), os.DirFS("testdata/toiler")))
@@ -46,7 +48,7 @@ func TestShortPausesOfABusyGroupDoNotUseUpTheTimeForAReply(t *testing.T) {
 		told <- err
 	}()
 	busy := u.openGrid().Group(1)
-	for began := time.Now(); time.Since(began) < grid.MaxReplyWait*4/3; {
+	for began := time.Now(); time.Since(began) < grid.OverdueReply*4/3; {
 		u.toEach(busy, (*localgrid.Node).Pause)
 		time.Sleep(250 * time.Millisecond)
 		u.toEach(busy, (*localgrid.Node).Resume)
@@ -56,4 +58,13 @@ func TestShortPausesOfABusyGroupDoNotUseUpTheTimeForAReply(t *testing.T) {
 		case <-time.After(200 * time.Millisecond):
 		}
 	}
+
+	u.mentions("status", "waiting has had a deferred reply open for")
+	u.mentions("inspect waiting replies", "1 of them over 2 minutes old")
+	u.waitUntil("the metrics name the service", func() bool {
+		_, metrics := u.post("/metrics", "")
+		return strings.Contains(metrics, `meridian_grid_service_overdue_replies{address="waiting"} 1`)
+	})
+	u.mentions("abandon waiting --older-than 2m", "Abandoned 1 deferred reply")
+	u.contains(fmt.Sprint(<-told), "gave no reply")
 }

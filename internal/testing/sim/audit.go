@@ -54,9 +54,7 @@ type outcome struct {
 	mayExpire bool
 	// amidRevival says that a revival had been ordered, and the operator had yet to hear which services it covers.
 	amidRevival bool
-	// longTimer says that a client had asked for the reply to be put off for about as long as it may be, or longer.
-	longTimer bool
-	waited    time.Duration
+	waited      time.Duration
 }
 
 func (o *outcome) String() string {
@@ -75,6 +73,8 @@ type audit struct {
 	metDeadGroup, metFullDisks func(*service) bool
 	// handled holds the calls whose handlers were seen to succeed, also in services that have since been deleted.
 	handled map[callID]bool
+	// sessionTTL, if set, is after how long a service may take a client that faults have kept away to have left.
+	sessionTTL time.Duration
 
 	ran      map[*service]map[callID]testservice.Mark
 	answered map[*service]map[callID]bool
@@ -211,7 +211,9 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(5, "%v was rejected for a dead group that never had it: %s", o, o.body)
 		}
 	case grid.NoReply:
-		excused := o.ending == testservice.Never || o.ending == testservice.AfterTimer && o.longTimer || o.ending >= testservice.AfterCalls && o.callee.doomed
+		plain := o.ending == testservice.AfterCalls || o.ending == testservice.AfterTimer
+		mayHaveSeemedGone := plain && a.sessionTTL > 0 && o.waited >= a.sessionTTL-a.sessionTTL/8 // only a client's call has a wait
+		excused := o.ending == testservice.Never || mayHaveSeemedGone || o.ending >= testservice.AfterCalls && o.callee.doomed
 		if !excused || known && (!ran || a.answered[o.callee][o.callID]) {
 			a.broken(1, "%v was told that it ran and gave no reply, which isn't so", o)
 		}

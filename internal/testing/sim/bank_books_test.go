@@ -28,7 +28,7 @@ func bankScenario(t *testing.T, shape setup, plot func(s *simulation, east *serv
 		transfer := s.call(s.newSession(east), "transfer", fmt.Appendf(nil, "ann 100 %s nobody", west.address), func(*outcome) {})
 		s.pass(time.Second)
 		plot(s, east, hearReject)
-		s.pass(grid.MaxReplyWait + 10*time.Second)
+		s.pass(grid.OverdueReply + 10*time.Second)
 
 		told := s.outcomeOf(transfer)
 		ann, others := s.atBank(east, "balance", "ann").body, s.atBank(west, "total", "").body

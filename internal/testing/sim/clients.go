@@ -50,6 +50,7 @@ type call struct {
 	attempts  int
 	refusals  int  // of those attempts
 	forgotten bool // its handler puts the reply off, and never gives it
+	withdrawn bool
 	outcome   *outcome
 	done      func(*outcome)
 }
@@ -89,7 +90,7 @@ func (s *simulation) performBy(deadline grid.Time, from *session, task testservi
 	task.Reserve = s.shared.Host.StoredBytes.Get() < 1<<30
 	s.clients.forgot = s.clients.forgot || task.Ending == testservice.Never
 	c := s.call(from, testservice.Method, task.Encode(), func(o *outcome) {
-		o.ending, o.longTimer = task.Ending, task.Timer+task.Timer/8 >= s.shared.Client.MaxReplyWait.Get()
+		o.ending = task.Ending
 		s.clients.outcomes = append(s.clients.outcomes, o)
 		if mark, err := testservice.DecodeMark(o.body); err == nil && o.status == grid.Replied {
 			o.callee.confirmed = max(o.callee.confirmed, mark.Line)
@@ -138,7 +139,7 @@ func (s *simulation) attemptThrough(g *gateway, c *call) {
 	g.router.Call([]router.Call{{
 		Address: []byte(from.service.address), Method: []byte(c.method), Body: body, Timeout: timeout,
 		Caller: from.service.caller(), Session: from.id, Number: c.number, Received: min(from.received(), c.number-1), FirstSent: c.firstSent,
-		Eras: from.eras, Era: c.era, Deadline: s.deadlines.of[callID{from.name, c.number}], InDoubt: from.marksAll || s.lively && attempt%2 == 0,
+		Eras: from.eras, Era: c.era, Deadline: s.deadlineOf(c), InDoubt: from.marksAll || s.lively && attempt%2 == 0,
 	}}, func(o router.Outcome) {
 		s.checkNotStale(c, madeAt, o)
 		if hear(o); !s.take(c, s.takeEra(c, o)) {
@@ -149,6 +150,16 @@ func (s *simulation) attemptThrough(g *gateway, c *call) {
 		timeout = s.Between(100*time.Microsecond, timeout)
 	}
 	s.After(timeout, again) // the gateway may die with it
+}
+
+// deadlineOf returns that of a call's next attempt. A client withdraws a call whose reply will never be given, once that is overdue.
+func (s *simulation) deadlineOf(c *call) grid.Time {
+	id := callID{c.session.name, c.number}
+	if c.forgotten && s.handled[id] && s.Now()-c.sentAt >= grid.OverdueReply {
+		c.withdrawn = true
+		return grid.Withdrawn
+	}
+	return s.deadlines.of[id]
 }
 
 // take reports whether what a gateway has said ends the call.
@@ -165,7 +176,7 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 	case code.Replied:
 		o.status = grid.Replied
 	case code.Rejected:
-		if o.status = grid.Rejected; string(o.body) == grid.ReasonDeadline {
+		if o.status = grid.Rejected; string(o.body) == grid.ReasonDeadline && !c.withdrawn {
 			s.checkMissed(o.callID)
 		}
 	case code.NoReply:

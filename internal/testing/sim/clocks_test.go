@@ -89,7 +89,7 @@ func TestALongStepOfMostClocksCostsOnlyTime(t *testing.T) {
 				s.expectServed(c, testservice.Task{}, 2*time.Second)
 				// Its handlers' time can't go back, and may be an hour ahead. Its timers must still keep pace.
 				s.expectServed(c, testservice.Task{Ending: testservice.AfterTimer, Timer: 2 * time.Second}, 2500*time.Millisecond)
-				s.Leap(grid.MaxReplyWait)
+				s.Leap(grid.OverdueReply)
 			})
 		})
 	}
@@ -419,7 +419,7 @@ func TestAStampFromTheFutureIsKeptUntilItIsTrulyOld(t *testing.T) {
 }
 
 // Two groups' steady times have nothing to do with each other, and a service's own must go on across a move.
-func TestADeadlineKeepsItsLengthAcrossAMove(t *testing.T) {
+func TestATicketKeepsItsAgeAcrossAMove(t *testing.T) {
 	scenario(t, calm(2, 3), func(s *simulation) {
 		s.deploy(1)
 		c := s.services[0]
@@ -429,15 +429,20 @@ func TestADeadlineKeepsItsLengthAcrossAMove(t *testing.T) {
 		s.Leap(time.Hour)
 		s.restart(s.groups[1].members)
 		s.await(waitLimit, s.unreadyReplicas)
-		unanswered := s.ask(c, testservice.Task{Ending: testservice.Never})
+		forgotten := s.askPatiently(c)
 		for _, destination := range []grid.GroupID{1, 0, 1} {
 			s.pass(time.Second)
-			s.pass(grid.MaxReplyWait / 4)
+			s.pass(grid.OverdueReply / 4)
 			s.move(c, destination)
 		}
-		s.expect(unanswered.outcome == nil, "the deadline has come early")
-		s.pass(grid.MaxReplyWait / 4)
-		s.await(10*time.Second, s.clients.pending)
+		overdue := func() int64 {
+			q := &control.Question{Kind: &control.Question_Load{Load: new(control.LoadQuestion)}}
+			return s.groups[1].leader().ask(q).GetLoad().GetOverdueReplies().GetReplies()
+		}
+		s.expect(overdue() == 0, "the reply is overdue early")
+		s.pass(grid.OverdueReply/4 + 5*time.Second)
+		s.expect(overdue() == 1, "the reply is not overdue")
+		s.expectOpenUntilWithdrawn(forgotten)
 	})
 }
 

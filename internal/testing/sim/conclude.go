@@ -37,7 +37,7 @@ func (s *simulation) conclude() {
 
 	s.checkMoves()
 	s.checkUndone()
-	a := audit{excusable: s.excusable, deadGroupRetired: s.deadGroupRetired(), handled: s.handled}
+	a := audit{excusable: s.excusable, deadGroupRetired: s.deadGroupRetired(), handled: s.handled, sessionTTL: s.shared.Client.SessionTTL.Get()}
 	if s.setup.wide != nil {
 		a.metDeadGroup = s.metDestroyedGroup
 		a.metFullDisks = func(c *service) bool { return s.met(c, func(g *group) bool { return g.diskShort }) }
@@ -113,10 +113,10 @@ func (m *member) disputed() bool {
 	return m.running() && strings.HasPrefix(m.replica.Health().WaitingFor, replica.Disputed)
 }
 
-// awaitOutcomes allows for the deadline of a deferred reply, but only if one will never be given.
+// awaitOutcomes allows for a client's patience with a deferred reply, but only if one will never be given.
 func (s *simulation) awaitOutcomes(pending func() string) {
 	if s.clients.forgot {
-		s.await(waitLimit+s.shared.Client.MaxReplyWait.Get(), pending)
+		s.await(waitLimit+grid.OverdueReply, pending)
 	} else {
 		s.await(waitLimit, pending)
 	}
@@ -134,7 +134,7 @@ func (s *simulation) expireRecords() {
 
 func (s *simulation) leapForWaitingCalls() {
 	wait := min(3*time.Second, s.shared.Client.OutcomeTTL.Get()/2) // or the call would expire first
-	// No leap helps a call whose reply will never be given. Each is an outage, which doesn't count toward the time for that reply.
+	// No leap helps a call whose reply will never be given.
 	waiting := func(c *session) bool {
 		return slices.ContainsFunc(c.pending, func(p *call) bool {
 			return s.Now()-p.sentAt >= wait && !(p.forgotten && s.handled[callID{c.name, p.number}])

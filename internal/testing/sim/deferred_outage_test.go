@@ -4,16 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/platform/limits"
-	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/sim/testservice"
 )
 
 // In each scenario the service replies in the first turn in which it can, and the client resends within 5 minutes.
 
-// deferralOutages are one that is shorter than the time for a deferred reply, and one that is longer.
-var deferralOutages = []time.Duration{grid.MaxReplyWait / 4, grid.MaxReplyWait + 10*time.Second}
+// deferralOutages are one that ends before a deferred reply is overdue, and one that ends later.
+var deferralOutages = []time.Duration{grid.OverdueReply / 4, grid.OverdueReply + 10*time.Second}
 
 func (s *simulation) expectReplyAfter(outage time.Duration, c *call) {
 	status := s.outcomeOf(c).status
@@ -68,16 +66,29 @@ func TestADeferredReplyOutlastsALongFreezeThatIsAborted(t *testing.T) {
 	})
 }
 
-// expectTimeToStandStill has a service put off a reply, which the outcome of any call might bring, while a group is down that neither it nor its callee is on.
-func (s *simulation) expectTimeToStandStill(caller *service, down *group, meanwhile func()) {
+// askPatiently makes a call whose reply is put off and never given, for a client that goes on asking.
+func (s *simulation) askPatiently(to *service) *call {
+	c := s.ask(to, testservice.Task{Ending: testservice.Never})
+	c.forgotten = false
+	return c
+}
+
+// expectOpenUntilWithdrawn has the client wait a while longer, and then give up.
+func (s *simulation) expectOpenUntilWithdrawn(c *call) {
+	s.pass(20 * time.Second)
+	s.expect(c.outcome == nil, "the call has ended while its client was asking for it")
+	c.forgotten = true
+	s.expect(s.outcomeOf(c).status == grid.NoReply, "the withdrawn call has the status %d", c.outcome.status)
+}
+
+// expectTicketToStay has a service put off a reply, which the outcome of any call might bring, while a group is down that neither it nor its callee is on.
+func (s *simulation) expectTicketToStay(caller *service, down *group, meanwhile func()) {
 	s.killGroup(down)
-	c := s.ask(caller, testservice.Task{Ending: testservice.Never})
+	c := s.askPatiently(caller)
 	meanwhile()
-	s.pass(grid.MaxReplyWait + 20*time.Second)
-	s.expect(c.outcome == nil, "the time for the reply has run out in the outage")
+	s.pass(grid.OverdueReply + 20*time.Second)
 	s.restart(down.members)
-	s.pass(grid.MaxReplyWait + 20*time.Second)
-	s.expect(c.outcome != nil && c.outcome.status == grid.NoReply, "the forgotten reply has not ended")
+	s.expectOpenUntilWithdrawn(c)
 }
 
 // The callee's group sends the outcome to the group that the caller has left.
@@ -87,7 +98,7 @@ func TestADeferredReplyWaitsWhileItsCalleesGroupHasNotHeardOfItsMove(t *testing.
 		caller, callee := services[0], services[1]
 		mend := s.cutLinks(grid.Registry, 2)
 		s.move(caller, 1)
-		s.expectTimeToStandStill(caller, s.groups[0], func() { s.outcomeOf(s.ask(caller, relay(callee, 1))) })
+		s.expectTicketToStay(caller, s.groups[0], func() { s.outcomeOf(s.ask(caller, relay(callee, 1))) })
 		mend()
 	})
 }
@@ -106,14 +117,14 @@ func TestADeferredReplyWaitsForAnOutcomeInAGroupThatItsCalleeHasLeft(t *testing.
 		s.delete(callee)
 		s.pass(time.Second)
 		s.groups = s.groups[:s.retireDead().id]
-		s.expectTimeToStandStill(caller, s.groups[2], mend)
+		s.expectTicketToStay(caller, s.groups[2], mend)
 	})
 }
 
 // The service has called nobody, but a call back could be on its way through that group.
 func TestADeferredReplyWaitsWhileAnyGroupIsDown(t *testing.T) {
 	scenario(t, calm(3, 3), func(s *simulation) {
-		s.expectTimeToStandStill(s.deployOn(0, 1, 2)[0], s.groups[2], func() {})
+		s.expectTicketToStay(s.deployOn(0, 1, 2)[0], s.groups[2], func() {})
 	})
 }
 
@@ -122,78 +133,24 @@ func TestADeferredReplyWaitsWhileAGroupHearsNoGateway(t *testing.T) {
 	scenario(t, calm(2, 3), func(s *simulation) {
 		service := s.deployOn(0, 1)[0]
 		for cut := range grid.GroupID(2) {
-			c := s.ask(service, testservice.Task{Ending: testservice.Never})
+			c := s.askPatiently(service)
 			s.pass(time.Second)
 			mend := s.cutLinks(grid.Gateways, cut)
-			s.pass(grid.MaxReplyWait)
+			s.pass(grid.OverdueReply)
 			mend()
-			s.pass(grid.MaxReplyWait - 10*time.Second)
-			s.expect(c.outcome == nil, "the time for the reply has run out while group %v heard no gateway", cut)
-			s.pass(30 * time.Second)
-			s.expect(c.outcome != nil && c.outcome.status == grid.NoReply, "the forgotten reply has not ended")
+			s.expectOpenUntilWithdrawn(c)
 		}
-	})
-}
-
-// A group is retired only at a moment in which no other has a backlog for it.
-func TestRollCallsAreNoBacklog(t *testing.T) {
-	scenario(t, calm(2, 3), func(s *simulation) {
-		s.ask(s.deployOn(0, 1)[0], testservice.Task{Ending: testservice.Never})
-		s.pass(5 * time.Second)
-		for range 3000 {
-			s.pass(time.Millisecond)
-			h := s.groups[0].leader().ask(&control.Question{Kind: &control.Question_Health{Health: true}}).GetHealth()
-			s.expect(h != nil && len(h.Streams) == 0, "the backlogs are %v", h.GetStreams())
-		}
-	})
-}
-
-// Status calls the sender degraded only for the second: see package health.
-func TestABacklogSaysWhetherItIsOnlyRollCalls(t *testing.T) {
-	scenario(t, calm(2, 3), func(s *simulation) {
-		services := s.deployOn(0, 1)
-		expect := func(only bool) {
-			s.pass(20 * time.Second)
-			h := s.groups[0].leader().ask(&control.Question{Kind: &control.Question_Health{Health: true}}).GetHealth()
-			s.expect(len(h.GetStreams()) == 1 && h.Streams[0].OnlyRollCalls == only, "the backlogs are %v", h.GetStreams())
-		}
-		s.killGroup(s.groups[1])
-		s.ask(services[0], testservice.Task{Ending: testservice.Never})
-		expect(true)
-		s.ask(services[0], relay(services[1], 1))
-		expect(false)
-		s.restart(s.groups[1].members)
-	})
-}
-
-// A leader that wakes from a pause has heard no gateway for long, but that says nothing of them. Nor do pauses hide that they are gone.
-func TestOnlyTheTimeInWhichALeaderRunsIsItsGatewaysSilence(t *testing.T) {
-	scenario(t, calm(3, 3), func(s *simulation) {
-		c := s.ask(s.deployOn(0, 1, 2)[0], testservice.Task{Ending: testservice.Never})
-		runFor := func(total, between time.Duration) {
-			for range total / between {
-				s.pass(between)
-				s.Leap(4 * time.Second)
-			}
-		}
-		s.pass(time.Second)
-		mend := s.cutLinks(grid.Gateways, 1)
-		runFor(grid.MaxReplyWait+20*time.Second, 2*time.Second)
-		s.expect(c.outcome == nil, "the time for the reply has run out while a group heard no gateway")
-		mend()
-		runFor(grid.MaxReplyWait+30*time.Second, 5*time.Second)
-		s.expect(c.outcome != nil && c.outcome.status == grid.NoReply, "the forgotten reply has not ended")
 	})
 }
 
 // The worker, which might call back, runs nowhere: its source has heard of the commit, and its destination has not.
 func TestADeferredReplyWaitsWhileADestinationHasNotHeardOfACommit(t *testing.T) {
 	t.Parallel()
-	for name, registryDies := range map[string]bool{"only the destination is cut off": false, "the destination is on no roll": true} {
+	for name, registryDies := range map[string]bool{"only the destination is cut off": false, "the registry dies too": true} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, calm(3, 3), func(s *simulation) {
 				services := s.deployOn(0, 1)
-				c := s.ask(services[0], testservice.Task{Ending: testservice.Never})
+				c := s.askPatiently(services[0])
 				s.pass(time.Second)
 				var mend func()
 				s.watch.promptly = phaseFrozen
@@ -207,37 +164,22 @@ func TestADeferredReplyWaitsWhileADestinationHasNotHeardOfACommit(t *testing.T) 
 				if registryDies {
 					s.killGroup(s.registry)
 				}
-				s.pass(grid.MaxReplyWait + 20*time.Second)
+				s.pass(grid.OverdueReply + 20*time.Second)
 				s.expect(s.reached["event: destination took over"] == 0, "the destination has heard")
-				s.expect(c.outcome == nil, "the time for the reply has run out while the worker ran nowhere")
+				s.expect(c.outcome == nil, "the call has ended while the worker ran nowhere")
 				if mend(); registryDies {
 					s.restart(s.registry.members)
 				}
 				s.expectDone(id)
-				s.pass(grid.MaxReplyWait + 20*time.Second)
-				s.expect(c.outcome != nil && c.outcome.status == grid.NoReply, "the forgotten reply has not ended")
+				s.expectOpenUntilWithdrawn(c)
 			})
 		})
 	}
 }
 
-// S461, from seed 29006066.
-func TestAForgottenReplyEndsThoughGatewaysProbeSeldom(t *testing.T) {
-	shape := calm(3, 3)
-	shape.limits = func(l *limits.Set) {
-		l.Clock.ReadingTTL.Set(1500 * time.Millisecond)
-		l.Router.SurveyEvery.Set(2 * time.Second)
-	}
-	scenario(t, shape, func(s *simulation) {
-		c := s.ask(s.deployOn(0, 1, 2)[0], testservice.Task{Ending: testservice.Never})
-		s.pass(grid.MaxReplyWait + 10*time.Second)
-		s.expect(c.outcome != nil && c.outcome.status == grid.NoReply, "the forgotten reply has not ended")
-	})
-}
-
 func TestATimeoutGivesItsReplyThroughAMoveAndAPowerCut(t *testing.T) {
 	scenario(t, calm(2, 3), func(s *simulation) {
-		const wait = grid.MaxReplyWait + time.Minute
+		const wait = grid.OverdueReply + time.Minute
 		service := s.deployOn(0)[0]
 		c := s.ask(service, testservice.Task{Ending: testservice.AfterTimeout, Timer: wait})
 		s.pass(time.Second)

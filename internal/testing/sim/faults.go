@@ -341,7 +341,7 @@ func (s *simulation) slowDown(m *member) func() {
 
 // passTime puts all clocks forward, the clients' too, so that deadlines pass and records expire.
 func (s *simulation) passTime(*member) func() {
-	s.Leap(pick(s.Rand, 20*time.Second, grid.MaxReplyWait, grid.OutcomeTTL, grid.SessionTTL))
+	s.Leap(pick(s.Rand, 20*time.Second, grid.OverdueReply, grid.OutcomeTTL, grid.SessionTTL))
 	return func() {}
 }
 

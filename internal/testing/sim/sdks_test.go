@@ -32,9 +32,9 @@ var sdkCases = []struct{ scripts, want string }{
 
 	{"defer; reply now", "now |"},
 	{"defer; timer t 115: reply in-time", "in-time |"},
-	{"defer; timer t 135: reply too-late", "no reply |"},
+	{"defer; timer t 280: reply late", "late |"},
 	{"defer; ask - 140: reply after-the-outcome", "after-the-outcome | 0(late)"},
-	{"defer; timer t 1: ask - 70: timer t 70: reply with-time-given-back", "with-time-given-back | 0(late)"},
+	{"defer; timer t 1: ask - 70: timer t 70: reply after-three-waits", "after-three-waits | 0(late)"},
 	{"until run 130", "late |"},
 	{"call run: until run 0: fail 1", "done | 2()"},
 

@@ -25,7 +25,7 @@ type trial struct {
 
 func allTrials() []trial {
 	return []trial{
-		{"long outage", (*simulation).shortenReplyWait, (*simulation).longOutage},
+		{"long outage", func(*simulation) {}, (*simulation).longOutage},
 		{"links stay cut", (*simulation).enlargeGroups, (*simulation).linksStayCut},
 		{"disks stay full", (*simulation).shrinkReserves, (*simulation).disksStayFull},
 		{"starved replicas", (*simulation).lengthenReplays, (*simulation).starveReplicas},
@@ -38,12 +38,6 @@ func allTrials() []trial {
 		{"clocks were ahead", (*simulation).forgetSoon, (*simulation).clocksWereAhead},
 		{"holders behind the log", (*simulation).keepLogsShort, (*simulation).holdersBehindTheLog},
 		{"revival", (*simulation).prepareForRevival, (*simulation).revival},
-	}
-}
-
-func (s *simulation) shortenReplyWait() {
-	if s.Chance(0.8) { // or an outage must be long, and dear
-		s.setup.drawn.values["Client.MaxReplyWait"] = int64(s.Between(8*time.Second, 30*time.Second))
 	}
 }
 
@@ -228,7 +222,10 @@ func (s *simulation) longOutage() {
 	if s.Chance(0.6) { // a divergence could leave a dispute, which nobody would settle before the next trial
 		defer s.jostle(s.Between(500*time.Millisecond, 8*time.Second), aimedFaults()...)()
 	}
-	wait := max(s.shared.Client.MaxReplyWait.Get(), 8*time.Second)
+	wait := s.Between(8*time.Second, 30*time.Second)
+	if s.Chance(0.2) { // a long one is dear
+		wait = grid.OverdueReply
+	}
 	s.pass(s.Between(wait, wait*3/2))
 }
 

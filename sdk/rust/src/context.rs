@@ -116,7 +116,8 @@ impl Context<'_> {
         })
     }
 
-    /// Leaves the present call unanswered, for 2 minutes, in which outages don't count. The handler's own reply is ignored.
+    /// Leaves the present call unanswered, with no time limit: `defer_until` sets one. The handler's own reply is ignored.
+    /// If no handler replies, the caller waits until the owner runs `meridian abandon` or deletes the service, or until a client gives up.
     pub fn defer(&self) -> Ticket {
         Ticket(unsafe { abi::defer() })
     }

@@ -24,7 +24,7 @@ pub enum Outcome<'a> {
     Replied(&'a [u8]),
     /// The call had no effect, for this reason.
     Rejected(&'a [u8]),
-    /// It ran, and gave no reply in time.
+    /// It ran, and its deferred reply ended without being given.
     NoReply,
     /// It may have had its effect. This follows only the loss of a whole group.
     Lost(&'a [u8]),

@@ -35,10 +35,9 @@ type Account struct {
 	total, settled int
 	// Siblings counts the services of its tenant in the group. It is nil until the service has joined those.
 	Siblings *int
-	// StrandedBytes is the charge for its calls to groups that didn't answer, when those were last counted.
+	// StrandedBytes is the charge for its calls that were stranded, when those were last counted.
 	StrandedBytes int
 	held          [kinds]int
-	lackedRoom    int
 }
 
 // Reserve charges bytes for a record. It never refuses: whoever may be refused asks Fits or Allows first.
@@ -66,7 +65,6 @@ func (a *Account) Settle() {
 func (a *Account) Close() {
 	a.RecordBytes -= a.settled
 	a.settled = 0
-	a.CountLackOfRoom(-a.lackedRoom)
 }
 
 // Fits reports whether the service may have more bytes of one kind.
@@ -79,7 +77,7 @@ func (a *Account) Allows(ofKind, part, more int) bool {
 	return a.fitsIn(&a.Pools.Records, ofKind, a.total-a.Stranded()+part, more)
 }
 
-// AllowsStranded is Allows for a call to a group that doesn't answer.
+// AllowsStranded is Allows for a call to a group that doesn't answer, or to an overdue callee.
 func (a *Account) AllowsStranded(ofKind, part, more int) bool {
 	return a.fitsIn(&a.Pools.AllRecords, ofKind, a.total+part, more)
 }
@@ -94,19 +92,11 @@ func (a *Account) fitsIn(pool *admission.Pool, ofKind, held, more int) bool {
 	return false
 }
 
-// Stranded returns the charge for the service's calls to groups that don't answer. They count against further calls to such a
-// group, and against nothing else: a small call takes far more of the records than of the stream, so they could fill the pool
-// before the stream's bound stopped them. The records may thus take up to twice as much while a group is down.
+// Stranded returns the charge for the service's calls to groups that don't answer, and to the one overdue callee that owes it most.
+// They count against further calls of those kinds, and against nothing else. A small call takes far more of the records than of the
+// stream, so they could fill the pool before the stream's bound stopped them, and a forgotten reply stays until it is abandoned.
+// The records may thus take up to twice as much meanwhile.
 func (a *Account) Stranded() int { return min(a.StrandedBytes, a.held[Calls]) }
 
 // ErrNoRoomToReply stops a handler whose large reply its caller can't take yet.
 var ErrNoRoomToReply = errors.New("no room for a large reply toward the caller")
-
-// CountLackOfRoom counts in or out the timers and outcomes whose handlers were last stopped by ErrNoRoomToReply.
-func (a *Account) CountLackOfRoom(n int) {
-	a.lackedRoom += n
-	a.LackedRoom += n
-}
-
-// LacksRoom reports whether the service has any of those.
-func (a *Account) LacksRoom() bool { return a.lackedRoom > 0 }

@@ -43,7 +43,6 @@ type Ledger struct {
 
 	RecordBytes int // of the accounts, when each was last settled
 	Unanswered  int // calls that its services have made
-	LackedRoom  int // see Account.CountLackOfRoom
 }
 
 // Charge adds to the cost of the step at hand.

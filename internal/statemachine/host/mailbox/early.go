@@ -41,7 +41,6 @@ func (m *Mailbox) ReleaseEarly(from grid.ServiceID, number uint64) {
 	delete(m.early, earlyKey{from, number})
 	if l := m.byCaller[from]; ok && l != nil {
 		l.messages.PushFront(next)
-		l.marked++ // it has been waiting behind the line
 		m.lineBytes += Charge(next)
 	} else if ok {
 		m.Return(next)

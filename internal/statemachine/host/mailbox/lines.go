@@ -21,10 +21,6 @@ type Line struct {
 	Seed  uint64   // of the randomness that its first has had, or 0
 
 	messages fifo.Queue[[]byte]
-	// Its first so many messages have all waited since then. When they have gone, those that it then has are marked. So a long wait
-	// shows though the line moves, and a short one doesn't though the line never ends.
-	marked   int
-	MarkedAt grid.Time
 }
 
 // Len counts the messages.
@@ -40,8 +36,8 @@ func (m *Mailbox) Lines(yield func(*Line) bool) { m.lines.All(yield) }
 func (m *Mailbox) LineOf(from grid.ServiceID) *Line { return m.byCaller[from] }
 
 // Postpone begins a line with a copy of a call.
-func (m *Mailbox) Postpone(call []byte, from grid.ServiceID, needs Capacity, seed uint64, now grid.Time) {
-	m.Join(m.addLine(&Line{From: from, Needs: needs, Seed: seed, marked: 1, MarkedAt: now}), call)
+func (m *Mailbox) Postpone(call []byte, from grid.ServiceID, needs Capacity, seed uint64) {
+	m.Join(m.addLine(&Line{From: from, Needs: needs, Seed: seed}), call)
 }
 
 func (m *Mailbox) addLine(l *Line) *Line {
@@ -69,14 +65,12 @@ func (m *Mailbox) countInLine(message []byte, sign int) {
 func (m *Mailbox) FirstLine() *Line { return *m.lines.At(0) }
 
 // TryFirstLine passes that line's first message to handle, and puts it back unless that reports it done.
-func (m *Mailbox) TryFirstLine(now grid.Time, handle func(message []byte) (done bool)) {
+func (m *Mailbox) TryFirstLine(handle func(message []byte) (done bool)) {
 	l := m.FirstLine()
 	message := l.messages.Pop()
 	if m.countInLine(message, -1); !handle(message) {
 		l.messages.PushFront(message)
 		m.countInLine(message, +1)
-	} else if l.marked--; l.marked == 0 {
-		l.marked, l.MarkedAt = l.Len(), now
 	}
 }
 

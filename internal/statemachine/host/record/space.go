@@ -27,6 +27,7 @@ const (
 	TagRetry          = 'u'
 	TagTimeout        = 'v' // a ticket's timer
 	TagTicket         = 'w'
+	TagCheck          = 'x' // of whether a ticket's client has left
 )
 
 // Pairs are those of one service in the store. Each change goes into the service's sum, and to a move that is under way.

@@ -2,6 +2,8 @@
 package tickets
 
 import (
+	"time"
+
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/budgets"
@@ -31,8 +33,15 @@ type ID uint64
 // A Ticket is a reply that has been put off.
 type Ticket struct {
 	Asker
-	Deadline grid.Time // by the service's reply clock
+	Opened     grid.Time // by the service's ticket clock
+	HasTimeout bool      // it is not stored: the service's timers say so
 }
+
+// EndsWithClient reports whether the ticket ends once its client has left.
+func (t *Ticket) EndsWithClient() bool { return t.IsClient() && !t.HasTimeout }
+
+// storedAhead is added to Opened in a record. Up to format 26 that number was a deadline this far ahead, and those records are read as they are.
+const storedAhead = 2 * time.Minute
 
 // AppendKey implements record.Key.
 func (id ID) AppendKey(b []byte) []byte { return wire.Uint(append(b, record.TagTicket), id) }
@@ -40,25 +49,47 @@ func (id ID) AppendKey(b []byte) []byte { return wire.Uint(append(b, record.TagT
 // AppendValue implements record.Value.
 func (t Ticket) AppendValue(b []byte) []byte {
 	b = t.Session.Append(wire.Uint(wire.Uint(b, t.Service), t.Gateway))
-	return wire.Uint(wire.Uint(wire.Uint(b, t.Number), t.Stamp), t.Deadline)
+	return wire.Uint(wire.Uint(wire.Uint(b, t.Number), t.Stamp), t.Opened.Add(storedAhead))
 }
 
-// A Table is one service's tickets.
-type Table struct {
-	tickets    record.Table[ID, Ticket]
-	account    *budgets.Account
-	forClients int
+// A Check says when a service next looks whether a ticket's client has left. A ticket has none until its client has asked again, or
+// the first look has been taken.
+type Check struct {
+	At       grid.Time // by the service's clock
+	Absences uint8     // the looks since the client last asked
+}
 
-	// A client's call whose ticket has a timeout is long. It can outlast its outcome's record: a session's outcomes go in order,
-	// so a full service drops that record to reach those behind it. The ticket then stands for the call. Its session is kept
-	// meanwhile, so that the name can't come to mean another call.
-	long          map[sessions.CallID]ID
-	longBySession map[sessions.ID]int
+type checkKey ID
+
+func (id checkKey) AppendKey(b []byte) []byte { return wire.Uint(append(b, record.TagCheck), id) }
+
+// AppendValue implements record.Value.
+func (c Check) AppendValue(b []byte) []byte { return wire.Uint(wire.Uint(b, c.At), c.Absences) }
+
+// A Table is one service's tickets.
+//
+// A client's ticket can outlast its call's record: a session's outcomes go in order, so a full service drops that record to reach
+// those behind it. The ticket then stands for the call. Its session is kept meanwhile, so that the name can't come to mean another call.
+type Table struct {
+	tickets           record.Table[ID, Ticket]
+	checks            record.Table[checkKey, Check]
+	account           *budgets.Account
+	forClients, plain int
+
+	// Most tickets end within milliseconds, so these indexes of the clients' tickets are only made when they are needed.
+	byCall    map[stampedCall]ID
+	bySession map[sessions.ID]int
+}
+
+type stampedCall struct {
+	sessions.CallID
+	stamp grid.Time
 }
 
 // Init prepares an empty table.
 func (t *Table) Init(space *record.Space, account *budgets.Account) {
 	t.tickets.Init(space)
+	t.checks.Init(space)
 	t.account = account
 }
 
@@ -68,74 +99,122 @@ func (t *Table) Len() int { return t.tickets.Len() }
 // ForClients counts those that clients wait for.
 func (t *Table) ForClients() int { return t.forClients }
 
+// Plain counts those that have no timeout.
+func (t *Table) Plain() int { return t.plain }
+
 // Find returns a ticket for reading, or nil. It is valid until one is added or taken.
 func (t *Table) Find(id ID) *Ticket { return t.tickets.Find(id) }
 
-// Edit returns a ticket, which must be there, for changing its deadline or its gateway.
+// Edit returns a ticket, which must be there, for changing its gateway.
 func (t *Table) Edit(id ID) *Ticket { return t.tickets.Edit(id) }
+
+// Check returns a ticket's check, if it has one.
+func (t *Table) Check(id ID) (Check, bool) { return t.checks.Get(checkKey(id)) }
+
+// SetCheck is for a ticket that is there.
+func (t *Table) SetCheck(id ID, c Check) { *t.checks.Edit(checkKey(id)) = c }
 
 // All yields the tickets for reading, in no order.
 func (t *Table) All(yield func(ID, *Ticket) bool) { t.tickets.All(yield) }
 
 // Add takes a new ticket.
-func (t *Table) Add(id ID, ticket Ticket, hasTimeout bool) {
+func (t *Table) Add(id ID, ticket Ticket) {
 	*t.tickets.Edit(id) = ticket
-	t.count(id, &ticket.Asker, hasTimeout)
+	t.count(id, &ticket, +1)
 }
 
-func (t *Table) count(id ID, to *Asker, hasTimeout bool) {
-	if t.account.Reserve(budgets.Tickets, budgets.TicketBytes); !to.IsClient() {
+// Take removes a ticket, which must be there.
+func (t *Table) Take(id ID) Ticket {
+	ticket := *t.Find(id)
+	t.tickets.Remove(id)
+	t.checks.Remove(checkKey(id))
+	t.count(id, &ticket, -1)
+	return ticket
+}
+
+func (t *Table) count(id ID, ticket *Ticket, sign int) {
+	t.account.Reserve(budgets.Tickets, sign*budgets.TicketBytes)
+	if !ticket.HasTimeout {
+		t.plain += sign
+	}
+	if !ticket.IsClient() {
 		return
 	}
-	if t.forClients++; hasTimeout {
-		if t.long == nil {
-			t.long, t.longBySession = map[sessions.CallID]ID{}, map[sessions.ID]int{}
+	t.forClients += sign
+	if t.forClients == 0 {
+		t.byCall, t.bySession = nil, nil // maps don't shrink
+	} else if t.byCall != nil {
+		t.index(id, ticket, sign)
+	}
+}
+
+func (t *Table) index(id ID, ticket *Ticket, sign int) {
+	if call := (stampedCall{ticket.Call(), ticket.Stamp}); sign > 0 {
+		t.byCall[call] = id
+	} else {
+		delete(t.byCall, call)
+	}
+	if t.bySession[ticket.Session] += sign; t.bySession[ticket.Session] == 0 {
+		delete(t.bySession, ticket.Session)
+	}
+}
+
+func (t *Table) makeIndexes() {
+	if t.byCall != nil || t.forClients == 0 {
+		return
+	}
+	t.byCall, t.bySession = map[stampedCall]ID{}, map[sessions.ID]int{}
+	for id, ticket := range t.All {
+		if ticket.IsClient() {
+			t.index(id, ticket, +1)
 		}
-		t.long[to.Call()] = id
-		t.longBySession[to.Session]++
 	}
 }
 
-// Take removes a ticket, which must be there. It returns who waits for it, and whether that is a long call.
-func (t *Table) Take(id ID) (to Asker, long bool) {
-	to = t.Find(id).Asker
-	t.tickets.Remove(id)
-	if t.account.Release(budgets.Tickets, budgets.TicketBytes); !to.IsClient() {
-		return to, false
+// OfCall returns the ticket of a client's call, or 0.
+func (t *Table) OfCall(call sessions.CallID, stamp grid.Time) ID {
+	if stamp == 0 { // an acknowledgement
+		return 0
 	}
-	if t.forClients--; t.long[to.Call()] != id {
-		return to, false
-	}
-	if delete(t.long, to.Call()); len(t.long) == 0 {
-		t.ForgetTimeouts() // maps don't shrink
-	} else if t.longBySession[to.Session]--; t.longBySession[to.Session] == 0 {
-		delete(t.longBySession, to.Session)
-	}
-	return to, true
+	t.makeIndexes()
+	return t.byCall[stampedCall{call, stamp}]
 }
 
-// OfLongCall returns the ticket of a long call, or 0.
-func (t *Table) OfLongCall(call sessions.CallID) ID { return t.long[call] }
-
-// HasLongCall reports whether a session must be kept for one.
-func (t *Table) HasLongCall(session sessions.ID) bool { return t.longBySession[session] > 0 }
+// HasSession reports whether a session must be kept for a ticket.
+func (t *Table) HasSession(session sessions.ID) bool {
+	t.makeIndexes()
+	return t.bySession[session] > 0
+}
 
 // ForgetTimeouts is for a service that has no timers left.
-func (t *Table) ForgetTimeouts() { t.long, t.longBySession = nil, nil }
+func (t *Table) ForgetTimeouts() {
+	for _, ticket := range t.All {
+		ticket.HasTimeout = false
+	}
+	t.plain = t.Len()
+}
 
 // Save writes the tickets that have changed.
-func (t *Table) Save() { t.tickets.Save() }
+func (t *Table) Save() {
+	t.tickets.Save()
+	t.checks.Save()
+}
 
-// Restore takes a pair with record.TagTicket. An empty sum means that the key is gone.
+// Restore takes a pair with record.TagTicket or record.TagCheck. An empty sum means that the key is gone.
 func (t *Table) Restore(key, value []byte, sum store.Sum) {
 	k, v := wire.Read(key[1:]), wire.Read(value)
+	if key[0] == record.TagCheck {
+		t.checks.Restore(checkKey(k.Uint()), Check{grid.Time(v.Uint()), uint8(v.Uint())}, sum)
+		return
+	}
 	to := Asker{grid.ServiceID(v.Uint()), uint16(v.Uint()), sessions.ReadID(&v), v.Uint(), grid.Time(v.Uint())}
-	t.tickets.Restore(ID(k.Uint()), Ticket{to, grid.Time(v.Uint())}, sum)
+	t.tickets.Restore(ID(k.Uint()), Ticket{Asker: to, Opened: grid.Time(v.Uint()).Add(-storedAhead)}, sum)
 }
 
 // Adopt charges the tickets that were restored, once their service is to run here.
 func (t *Table) Adopt(hasTimeout func(ID) bool) {
 	for id, ticket := range t.All {
-		t.count(id, &ticket.Asker, hasTimeout(id))
+		ticket.HasTimeout = hasTimeout(id)
+		t.count(id, ticket, +1)
 	}
 }

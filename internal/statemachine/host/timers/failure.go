@@ -6,14 +6,11 @@
 package timers
 
 import (
-	"errors"
-	"strconv"
 	"strings"
 
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
-	"meridian/internal/statemachine/host/budgets"
 )
 
 // A Failure is why a timer or an outcome is still there. It never changes.
@@ -27,17 +24,9 @@ type Failure struct {
 // maxReasonBytes is how much of an error's text is kept for status.
 const maxReasonBytes = 200
 
-// lackOfRoom is the Reason of just those that wait for room to reply, which keeps other services' deferred replies open.
-var lackOfRoom = budgets.ErrNoRoomToReply.Error()
-
 // Again returns the failure that follows f, which may be nil.
 func (f *Failure) Again(err error, now grid.Time, chances uint64, l *limits.Host) *Failure {
 	tries, reason := 1, err.Error()
-	if errors.Is(err, budgets.ErrNoRoomToReply) {
-		reason = lackOfRoom
-	} else if reason == lackOfRoom { // a handler's own words
-		reason = strconv.Quote(reason)
-	}
 	if f != nil {
 		tries += f.Tries
 	}

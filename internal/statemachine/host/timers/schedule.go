@@ -144,8 +144,6 @@ func (s *schedule[K, V]) count(name K, v V, sign int) {
 	s.account.Reserve(s.kind, sign*v.Charge(name))
 	s.counted(name, v, sign)
 	if _, _, f := v.due(); f != nil {
-		if s.failed += sign; f.Reason == lackOfRoom {
-			s.account.CountLackOfRoom(sign)
-		}
+		s.failed += sign
 	}
 }

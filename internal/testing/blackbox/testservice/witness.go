@@ -10,7 +10,7 @@
 //	await  MS                            replies when the time that it has given DeferUntil is up
 //	stumble ADDRESS MS                   sets a timer and makes a call, whose handlers write and then trap for so long
 //	spin                                 writes, and runs until its fuel ends
-//	never                                defers its reply, and gives none
+//	never                                defers its reply for 2 minutes, and gives none
 //	relay  ADDRESS COUNT METHOD [MORE]   makes COUNT calls, and replies on the outcome of the last
 //	hurry  ADDRESS COUNT MS              likewise, and each call is a "note" whose deadline is so far from now
 //	bulk   ADDRESS COUNT BYTES           as relay, and each call is a "carry" with a payload of that size
@@ -30,6 +30,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"meridian/sdk"
 )
@@ -44,7 +45,7 @@ var Service = sdk.Service{
 	},
 	Outcomes:   sdk.Outcomes{"outcome": outcome, "limp": limpOutcome},
 	Timers:     sdk.Timers{"fire": fire, "limp": limpTimer},
-	Timeouts:   sdk.Timeouts{"due": due},
+	Timeouts:   sdk.Timeouts{"due": due, "never": giveUp},
 	Migrations: sdk.Migrations{"count": count, "botch": botch},
 }
 
@@ -92,9 +93,11 @@ func trap(c *sdk.Context, body []byte) ([]byte, error) {
 
 func never(c *sdk.Context, body []byte) ([]byte, error) {
 	begin(c, body)
-	c.Defer()
+	c.DeferUntil(c.Now()+int64(2*time.Minute), "never", nil)
 	return nil, nil
 }
+
+func giveUp(*sdk.Context, sdk.Ticket, []byte) ([]byte, error) { return nil, errors.New(Excuse) }
 
 // later also sets two timers that must never fire: one is cancelled, and one replaced.
 func later(c *sdk.Context, body []byte) ([]byte, error) {

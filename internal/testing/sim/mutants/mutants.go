@@ -307,12 +307,12 @@ var wideMutants = []mutant{
 	}}},
 	{"count-an-outage-against-a-reply", []edit{{ // L18
 		"internal/statemachine/host/tickets.go",
-		"	if s.tickets.Len() > 0 && to > s.countedTo &&",
-		"	if false && to > s.countedTo &&",
+		"Client.SessionTTL.Get() / absenceChecks",
+		"Client.SessionTTL.Get() / 1e6",
 	}, {
 		"internal/statemachine/host/tickets.go",
-		"at <= s.clock && at.Add(waits[id]) > s.clock",
-		"false",
+		"clientLeft && !served[id]",
+		"clientLeft && served != nil",
 	}}},
 	{"charge-arriving-writes-to-nothing", []edit{{ // S3
 		"internal/statemachine/host/arrival.go",
