@@ -126,6 +126,14 @@ func TestFreshCallsRunOnceAmongTheStampsThatAServiceHasForgotten(t *testing.T) {
 		if !strings.Contains(answer, `"code":"stale_era"`) {
 			t.Fatalf("a call with the era 0 is answered %s", answer)
 		}
+		request, _ := http.NewRequest(http.MethodPost, g.Gateways()[0]+"/v1/call/own/add", nil)
+		request.Header = http.Header{"Authorization": {"Bearer " + g.Token()}, "Meridian-Call": {"era"}, "Connection": {"close"}}
+		given, err := http.DefaultClient.Do(request)
+		must(t, err)
+		given.Body.Close()
+		answer, _ = post("add", fresh()+"/"+given.Header.Get("Meridian-Era"))
+		expectNext("with an era that was asked for", answer)
+
 		identity := fresh() + "/" + era
 		post("add", identity)
 		answer, _ = post("add", identity)

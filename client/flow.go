@@ -30,7 +30,8 @@ import (
 type flow struct {
 	flowKey
 	address    []byte
-	era        *grid.Era // the last that its service has given: see eras.go
+	era        *knownEra // see eras.go
+	question   question
 	generation uint64
 	name       []byte // of the session, as the grid sees it
 	made       uint64 // how many calls it has had
@@ -49,6 +50,7 @@ type flow struct {
 	overdue     int   // calls that have outlasted the timeout
 	listed      bool  // in link.busy
 	paced       bool  // in pacer.waiting
+	prepaid     bool  // its question has had its turn at the pacer, so its next call needs none
 	idleSince   time.Duration
 	ranAt       time.Duration // when the last call that has run was stamped
 
@@ -127,7 +129,7 @@ const (
 	longestPause  = time.Second
 )
 
-func newFlow(key flowKey, era *grid.Era) *flow {
+func newFlow(key flowKey, era *knownEra) *flow {
 	f := &flow{flowKey: key, address: []byte(key.target), era: era}
 	f.begin(key.session.floor.Load())
 	return f
@@ -210,10 +212,14 @@ func (l *link) advance(f *flow) {
 		l.acknowledge(f, ackIdleBytes)
 		f.begin(f.generation + 1)
 	}
+	if l.lacksEra(f) {
+		l.askForEra(f)
+		return
+	}
 	stamp := time.Now().UnixMilli()
 	for ; f.held != nil && l.pacer.admits(f); f.held = f.held.next {
 		f.number++
-		f.held.number, f.held.firstSent, f.held.stampedAt, f.held.era = f.number, stamp, l.now, *f.era
+		f.held.number, f.held.firstSent, f.held.stampedAt, f.held.era = f.number, stamp, l.now, f.era.Era
 		l.send(f.held)
 	}
 }
@@ -266,12 +272,7 @@ func (l *link) send(c *call) {
 	l.attempts[c.tag], c.acksAll = c, c == f.first && c == f.last
 	c.wasFirst = c == f.first
 	c.orphaned = c.wasFirst && f.expired != 0 && f.expired == c.number-1
-	// The gateway gives up a little before the caller does, so that it can say if the call never left it.
-	waitLimit := attemptTimeout
-	if left := c.deadline - l.now - 2*sweepEvery; c.done != nil && left > 0 {
-		waitLimit = max(left, sweepEvery)
-	}
-	beginBy := c.beginBy
+	waitLimit, beginBy := l.waitLimit(c), c.beginBy
 	if l.withdraws(c) {
 		beginBy = withdrawn
 	}
@@ -284,15 +285,28 @@ func (l *link) send(c *call) {
 	})
 }
 
+// waitLimit has the gateway give up a little before the caller does, so that it can say if the call never left it.
+func (l *link) waitLimit(c *call) time.Duration {
+	if left := c.deadline - l.now - 2*sweepEvery; c.done != nil && left > 0 {
+		return max(left, sweepEvery)
+	}
+	return attemptTimeout
+}
+
+func (f *flow) noteLimit(o *pipeline.Outcome) {
+	if o.RetryAfter > 0 {
+		f.refusal.Code, f.refusal.RetryAfter, f.refusal.Body = o.Code, o.RetryAfter, append(f.refusal.Body[:0], o.Body...)
+	}
+}
+
 // settle takes the gateway's answer to a call's attempt.
 func (l *link) settle(c *call, o *pipeline.Outcome) {
 	f := c.flow
 	l.forgetAttempt(c)
-	if o.RetryAfter > 0 {
-		f.refusal.Code, f.refusal.RetryAfter, f.refusal.Body = o.Code, o.RetryAfter, append(f.refusal.Body[:0], o.Body...)
-	}
+	f.noteLimit(o)
+	l.noteEra(f, o.Era)
 	c.doubted = c.doubted && o.Code != outcome.Forbidden // every attempt had this token
-	if *f.era = cmp.Or(o.Era, *f.era); o.Code == outcome.StaleEra && c.doubted && c.prev == nil {
+	if o.Code == outcome.StaleEra && c.doubted && c.prev == nil {
 		o.Code = outcome.Expired // a later call waits, since the refusal of one before it may yet show that it has not run
 	}
 	if o.Code == outcome.UnknownSession && c.doubted && c.wasFirst && !c.orphaned && !f.closed && l.now-f.ranAt >= flowTTL {
@@ -376,9 +390,16 @@ func (l *link) tryAgain(c *call) {
 	case l.now-c.sentAt >= longestPause && c.deadline > l.now+longestPause:
 		l.send(c)
 	default:
+		f.retries, f.limited = append(f.retries, c), c.refusal == outcome.RateLimited
+		l.pause(f)
+	}
+}
+
+// pause has a flow try again after a while, which grows until a call has an outcome.
+func (l *link) pause(f *flow) {
+	if f.retryAt == 0 {
 		f.pause = min(max(2*f.pause, shortestPause), longestPause)
-		f.retries, f.retryAt, f.limited = append(f.retries, c), l.now+f.pause, c.refusal == outcome.RateLimited
-		l.retrying = append(l.retrying, f)
+		f.retryAt, l.retrying = l.now+f.pause, append(l.retrying, f)
 	}
 }
 

@@ -74,7 +74,7 @@ func (l *link) fillHole(f *flow) {
 	f.hole = nil
 	for c := hole; c != f.held; c = c.next {
 		if !c.mayRun() {
-			if c.firstSent, c.stampedAt, c.era = stamp, l.now, *f.era; c.done == nil {
+			if c.firstSent, c.stampedAt, c.era = stamp, l.now, f.era.Era; c.done == nil {
 				c.beginBy = withdrawn
 			}
 		}

@@ -55,6 +55,7 @@ type link struct {
 	busy      []*flow          // all that have calls, and until the next sweep some that no longer do
 	attempts  map[uint64]*call // by tag
 	acks      map[uint64]*ack  // likewise
+	questions map[uint64]*flow // likewise
 	left      map[string]int   // by address: what idle flows have lately left unacknowledged
 	tag       uint64
 	batch     pipeline.Batch
@@ -73,7 +74,8 @@ type ending struct {
 func newLink(c *Client, index int) *link {
 	return &link{
 		client: c, gateway: index, wake: make(chan struct{}, 1),
-		flows: map[flowKey]*flow{}, eras: eras{}, attempts: map[uint64]*call{}, acks: map[uint64]*ack{}, left: map[string]int{},
+		flows: map[flowKey]*flow{}, eras: eras{}, attempts: map[uint64]*call{}, acks: map[uint64]*ack{},
+		questions: map[uint64]*flow{}, left: map[string]int{},
 	}
 }
 
@@ -231,7 +233,7 @@ func (l *link) tend() {
 			l.dropIdleFlows()
 		}
 		l.retry()
-		if len(l.retrying)+len(l.attempts) > 0 {
+		if len(l.retrying)+len(l.attempts)+len(l.questions) > 0 {
 			timer.Reset(retryEvery)
 		} else {
 			timer.Reset(sweepEvery)
@@ -333,6 +335,7 @@ func (l *link) disconnected(err error) {
 		c.tag, c.doubted = 0, true
 	}
 	clear(l.attempts)
+	l.forgetQuestions()
 	l.pacer.reset()
 	if refusal, ok := errors.AsType[*Error](err); ok && !refusal.Retryable {
 		l.failAll(refusal)
@@ -343,6 +346,9 @@ func (l *link) disconnected(err error) {
 func (l *link) connected(conn *connection) {
 	if l.conn, l.fruitful = conn, l.now; l.now-l.heardAt >= flowTTL {
 		l.backAt = l.now
+	}
+	if l.now-l.heardAt >= eraOutage {
+		l.eras.outdate()
 	}
 	l.pacer = pacer{rate: conn.rate, connectedAt: l.now, readAt: l.now, pingDue: true}
 	if l.sizeWindow(); l.lastError == errBarren {
@@ -420,7 +426,8 @@ func (l *link) takeFrame(frame []byte) error {
 			l.settleAck(a, o.Code)
 			continue
 		}
-		if o.Code.Ran() {
+		asker := l.questions[o.Tag]
+		if o.Code.Ran() && asker == nil {
 			l.fruitful = l.now
 			l.share.ran++
 		}
@@ -428,6 +435,8 @@ func (l *link) takeFrame(frame []byte) error {
 		gaveUp = gaveUp || o.Code == outcome.Timeout && o.Route.Epoch == 0 || o.Code == outcome.Unavailable
 		if c := l.attempts[o.Tag]; c != nil {
 			l.settle(c, &o)
+		} else if asker != nil {
+			l.settleQuestion(asker, &o)
 		}
 	}
 	if gaveUp && l.now-l.fruitful >= barrenLimit { // also with one address, which may be a load balancer's

@@ -39,6 +39,10 @@ type model struct {
 	wasAhead bool
 	staleEra grid.Era // and all below it
 
+	oldGateways bool // some connections are to gateways that answer no questions
+	metOld      bool
+	brief       bool // see setting
+
 	ran  []int // calls, in the order in which they did
 	told map[int]error
 }
@@ -66,6 +70,16 @@ func (m *model) collect() {
 				m.answers = append(m.answers, pipeline.Outcome{Tag: a.Tag})
 				continue
 			}
+			if a.AsksForEra() {
+				if !m.conn.givesEras {
+					m.Fatal("an old gateway is asked for an era")
+				}
+				m.attempts = append(m.attempts, a)
+				continue
+			}
+			if a.Era == 0 && !a.IsAck() && !m.metOld {
+				m.Fatalf("call %s is sent with the era 0", a.Body)
+			}
 			if name := string(a.Session); a.IsAck() {
 				m.acked[name] = max(m.acked[name], a.Number)
 			} else if a.Number <= m.acked[name] { // a router would take the two for one
@@ -89,7 +103,10 @@ func (m *model) collect() {
 // serve follows the host's onClientCall.
 func (m *model) serve(a modelAttempt) pipeline.Outcome {
 	s, era := m.sessions[string(a.Session)], grid.Era(m.step)
-	if s == nil || m.step < m.steps && (s.newest < m.expired && m.IntN(16) == 0 || m.wasAhead && s.era <= m.staleEra && m.IntN(2) == 0) {
+	if a.AsksForEra() {
+		return pipeline.Outcome{Code: outcome.Replied, Era: era}
+	}
+	if s == nil || m.step < m.steps && !m.brief && (s.newest < m.expired && m.IntN(16) == 0 || m.wasAhead && s.era <= m.staleEra && m.IntN(2) == 0) {
 		m.forgot, s = m.forgot || s != nil, new(modelSession)
 		m.sessions[string(a.Session)] = s
 	}
@@ -167,6 +184,8 @@ func (m *model) answer(calm bool) {
 				m.link.settleAck(a, o.Code)
 			} else if c := m.link.attempts[o.Tag]; c != nil {
 				m.link.settle(c, &o)
+			} else if f := m.link.questions[o.Tag]; f != nil {
+				m.link.settleQuestion(f, &o)
 			}
 		})
 	}
@@ -193,7 +212,12 @@ func (m *model) reconnect() {
 		m.attempts[i].stray = true
 	}
 	m.answers = nil
+	m.conn.givesEras = !m.oldGateways || m.IntN(2) == 0
+	m.metOld = m.metOld || !m.conn.givesEras
 	m.locked(func() {
+		if m.IntN(4) == 0 { // as after an outage
+			m.link.eras.outdate()
+		}
 		m.link.conn, m.link.pacer = m.conn, pacer{rate: m.conn.rate, window: m.conn.rate}
 		for _, f := range m.link.busy {
 			m.link.resend(f)
@@ -222,12 +246,25 @@ func (m *model) settle() {
 }
 
 func TestNoCallRunsTwiceOutOfOrderOrAfterItsRefusal(t *testing.T) {
-	t.Run("with right clocks", func(t *testing.T) { searchModel(t, false, 0) })
-	t.Run("after clocks were ahead", func(t *testing.T) { searchModel(t, true, 0) })
-	t.Run("at a token's rate", func(t *testing.T) { searchModel(t, false, 3) })
+	t.Run("with right clocks", func(t *testing.T) { searchModel(t, setting{}) })
+	t.Run("after clocks were ahead", func(t *testing.T) { searchModel(t, setting{wasAhead: true}) })
+	t.Run("at a token's rate", func(t *testing.T) { searchModel(t, setting{tokensRate: 3}) })
+	t.Run("amid a rollout", func(t *testing.T) { searchModel(t, setting{wasAhead: true, oldGateways: true}) })
 }
 
-func searchModel(t *testing.T, wasAhead bool, tokensRate int) {
+// L31.
+func TestNoFreshCallExpiresAmongForgottenStampsWhateverIsLost(t *testing.T) {
+	searchModel(t, setting{wasAhead: true, brief: true})
+}
+
+type setting struct {
+	wasAhead, oldGateways bool
+	tokensRate            int
+	brief                 bool // no stamp or era grows old, so no call may expire
+}
+
+func searchModel(t *testing.T, in setting) {
+	wasAhead, tokensRate := in.wasAhead, in.tokensRate
 	for seed := range uint64(5000) {
 		c, err := New(Config{Gateways: []string{"http://localhost:1"}, Connections: 1, Timeout: 20 * time.Second})
 		if err != nil {
@@ -236,7 +273,8 @@ func searchModel(t *testing.T, wasAhead bool, tokensRate int) {
 		socket, far := net.Pipe()
 		far.Close()
 		m := &model{
-			T: t, Rand: rand.New(rand.NewPCG(seed, 0)), link: c.links[0], conn: &connection{Conn: socket, socket: socket, takesEras: true, rate: tokensRate, roundTrip: longestSilence}, wasAhead: wasAhead,
+			T: t, Rand: rand.New(rand.NewPCG(seed, 0)), link: c.links[0], conn: &connection{Conn: socket, socket: socket, takesEras: true, givesEras: true, rate: tokensRate, roundTrip: longestSilence},
+			wasAhead: wasAhead, oldGateways: in.oldGateways, brief: in.brief,
 			sessions: map[string]*modelSession{}, stamps: map[string]int{}, acked: map[string]uint64{}, told: map[int]error{},
 		}
 		m.link.started, m.link.conn = true, m.conn // the test plays the link's goroutines
@@ -256,6 +294,7 @@ func searchModel(t *testing.T, wasAhead bool, tokensRate int) {
 				m.pass(time.Duration(m.IntN(1500)) * time.Millisecond)
 			case roll < 93:
 				m.reconnect()
+			case in.brief:
 			case roll < 97 && wasAhead:
 				m.staleEra = max(m.staleEra, grid.Era(max(0, m.step-m.IntN(20))))
 			case roll < 99 && faults != 1:
@@ -276,6 +315,9 @@ func searchModel(t *testing.T, wasAhead bool, tokensRate int) {
 		for number, err := range m.told {
 			if ran := slices.Contains(m.ran, number); ran && errors.Is(err, ErrRefused) || errors.Is(err, ErrRejected) || !ran && err == nil {
 				t.Errorf("call %d has run: %t, and was told: %v", number, ran, err)
+			}
+			if e, ok := errors.AsType[*Error](err); ok && in.brief && e.Code == outcome.Expired.String() {
+				t.Errorf("call %d was told: %v", number, err)
 			}
 		}
 		if c.Close(); t.Failed() {

@@ -68,6 +68,10 @@ func (l *link) sizeWindow() {
 
 // admits reports whether a flow may send one new call. If not, the flow is advanced when its turn comes.
 func (p *pacer) admits(f *flow) bool {
+	if f.prepaid {
+		f.prepaid = false
+		return true
+	}
 	if p.rate == 0 || p.unread < p.window && (len(p.waiting) == 0 || p.turn == f) {
 		p.turn = nil
 		return true

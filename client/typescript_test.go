@@ -50,6 +50,13 @@ func TestTheTypeScriptClientTakesNoPartOfAReplyForTheWhole(t *testing.T) {
 	runModel(t, dir, "cutHeaders", "browser")
 }
 
+// L31.
+func TestTheTypeScriptClientLearnsAnEraBeforeItsFirstCall(t *testing.T) {
+	dir := compileTypeScript(t)
+	runModel(t, dir, "forgottenStamps", "node")
+	runModel(t, dir, "questions", "node")
+}
+
 // P1526.
 func TestATypeScriptCallOutlastsAnOutageOfOverFiveMinutes(t *testing.T) {
 	dir := compileTypeScript(t)

@@ -28,11 +28,24 @@ async function finish(promise) {
 const sleep = (ms, signal) => new Promise((wake, fail) => (setTimeout(wake, ms), signal?.addEventListener("abort", fail)));
 const streamOf = (parts, ms) => ({ getReader: () => ({ read: async () => (ms && (await sleep(ms)), { done: parts.length === 0, value: new TextEncoder().encode(parts.shift()) }) }) });
 const respond = (answer) => ({
-  ok: "reply" in answer, headers: new Map([["Date", new Date(trueTime()).toUTCString()], ...("reply" in answer ? [["Meridian-Epoch", "1"]] : []), ...(answer.held ? [["Meridian-Held", "1"]] : [])]),
+  ok: "reply" in answer, headers: new Map([["Date", new Date(trueTime()).toUTCString()], ...("reply" in answer ? [["Meridian-Epoch", "1"]] : []), ...(answer.held ? [["Meridian-Held", "1"]] : []), ...(answer.era ? [["Meridian-Era", answer.era]] : [])]),
   body: streamOf([answer.reply]), json: async () => answer,
 });
-const refusal = (code) => ({ kind: "refusal", code, retryable: !["unknown_session", "unauthenticated"].includes(code) });
+const refusal = (code) => ({ kind: "refusal", code, retryable: !["unknown_session", "unauthenticated", "unknown_address", "malformed", "stale_era"].includes(code) });
 const expired = { kind: "outcome_unknown", code: "outcome_unknown", reason: "expired", retryable: false };
+
+// A scenario sets fetch. Questions for eras are answered for it at once, unless it sets seesQuestions.
+const isQuestion = (request) => request.headers?.["Meridian-Call"] === "era";
+const eraAnswer = () => ({ ...respond({}), ok: true, headers: new Map([["Meridian-Era", `${presentEra()}`], ["Meridian-Length", "0"]]), body: streamOf([]) });
+const presentEra = () => 1000 + Math.floor(now / 1000);
+let scenariosFetch, seesQuestions = false, oldGateway = false;
+Object.defineProperty(globalThis, "fetch", {
+  set: (f) => (scenariosFetch = f),
+  get: () => async (url, request) => {
+    if (request.headers?.["Meridian-Call"].split("/")[3] === "0" && !oldGateway) fail("a call is sent with the era 0");
+    return isQuestion(request) && !seesQuestions ? eraAnswer() : scenariosFetch(url, request);
+  },
+});
 
 // A Service follows the host's Judge. A call's reply is its body, with spaces after it.
 class Service {
@@ -84,7 +97,9 @@ await {
       const service = new Service(), client = connect(pick([30, 100, 1000])), told = [];
       let strays = [], calm = false;
       const pass = (request) => (!calm && random() < 0.3 ? refusal(pick(["rate_limited", "overloaded", "busy", "unavailable", "unauthenticated"])) : service.serve(request));
+      seesQuestions = true;
       globalThis.fetch = async (_, request) => {
+        if (isQuestion(request)) return calm || random() < 0.8 ? eraAnswer() : random() < 0.5 ? respond(refusal("unavailable")) : Promise.reject(new TypeError("no connection"));
         strays = strays.filter((stray) => random() < 0.8 || !service.serve(stray));
         if (browser && !calm && random() < 0.3) random() < 0.5 ? service.serve(request) : strays.push(request);
         if (calm || random() < 0.6) return respond(pass(request));
@@ -101,6 +116,36 @@ await {
         const ran = service.ran.includes(call);
         if (!text.startsWith("outcome_unknown") && (ran ? text !== `${call}` : !text.startsWith("refusal"))) wrong(`call ${call} was told something false`);
       });
+    }
+  },
+
+  // L31: the service has forgotten every stamp, and runs only calls with recent eras. Answers are lost, and the client is often idle for long.
+  async forgottenStamps() {
+    const service = new Service(), client = connect(600_000);
+    let questions = 0;
+    seesQuestions = true;
+    globalThis.fetch = async (_, request) => {
+      const era = +request.headers["Meridian-Call"].split("/")[3], given = { era: `${presentEra()}` };
+      questions += isQuestion(request);
+      const response = isQuestion(request) ? eraAnswer() : respond({ ...(era > presentEra() - 600 ? service.serve(request) : refusal("stale_era")), ...given });
+      if (random() < 0.5) throw new TypeError("no connection");
+      return response;
+    };
+    for (let call = 0; call < 200; call++) {
+      now += pick([0, 100_000, 700_000]);
+      want(await finish(client.text("s", "m", `${call}`)), `${call}`);
+    }
+    questions = 0;
+    want([await finish(client.text("s", "m", "200")), questions], "200,0");
+  },
+
+  // A call whose question gets no era has not been sent. An old gateway knows no questions, and is sent the call.
+  async questions() {
+    seesQuestions = oldGateway = true;
+    for (const [code, told] of [["unknown_address", "refusal unknown_address"], ["rate_limited", "refusal rate_limited"], ["unavailable", "refusal unavailable"], ["", "refusal unavailable"], ["malformed", "1"]]) {
+      const service = new Service();
+      globalThis.fetch = async (_, request) => (!isQuestion(request) ? respond(service.serve(request)) : code ? respond(refusal(code)) : Promise.reject(new TypeError("no connection")));
+      want([await finish(connect().text("s", "m", "1")), service.ran], `${told},${told === "1" ? 1 : ""}`);
     }
   },
 

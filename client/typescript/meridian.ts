@@ -36,7 +36,7 @@ type Answer = { era?: string; gatewayTime?: number; held?: boolean } & ({ reply:
 
 type Body = BodyInit & { length: number };
 
-/** An Attempt is one request: a call, its withdrawal, or an acknowledgement. */
+/** An Attempt is one request: a call, its withdrawal, an acknowledgement, or a question for an era. */
 interface Attempt {
   path: string;
   identity: string;
@@ -63,12 +63,14 @@ class Flow {
   usedAt = -Infinity;
   path = ""; // of the latest call
   era = "0";
+  eraAge = () => Infinity;
   open = 0;
   last: Promise<unknown> = Promise.resolve();
   idle?: ReturnType<typeof setTimeout>;
 }
 
 const idleMs = 4 * 60_000; // a service remembers a session for 10 minutes
+const eraMs = 2 * 60_000; // an era lasts for 10 minutes, of which a gateway may have used some, and a call may need 5
 const doubtMs = 60 * 60_000; // by then a stray attempt is far too old to run
 const oldStampMs = 150_000; // a stamp lasts for twice this
 const neverReached = 2 ** 52; // by a session's numbers
@@ -90,6 +92,7 @@ const lasting = ["malformed", "too_large", "forbidden", "not_found", "wrong_meth
 const shedding = ["overloaded", "rate_limited"];
 const sessionLost = ["gap", "unknown_session"];
 const needsStamp = ["stale_era", "bad_stamp"];
+const eraQuestion = "era"; // in place of an identity
 const deadlinePassed = "the call's deadline had passed when its turn came";
 
 /** A Client sends each call until it has an outcome, and it runs at most once. Its calls to one service run one at a time, in order. */
@@ -138,6 +141,7 @@ export class Client {
   private async send(flow: Flow, names: string[], body: Body): Promise<Uint8Array> {
     if (names.some((name) => /^\.{0,2}$|\p{Surrogate}/u.test(name))) throw new CallError("refusal", "malformed", "A URL can't hold this address or method.");
     const path = (flow.path = names.map(encodeURIComponent).join("/")), wait = waitOf(this.options.timeoutMs ?? 30_000);
+    if (flow.eraAge() > eraMs) await this.learnEra(flow, wait);
     if (flow.inDoubt) await this.endDoubt(flow, wait);
     else if (Date.now() - flow.usedAt > idleMs) this.restart(flow);
     // Once an attempt is in doubt, the identity must not change, or the call could run twice.
@@ -179,6 +183,20 @@ export class Client {
         this.restart(flow); // so that no later call can be given the outcome of an unseen request that comes late
       }
       throw failure({ ...problem, kind: inDoubt || unseen ? "outcome_unknown" : problem.kind });
+    }
+  }
+
+  /**
+   * Asks for the era that a call is to carry. Without a recent one its service may have to refuse it, and if that refusal were lost, the call
+   * could only expire. A question runs nothing, so whatever goes wrong here is a refusal.
+   */
+  private async learnEra(flow: Flow, wait: Wait): Promise<void> {
+    for (let attempt = 0; ; attempt++) {
+      const answer = await this.post(flow, { path: flow.path, identity: eraQuestion, received: 0 }, attempt, wait);
+      if ("reply" in answer || answer.problem.code === "malformed") return; // an older gateway knows no such question
+      const { problem } = answer;
+      if (problem.retryable && !shedding.includes(problem.code) && (await pause(attempt, wait))) continue;
+      throw problem.kind === "refusal" ? failure(problem) : new CallError("refusal", "unavailable", `The call was not sent: ${failure(problem).message}`);
     }
   }
 
@@ -310,17 +328,18 @@ export class Client {
           ...(request.withdrawn && { "Meridian-Deadline": "1" }),
         },
       });
-      answer = await Promise.race([read(response, watch), watch.late]); // Node's fetch can lose its signal once it has returned
+      answer = await Promise.race([read(response, watch, request.identity === eraQuestion), watch.late]); // Node's fetch can lose its signal once it has returned
       answered.add(gateway);
       unwilling.delete(gateway);
     } catch (error) {
       if (unwilling.size > 0) unwilling.add(gateway);
+      flow.eraAge = () => Infinity; // the grid may come back from a backup, with other eras
       answer = { problem: { kind: "outcome_unknown", code: "timeout", detail: `No answer from ${this.gateways[gateway]}: ${error}`, retryable: true } };
     } finally {
       watch.stop();
       this.openBytes -= bytes;
     }
-    flow.era = answer.era ?? flow.era;
+    if (answer.era) Object.assign(flow, { era: answer.era, eraAge: stopwatch() });
     if ("reply" in answer) return answer;
     const { kind, code, retryable } = answer.problem;
     // A gateway whose clock is ahead takes a good token for one that has expired.
@@ -390,10 +409,10 @@ async function pause(attempt: number, { end }: Wait): Promise<boolean> {
   return true;
 }
 
-async function read(response: Response, watch: Watch): Promise<Answer> {
+async function read(response: Response, watch: Watch, isQuestion: boolean): Promise<Answer> {
   const { headers } = response;
   const known = { era: headers.get("Meridian-Era") || undefined, gatewayTime: Date.parse(headers.get("Date") ?? "") };
-  if (response.ok && headers.has("Meridian-Epoch")) return { ...known, reply: await readReply(response, watch) };
+  if (response.ok && headers.has(isQuestion ? "Meridian-Length" : "Meridian-Epoch")) return { ...known, reply: await readReply(response, watch) };
   const problem = await response.json().catch(() => undefined);
   if (!["reject", "refusal", "outcome_unknown"].includes(problem?.kind)) throw new Error(`status ${response.status}, from something other than a gateway`);
   return { ...known, problem, held: headers.has("Meridian-Held") };

@@ -47,6 +47,9 @@ func (e *ending) problem() outcome.Problem {
 
 // check finds what would keep a call from being sent. A call that has no session yet will be lent one.
 func check(b *bearer, c *pipeline.Call, identified bool) *denial {
+	if c.AsksForEra() {
+		return check(b, &pipeline.Call{Address: c.Address, Method: []byte("era")}, false)
+	}
 	if identified && c.IsAck() { // its address, session and number are checked as a call's are
 		as := *c
 		as.Method, as.Received = []byte("ack"), 0
@@ -68,7 +71,9 @@ func (b *bearer) routed(c *pipeline.Call, session grid.SessionID) router.Call {
 		timeout = pipeline.Duration(c.Timeout)
 	}
 	eras := router.NoEras
-	if c.UsesEras {
+	if c.AsksForEra() {
+		eras = router.AsksForEra
+	} else if c.UsesEras {
 		eras = router.ClientsEra
 	}
 	return router.Call{
@@ -82,7 +87,7 @@ func (b *bearer) routed(c *pipeline.Call, session grid.SessionID) router.Call {
 
 // call makes one checked call, and waits for it. It takes over the room that was reserved for the call.
 func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room int64) ending {
-	began, address, lent := time.Now(), string(c.Address), len(c.Session) == 0
+	began, address, lent := time.Now(), string(c.Address), len(c.Session) == 0 && !c.AsksForEra()
 	var session pooledSession
 	if lent {
 		session = g.sessions.take(borrower{b.Tenant, b.Subject, address}, &b.Claims, began)
@@ -128,11 +133,17 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 			return g.call(ctx, b, c, room)
 		}
 	} else if e.Returned != nil {
-		if c.Body = *e.Returned; lent && e.Era != 0 {
+		c.Body = *e.Returned
+		if lent {
 			c.UsesEras, c.Era = true, e.Era
 		}
 		// The successor cuts the time for a call that is not deferred.
-		e.Outcome = g.resend(ctx, b, c, began.Add(max(call.Timeout, call.DeferredTimeout)), !e.TurnedAway)
+		until := began.Add(max(call.Timeout, call.DeferredTimeout))
+		if lent && c.Era == 0 {
+			e.Outcome = g.sendFirst(ctx, b, c, until)
+		} else {
+			e.Outcome = g.resend(ctx, b, c, until, !e.TurnedAway)
+		}
 	}
 	if len(e.Body) <= maxCopiedBytes {
 		e.Body = bytes.Clone(e.Body) // so that a client that doesn't read it pins no frame of answers
@@ -140,7 +151,9 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	if lent {
 		e.Era = 0 // it is of use only in an identity
 	}
-	g.metrics.seconds.Observe(time.Since(began).Seconds())
+	if !c.AsksForEra() {
+		g.metrics.seconds.Observe(time.Since(began).Seconds())
+	}
 
 	switch e.retryable = e.Code.Retryable(); {
 	case e.Code == outcome.UnknownAddress:
@@ -162,7 +175,9 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 
 func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, b *bearer) {
 	e := g.callFromRequest(w, r, b)
-	g.metrics.count(e.Code)
+	if e.Code != outcome.Replied || !asksForEra(r.Header) {
+		g.metrics.count(e.Code)
+	}
 	setRoute(w.Header(), e.Route)
 	setEra(w.Header(), e.Era)
 	g.forwarder.sayLast(w.Header())
@@ -195,6 +210,9 @@ func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bea
 	if d == nil {
 		takeForAck(&c, r.ContentLength == 0)
 		d = check(b, &c, identified)
+	}
+	if d == nil && c.AsksForEra() && r.ContentLength != 0 {
+		d = &denial{outcome.Malformed, "a question for an era has no body"}
 	}
 	if d == nil && r.ContentLength > grid.MaxBodyBytes {
 		d = tooLarge
@@ -254,7 +272,10 @@ func parseCall(escapedPath string, header http.Header) (c pipeline.Call, identif
 
 	// A header that is present but empty is an error: its sender believes that it may resend.
 	identities := header["Meridian-Call"]
-	if identified = len(identities) > 0; identified && (len(identities) > 1 || !parseIdentity(identities[0], &c)) {
+	identified = len(identities) > 0
+	if asksForEra(header) {
+		c.Method, c.UsesEras = nil, true
+	} else if identified && (len(identities) > 1 || !parseIdentity(identities[0], &c)) {
 		return c, true, &denial{outcome.Malformed, "send one Meridian-Call header, as SESSION/NUMBER/FIRST_SENT_UNIX_MS or SESSION/NUMBER/FIRST_SENT_UNIX_MS/ERA"}
 	}
 	if d = parseRequestHeaders(header, &c); d != nil {
@@ -264,6 +285,12 @@ func parseCall(escapedPath string, header http.Header) (c pipeline.Call, identif
 		return c, identified, &denial{outcome.Malformed, "Meridian-Deadline is a time in milliseconds since 1970"}
 	}
 	return c, identified, keyWithoutIdentity(header, identified)
+}
+
+// asksForEra reports whether a request is no call, but a question. It has a call's path, so that a browser needs no second preflight
+// and a proxy no second rule. An older gateway takes it for malformed.
+func asksForEra(header http.Header) bool {
+	return slices.Equal(header["Meridian-Call"], []string{"era"})
 }
 
 // parseRequestHeaders reads the headers that are about one request, and not about its call. The API has them too.

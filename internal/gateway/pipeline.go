@@ -34,7 +34,9 @@ const (
 	maxKeptBytes = 128 << 10
 	maxKeptCalls = 1024
 	// ackMark is set in the router's tag of an acknowledgement, which is not counted as a call.
-	ackMark           = 1 << 63
+	ackMark = 1 << 63
+	// questionMark is set in that of a question for an era, which is counted only if it is refused in its call's place.
+	questionMark      = 1 << 62
 	maxCachedSessions = 4096
 	// maxCopiedBytes is the largest body that the router's lane copies. It serves all clients, and one answer from a
 	// group may be for thousands of resends.
@@ -229,9 +231,9 @@ func (p *pipe) mustWait(c *pipeline.Call) bool {
 	return p.bearer.rate != nil && !p.resends.take(c) && !p.rateFor(c).Allow()
 }
 
-// rateFor gives acknowledgements a limiter of their own, as bearer.rateFor does.
+// rateFor gives acknowledgements and questions a limiter of their own, as bearer.rateFor does.
 func (p *pipe) rateFor(c *pipeline.Call) *rate.Limiter {
-	if c.IsAck() {
+	if c.IsUpkeep() {
 		return p.bearer.upkeep
 	}
 	return p.bearer.rate
@@ -266,6 +268,8 @@ func (p *pipe) admit(calls []router.Call, c *pipeline.Call) []router.Call {
 	mark := uint64(0)
 	if c.IsAck() {
 		mark = ackMark
+	} else if c.AsksForEra() {
+		mark = questionMark
 	}
 	d := check(p.bearer, c, true)
 	if d == nil {
@@ -305,7 +309,8 @@ func (p *pipe) session(name []byte) grid.SessionID {
 }
 
 func (p *pipe) takeOutcome(o router.Outcome) {
-	if p.gateway.release(p.bearer, int64(o.Tag&^ackMark>>pipeline.TagBits)); o.Tag&ackMark == 0 {
+	p.gateway.release(p.bearer, int64(o.Tag&^(ackMark|questionMark)>>pipeline.TagBits))
+	if gaveEra := o.Tag&questionMark != 0 && o.Code == outcome.Replied; !gaveEra && o.Tag&ackMark == 0 {
 		p.gateway.metrics.count(o.Code)
 	}
 	tag := o.Tag & (1<<pipeline.TagBits - 1)
@@ -355,7 +360,7 @@ func (p *pipe) discard() {
 // writeOutcomes sends all small outcomes that gathered during its last write, so batches grow with the load.
 func (p *pipe) writeOutcomes(conn net.Conn) error {
 	out := progressWriter{conn}
-	headers := pipeline.ErasHeader + ": 1\r\n" + pipeline.DoubtsHeader + ": 1\r\n"
+	headers := pipeline.ErasHeader + ": 1\r\n" + pipeline.EraQuestionsHeader + ": 1\r\n" + pipeline.DoubtsHeader + ": 1\r\n"
 	if p.bearer.rate != nil {
 		headers += pipeline.RateHeader + ": " + strconv.Itoa(p.bearer.Rate) + "\r\n"
 	}

@@ -25,13 +25,13 @@ const (
 	resendWindow = time.Minute
 )
 
-// rateFor returns the limiter to which a request is charged. Acknowledgements and withdrawals, which run no handler, have their own.
+// rateFor returns the limiter to which a request is charged. Acknowledgements, questions for eras and withdrawals, which run no handler, have their own.
 func (b *bearer) rateFor(r *http.Request) *rate.Limiter {
 	if r.ContentLength != 0 || !strings.HasPrefix(r.URL.Path, callPath) {
 		return b.rate
 	}
 	c, identified, d := parseCall(r.URL.EscapedPath(), r.Header)
-	if takeForAck(&c, true); d == nil && identified && (c.IsAck() || c.Deadline == uint64(time.Duration(grid.Withdrawn).Milliseconds())) {
+	if takeForAck(&c, true); d == nil && identified && (c.IsUpkeep() || c.Deadline == uint64(time.Duration(grid.Withdrawn).Milliseconds())) {
 		return b.upkeep
 	}
 	return b.rate
@@ -76,7 +76,7 @@ func (f *freeResends) take(c *pipeline.Call) bool {
 
 // begin notes a call that goes to the router.
 func (f *freeResends) begin(c *pipeline.Call) {
-	if f == nil || c.IsAck() {
+	if f == nil || c.IsUpkeep() {
 		return
 	}
 	call := heldCall{f.identity(c), time.Now()}

@@ -26,7 +26,7 @@ type refusedRun struct {
 
 // before returns why a lower number was refused, if that still holds a call up.
 func (rs refusedRuns) before(c *pipeline.Call) *denial {
-	if len(rs) == 0 || c.IsAck() {
+	if len(rs) == 0 || c.IsUpkeep() {
 		return nil
 	}
 	flow := pipeFlow{string(c.Session), string(c.Address)}
@@ -44,7 +44,7 @@ func (rs refusedRuns) before(c *pipeline.Call) *denial {
 
 // note takes the verdict on a call that no lower number holds up.
 func (rs *refusedRuns) note(c *pipeline.Call, d *denial) {
-	if d == nil && len(*rs) == 0 || c.IsAck() {
+	if d == nil && len(*rs) == 0 || c.IsUpkeep() {
 		return
 	}
 	flow := pipeFlow{string(c.Session), string(c.Address)}

@@ -37,6 +37,19 @@ func (g *Gateway) resend(ctx context.Context, b *bearer, c *pipeline.Call, until
 	}
 }
 
+// sendFirst is resend for a call whose identity was made here, and that the router gave back before it had an era, and so unsent.
+func (g *Gateway) sendFirst(ctx context.Context, b *bearer, c *pipeline.Call, until time.Time) router.Outcome {
+	o := g.resend(ctx, b, &pipeline.Call{Address: c.Address, UsesEras: true}, until, false)
+	switch o.Code {
+	case outcome.Replied, outcome.Malformed: // an older gateway doesn't know the question
+		c.Era = o.Era
+		return g.resend(ctx, b, c, until, false)
+	case outcome.Timeout:
+		return router.Outcome{Code: outcome.Unavailable}
+	}
+	return o
+}
+
 // An uplink is one token's pipeline to the successor. It lasts until it breaks, or the process ends.
 type uplink struct {
 	calls    chan pipeline.Call

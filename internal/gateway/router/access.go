@@ -40,7 +40,7 @@ func (w *stranger) renew(now time.Duration) {
 
 // mayBeKnown reports whether the service may have had another request with a call's identity. Nothing runs without a stamp.
 func mayBeKnown(c *Call) bool {
-	return c.Eras != RoutersEra && (c.FirstSent != 0 || c.Received == c.Number)
+	return c.Eras != RoutersEra && c.Eras != AsksForEra && (c.FirstSent != 0 || c.Received == c.Number)
 }
 
 func (g *gate) admits(c grid.Caller) bool { return c.Operator() || g.access.Admits(c.Tenant()) }

@@ -58,7 +58,7 @@ func (t *tracker) takeAnswer(from *group, a *grid.Answer) {
 }
 
 func (t *tracker) settle(c *call, a *grid.Answer) {
-	c.service.era = cmp.Or(a.Era, c.service.era)
+	c.service.noteEra(a.Era, t.now)
 	switch a.Status {
 	case grid.Replied:
 		t.answered(c, outcome.Replied, a)

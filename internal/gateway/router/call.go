@@ -29,6 +29,9 @@ type tracker struct {
 	doubts   doubts
 	history  history
 	resigned bool
+
+	questions  uint64 // for eras, so far
+	erasWanted bool   // some group may have services to be asked about
 }
 
 type waiter struct {
@@ -44,6 +47,7 @@ type callState uint8
 
 const (
 	outside callState = iota // not in its service's queue
+	eraless                  // it waits for its service's era: see eras.go
 	held                     // to be sent as soon as the service's route, leader and window allow
 	parked                   // it is out of order in an overload, and waits for its turn: see parked.go
 	flying                   // its latest attempt has had no answer
@@ -116,7 +120,12 @@ func (c *call) timeLeft(now time.Duration) time.Duration {
 	return c.waiters[len(c.waiters)-1].waitLimit - now
 }
 
-func (t *tracker) accept(in *Call, done func(Outcome)) { t.enter(in, done, false) }
+func (t *tracker) accept(in *Call, done func(Outcome)) {
+	if in.Eras == AsksForEra {
+		in = t.asQuestion(*in)
+	}
+	t.enter(in, done, false)
+}
 
 // enter puts a call in its service's queue. One that is known to have run, or is under way, needs no access.
 func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
@@ -214,7 +223,10 @@ func (t *tracker) newCall(f *flow, in *Call) *call {
 	c.flow, c.caller, c.number, c.firstSent, c.deadline = f, in.Caller, in.Number, in.FirstSent, in.Deadline
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, t.limits.FirstResend.Get()
-	c.ack, c.eras, c.era = in.Received == in.Number, in.Eras, f.service.eraFor(in)
+	c.ack, c.eras = in.Received == in.Number, in.Eras
+	if in.Eras == ClientsEra {
+		c.era = in.Era
+	}
 	c.ticket.kind = f.service.kind
 	c.arrived, c.sentAt, c.late = t.now, t.now, t.pastDeadline(c)
 	return c
@@ -398,8 +410,10 @@ func (t *tracker) takenWait(c *call) time.Duration {
 }
 
 func (t *tracker) finish(c *call, o Outcome) {
-	t.history.record(&c.service.waits, t.now, t.now-c.arrived)
-	t.cfg.Timeline.Call(0, c.service.id, t.now-c.arrived)
+	if waited := t.now - c.arrived; c.eras != AsksForEra || waited > t.limits.QueueTarget.Get() { // a slow question delays a call
+		t.history.record(&c.service.waits, t.now, waited)
+		t.cfg.Timeline.Call(0, c.service.id, waited)
+	}
 	t.noteDoubt(c, o.Code)
 	c.ticket.end(o.Code.Ran(), c.state == taken)
 	if c.claimant != nil {

@@ -49,6 +49,7 @@ type group struct {
 	time   grid.GroupTime // as its leader last told it
 	timeAt time.Duration
 
+	eras       eraQuestions
 	large      largeCalls
 	answerTime answerTime
 

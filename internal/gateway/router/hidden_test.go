@@ -16,9 +16,13 @@ import (
 // probeAddress calls an address in a grid that has one row, and whose groups answer after 10 ms unless they are down. It returns all
 // that the caller sees.
 func (s *script) probeAddress(address string, listed *control.Row, down ...grid.GroupID) string {
+	return s.probeWith(func() { s.resendTo(address, 1) }, listed, down...)
+}
+
+func (s *script) probeWith(send func(), listed *control.Row, down ...grid.GroupID) string {
 	s.sent, s.outcomes = nil, nil
 	began := s.now
-	for s.resendTo(address, 1); len(s.outcomes) == 0 && s.now < began+2*scriptTimeout; {
+	for send(); len(s.outcomes) == 0 && s.now < began+2*scriptTimeout; {
 		asks, probes := s.take(grid.FrameAsk), s.take(grid.FrameProbe)
 		s.pass(10 * time.Millisecond)
 		for _, f := range probes {

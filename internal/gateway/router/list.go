@@ -9,7 +9,7 @@ type listKind int
 
 const (
 	byArrival listKind = iota // all of a service's calls
-	bySending                 // those of them that are flying
+	bySending                 // those of them that are flying, or those that are eraless
 	byTimer                   // those in one slot of the timers
 	listKinds
 )

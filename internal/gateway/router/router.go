@@ -198,7 +198,7 @@ func (r *Router) run(f func()) {
 		r.lease.apply()
 	}
 	f()
-	if !r.flushing && (len(r.tracker.filled) > 0 || r.resolver.mayLookUp()) {
+	if !r.flushing && (len(r.tracker.filled) > 0 || r.tracker.erasWanted || r.resolver.mayLookUp()) {
 		r.flushing = true
 		r.do(r.flush)
 	}
@@ -211,6 +211,7 @@ func (r *Router) run(f func()) {
 func (r *Router) flush() {
 	r.flushing = false
 	r.resolver.startLookups()
+	r.tracker.askForEras()
 	r.tracker.sendFrames()
 }
 

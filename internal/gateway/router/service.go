@@ -14,8 +14,7 @@ type service struct {
 	address string
 	id      grid.ServiceID // 0 until it is resolved
 	route   grid.Route
-	era     grid.Era // the last that it has given
-	group   *group   // the owner; nil until it is resolved
+	group   *group // the owner; nil until it is resolved
 
 	flows  flows
 	calls  list // each has a place that is no lower than that of the one before it
@@ -29,6 +28,7 @@ type service struct {
 	answeredAt time.Duration // when it last acknowledged a call
 	reached    time.Duration // its acknowledgements show that it has come to what was sent at this time
 
+	eraCache
 	gate
 	load
 	awaits      *largeCalls // the window for which it has a place in the queue, or nil
@@ -77,7 +77,11 @@ func (s *service) place(c, next *call) {
 		c.place = last.place + 1
 	}
 	s.calls.insert(byArrival, c, next)
-	s.setState(c, held)
+	if c.lacksEra() {
+		s.setState(c, eraless)
+	} else {
+		s.setState(c, held)
+	}
 }
 
 func (s *service) remove(c *call) {
@@ -93,6 +97,8 @@ func (s *service) remove(c *call) {
 // setState is the only way to change a call's state, and keeps the service's lists and counts true.
 func (s *service) setState(c *call, state callState) {
 	switch c.state {
+	case eraless:
+		s.eraless.remove(bySending, c)
 	case held:
 		if heap.Remove(&s.held, c.heldAt); !c.ack {
 			s.heldWork--
@@ -107,6 +113,8 @@ func (s *service) setState(c *call, state callState) {
 		s.sent--
 	}
 	switch c.state = state; state {
+	case eraless:
+		s.eraless.insert(bySending, c, nil)
 	case held:
 		if heap.Push(&s.held, c); !c.ack {
 			s.heldWork++
@@ -185,6 +193,9 @@ func (t *tracker) learnRoute(s *service, route grid.Route) {
 	if s.group != nil {
 		t.counts.reroutes.Add(1)
 		s.waits.watch(t.now)
+		if !s.group.usable() {
+			s.era = 0 // it may have been revived
+		}
 	}
 	s.route, s.group, s.rumours = route, t.links.group(route.Owner), 0
 	s.group.member, s.groupQueue = true, t.admitter.tenant(s.access.GetTenant()).queue(route.Owner)

@@ -83,6 +83,9 @@ func (t *tracker) resumeGently(s *service) {
 
 // release sends the held calls that the service's route, leader and window allow.
 func (t *tracker) release(s *service) {
+	if s.eraless.first != nil {
+		t.giveEra(s)
+	}
 	for s.maySend() && !t.awaitsTurn(s, s.firstHeld()) {
 		t.dispatch(s, s.firstHeld())
 	}

@@ -339,7 +339,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -398,7 +398,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77, 0}
 }
 
 type BlockedService_Cause int32
@@ -453,7 +453,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -4664,6 +4664,7 @@ type Question struct {
 	//	*Question_Log
 	//	*Question_Inspect
 	//	*Question_Fate
+	//	*Question_Eras
 	Kind isQuestion_Kind `protobuf_oneof:"kind"`
 	// Only a leader answers, and from a state that holds all that was committed before the question came. That costs
 	// a log entry. An export always begins so.
@@ -4839,6 +4840,15 @@ func (x *Question) GetFate() *FateQuestion {
 	return nil
 }
 
+func (x *Question) GetEras() *EraQuestion {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_Eras); ok {
+			return x.Eras
+		}
+	}
+	return nil
+}
+
 func (x *Question) GetConfirmed() bool {
 	if x != nil {
 		return x.Confirmed
@@ -4931,6 +4941,10 @@ type Question_Fate struct {
 	Fate *FateQuestion `protobuf:"bytes,430,opt,name=fate,proto3,oneof"`
 }
 
+type Question_Eras struct {
+	Eras *EraQuestion `protobuf:"bytes,431,opt,name=eras,proto3,oneof"`
+}
+
 func (*Question_Resolve) isQuestion_Kind() {}
 
 func (*Question_Health) isQuestion_Kind() {}
@@ -4958,6 +4972,8 @@ func (*Question_Log) isQuestion_Kind() {}
 func (*Question_Inspect) isQuestion_Kind() {}
 
 func (*Question_Fate) isQuestion_Kind() {}
+
+func (*Question_Eras) isQuestion_Kind() {}
 
 // An Asker says for whom a question is put, so that a replica can share its time: see replica/questions.go.
 type Asker struct {
@@ -5020,6 +5036,112 @@ func (x *Asker) GetPatienceNanos() int64 {
 	return 0
 }
 
+// An EraQuestion asks a group for the eras of some of its services.
+type EraQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Services      []uint32               `protobuf:"varint,1,rep,packed,name=services,proto3" json:"services,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraQuestion) Reset() {
+	*x = EraQuestion{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraQuestion) ProtoMessage() {}
+
+func (x *EraQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraQuestion.ProtoReflect.Descriptor instead.
+func (*EraQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *EraQuestion) GetServices() []uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+// Eras answers an EraQuestion.
+type Eras struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Eras          []uint64               `protobuf:"varint,1,rep,packed,name=eras,proto3" json:"eras,omitempty"`                        // in the order of the question; 0 for a service that doesn't run here
+	Elsewhere     []*Row                 `protobuf:"bytes,2,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`                      // the owners and epochs of those, as far as the group knows them
+	SteadyTime    int64                  `protobuf:"varint,3,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"` // of the group's last entry, at which the services had these eras
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Eras) Reset() {
+	*x = Eras{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Eras) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Eras) ProtoMessage() {}
+
+func (x *Eras) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Eras.ProtoReflect.Descriptor instead.
+func (*Eras) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *Eras) GetEras() []uint64 {
+	if x != nil {
+		return x.Eras
+	}
+	return nil
+}
+
+func (x *Eras) GetElsewhere() []*Row {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return nil
+}
+
+func (x *Eras) GetSteadyTime() int64 {
+	if x != nil {
+		return x.SteadyTime
+	}
+	return 0
+}
+
 // A FateQuestion asks a service's owner what has become of some calls whose callers the service doesn't admit.
 type FateQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5031,7 +5153,7 @@ type FateQuestion struct {
 
 func (x *FateQuestion) Reset() {
 	*x = FateQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5043,7 +5165,7 @@ func (x *FateQuestion) String() string {
 func (*FateQuestion) ProtoMessage() {}
 
 func (x *FateQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5056,7 +5178,7 @@ func (x *FateQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion.ProtoReflect.Descriptor instead.
 func (*FateQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FateQuestion) GetService() uint32 {
@@ -5083,7 +5205,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5095,7 +5217,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5108,7 +5230,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -5137,7 +5259,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5149,7 +5271,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5162,7 +5284,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -5198,7 +5320,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5210,7 +5332,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5223,7 +5345,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -5274,7 +5396,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5286,7 +5408,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5299,7 +5421,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -5388,7 +5510,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5400,7 +5522,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5413,7 +5535,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -5435,7 +5557,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5447,7 +5569,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5460,7 +5582,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -5498,7 +5620,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5510,7 +5632,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5523,7 +5645,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -5577,7 +5699,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5589,7 +5711,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5602,7 +5724,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -5625,7 +5747,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5637,7 +5759,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5650,7 +5772,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -5691,7 +5813,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5703,7 +5825,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5716,7 +5838,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -5743,7 +5865,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5755,7 +5877,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5768,7 +5890,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -5796,7 +5918,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5808,7 +5930,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5821,7 +5943,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *HandOver) GetTerm() uint64 {
@@ -5852,7 +5974,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5864,7 +5986,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5877,7 +5999,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -5936,7 +6058,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5948,7 +6070,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5961,7 +6083,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -6017,13 +6139,14 @@ type Report struct {
 	Log           *LogPage               `protobuf:"bytes,420,opt,name=log,proto3" json:"log,omitempty"`
 	Inspection    *v1.InspectResponse    `protobuf:"bytes,421,opt,name=inspection,proto3" json:"inspection,omitempty"`                          // unset if the service doesn't run here
 	Fates         []Fate                 `protobuf:"varint,430,rep,packed,name=fates,proto3,enum=meridian.control.Fate" json:"fates,omitempty"` // in the order of the question's calls
+	Eras          *Eras                  `protobuf:"bytes,431,opt,name=eras,proto3" json:"eras,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6035,7 +6158,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6048,7 +6171,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Report) GetError() string {
@@ -6156,6 +6279,13 @@ func (x *Report) GetFates() []Fate {
 	return nil
 }
 
+func (x *Report) GetEras() *Eras {
+	if x != nil {
+		return x.Eras
+	}
+	return nil
+}
+
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -6188,7 +6318,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6200,7 +6330,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6213,7 +6343,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Health) GetZone() string {
@@ -6399,7 +6529,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6411,7 +6541,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6424,7 +6554,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6479,7 +6609,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6491,7 +6621,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6504,7 +6634,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6533,7 +6663,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6545,7 +6675,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6558,7 +6688,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6629,7 +6759,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6641,7 +6771,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6654,7 +6784,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -6880,7 +7010,7 @@ type Leading struct {
 
 func (x *Leading) Reset() {
 	*x = Leading{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6892,7 +7022,7 @@ func (x *Leading) String() string {
 func (*Leading) ProtoMessage() {}
 
 func (x *Leading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6905,7 +7035,7 @@ func (x *Leading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leading.ProtoReflect.Descriptor instead.
 func (*Leading) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Leading) GetMissing() uint32 {
@@ -6949,7 +7079,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6961,7 +7091,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6974,7 +7104,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -7024,7 +7154,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7036,7 +7166,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7049,7 +7179,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -7128,7 +7258,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7140,7 +7270,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7153,7 +7283,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -7196,7 +7326,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7208,7 +7338,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7221,7 +7351,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -7258,7 +7388,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7270,7 +7400,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7283,7 +7413,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Refused) GetAddress() string {
@@ -7326,7 +7456,7 @@ type OverdueReplies struct {
 
 func (x *OverdueReplies) Reset() {
 	*x = OverdueReplies{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7338,7 +7468,7 @@ func (x *OverdueReplies) String() string {
 func (*OverdueReplies) ProtoMessage() {}
 
 func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7351,7 +7481,7 @@ func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies.ProtoReflect.Descriptor instead.
 func (*OverdueReplies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *OverdueReplies) GetServices() int64 {
@@ -7387,7 +7517,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7399,7 +7529,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7412,7 +7542,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7450,7 +7580,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7462,7 +7592,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7475,7 +7605,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7538,7 +7668,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7550,7 +7680,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7563,7 +7693,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -7697,7 +7827,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7709,7 +7839,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7722,7 +7852,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -7801,7 +7931,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7813,7 +7943,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7826,7 +7956,7 @@ func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion_Call.ProtoReflect.Descriptor instead.
 func (*FateQuestion_Call) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51, 0}
 }
 
 func (x *FateQuestion_Call) GetCaller() []byte {
@@ -7875,7 +8005,7 @@ type OverdueReplies_Service struct {
 
 func (x *OverdueReplies_Service) Reset() {
 	*x = OverdueReplies_Service{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7887,7 +8017,7 @@ func (x *OverdueReplies_Service) String() string {
 func (*OverdueReplies_Service) ProtoMessage() {}
 
 func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7900,7 +8030,7 @@ func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies_Service.ProtoReflect.Descriptor instead.
 func (*OverdueReplies_Service) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78, 0}
 }
 
 func (x *OverdueReplies_Service) GetAddress() string {
@@ -8302,7 +8432,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\x83\a\n" +
+	"fallBehind\"\xb9\a\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x12:\n" +
@@ -8318,7 +8448,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05usage\x18F \x01(\v2\x1f.meridian.control.UsageQuestionH\x00R\x05usage\x122\n" +
 	"\x03log\x18\xa4\x03 \x01(\v2\x1d.meridian.control.LogQuestionH\x00R\x03log\x12>\n" +
 	"\ainspect\x18\xa5\x03 \x01(\v2!.meridian.control.InspectQuestionH\x00R\ainspect\x125\n" +
-	"\x04fate\x18\xae\x03 \x01(\v2\x1e.meridian.control.FateQuestionH\x00R\x04fate\x12\x1c\n" +
+	"\x04fate\x18\xae\x03 \x01(\v2\x1e.meridian.control.FateQuestionH\x00R\x04fate\x124\n" +
+	"\x04eras\x18\xaf\x03 \x01(\v2\x1d.meridian.control.EraQuestionH\x00R\x04eras\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12\x1f\n" +
 	"\vprove_disks\x18n \x01(\bR\n" +
 	"proveDisks\x12-\n" +
@@ -8328,7 +8459,14 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05Asker\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12%\n" +
-	"\x0epatience_nanos\x18\x03 \x01(\x03R\rpatienceNanos\"\xff\x01\n" +
+	"\x0epatience_nanos\x18\x03 \x01(\x03R\rpatienceNanos\")\n" +
+	"\vEraQuestion\x12\x1a\n" +
+	"\bservices\x18\x01 \x03(\rR\bservices\"p\n" +
+	"\x04Eras\x12\x12\n" +
+	"\x04eras\x18\x01 \x03(\x04R\x04eras\x123\n" +
+	"\telsewhere\x18\x02 \x03(\v2\x15.meridian.control.RowR\telsewhere\x12\x1f\n" +
+	"\vsteady_time\x18\x03 \x01(\x03R\n" +
+	"steadyTime\"\xff\x01\n" +
 	"\fFateQuestion\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x129\n" +
 	"\x05calls\x18\x02 \x03(\v2#.meridian.control.FateQuestion.CallR\x05calls\x1a\x99\x01\n" +
@@ -8416,7 +8554,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
-	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\x8f\x05\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xbc\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
@@ -8435,7 +8573,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"inspection\x18\xa5\x03 \x01(\v2\x1c.meridian.v1.InspectResponseR\n" +
 	"inspection\x12-\n" +
-	"\x05fates\x18\xae\x03 \x03(\x0e2\x16.meridian.control.FateR\x05fates\"\xe0\x06\n" +
+	"\x05fates\x18\xae\x03 \x03(\x0e2\x16.meridian.control.FateR\x05fates\x12+\n" +
+	"\x04eras\x18\xaf\x03 \x01(\v2\x16.meridian.control.ErasR\x04eras\"\xe0\x06\n" +
 	"\x06Health\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12 \n" +
 	"\vleader_zone\x18\xe9\x02 \x01(\tR\n" +
@@ -8645,7 +8784,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                    // 0: meridian.control.Strain
 	(Fate)(0),                      // 1: meridian.control.Fate
@@ -8704,47 +8843,49 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*SpaceAdvice)(nil),            // 54: meridian.control.SpaceAdvice
 	(*Question)(nil),               // 55: meridian.control.Question
 	(*Asker)(nil),                  // 56: meridian.control.Asker
-	(*FateQuestion)(nil),           // 57: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),        // 58: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),            // 59: meridian.control.LogQuestion
-	(*LogPage)(nil),                // 60: meridian.control.LogPage
-	(*LogRecord)(nil),              // 61: meridian.control.LogRecord
-	(*UsageQuestion)(nil),          // 62: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),            // 63: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),           // 64: meridian.control.ServiceUsage
-	(*Lives)(nil),                  // 65: meridian.control.Lives
-	(*TimelineQuestion)(nil),       // 66: meridian.control.TimelineQuestion
-	(*Timeline)(nil),               // 67: meridian.control.Timeline
-	(*Addresses)(nil),              // 68: meridian.control.Addresses
-	(*HandOver)(nil),               // 69: meridian.control.HandOver
-	(*LoadQuestion)(nil),           // 70: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),         // 71: meridian.control.ExportQuestion
-	(*Report)(nil),                 // 72: meridian.control.Report
-	(*Health)(nil),                 // 73: meridian.control.Health
-	(*Clock)(nil),                  // 74: meridian.control.Clock
-	(*GatewayClock)(nil),           // 75: meridian.control.GatewayClock
-	(*Backlog)(nil),                // 76: meridian.control.Backlog
-	(*Load)(nil),                   // 77: meridian.control.Load
-	(*Leading)(nil),                // 78: meridian.control.Leading
-	(*ApplyTotals)(nil),            // 79: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),             // 80: meridian.control.ModuleLoad
-	(*LongWait)(nil),               // 81: meridian.control.LongWait
-	(*Pool)(nil),                   // 82: meridian.control.Pool
-	(*Refused)(nil),                // 83: meridian.control.Refused
-	(*OverdueReplies)(nil),         // 84: meridian.control.OverdueReplies
-	(*CalendarLead)(nil),           // 85: meridian.control.CalendarLead
-	(*BlockedService)(nil),         // 86: meridian.control.BlockedService
-	(*ServiceLoad)(nil),            // 87: meridian.control.ServiceLoad
-	(*ExportPage)(nil),             // 88: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),      // 89: meridian.control.FateQuestion.Call
-	(*OverdueReplies_Service)(nil), // 90: meridian.control.OverdueReplies.Service
-	(*v1.Class)(nil),               // 91: meridian.v1.Class
-	(*v1.Exported)(nil),            // 92: meridian.v1.Exported
-	(*v1.SnapshotRequest)(nil),     // 93: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),      // 94: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil),    // 95: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),     // 96: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),        // 97: meridian.v1.InstanceLoad
+	(*EraQuestion)(nil),            // 57: meridian.control.EraQuestion
+	(*Eras)(nil),                   // 58: meridian.control.Eras
+	(*FateQuestion)(nil),           // 59: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),        // 60: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),            // 61: meridian.control.LogQuestion
+	(*LogPage)(nil),                // 62: meridian.control.LogPage
+	(*LogRecord)(nil),              // 63: meridian.control.LogRecord
+	(*UsageQuestion)(nil),          // 64: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),            // 65: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),           // 66: meridian.control.ServiceUsage
+	(*Lives)(nil),                  // 67: meridian.control.Lives
+	(*TimelineQuestion)(nil),       // 68: meridian.control.TimelineQuestion
+	(*Timeline)(nil),               // 69: meridian.control.Timeline
+	(*Addresses)(nil),              // 70: meridian.control.Addresses
+	(*HandOver)(nil),               // 71: meridian.control.HandOver
+	(*LoadQuestion)(nil),           // 72: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),         // 73: meridian.control.ExportQuestion
+	(*Report)(nil),                 // 74: meridian.control.Report
+	(*Health)(nil),                 // 75: meridian.control.Health
+	(*Clock)(nil),                  // 76: meridian.control.Clock
+	(*GatewayClock)(nil),           // 77: meridian.control.GatewayClock
+	(*Backlog)(nil),                // 78: meridian.control.Backlog
+	(*Load)(nil),                   // 79: meridian.control.Load
+	(*Leading)(nil),                // 80: meridian.control.Leading
+	(*ApplyTotals)(nil),            // 81: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),             // 82: meridian.control.ModuleLoad
+	(*LongWait)(nil),               // 83: meridian.control.LongWait
+	(*Pool)(nil),                   // 84: meridian.control.Pool
+	(*Refused)(nil),                // 85: meridian.control.Refused
+	(*OverdueReplies)(nil),         // 86: meridian.control.OverdueReplies
+	(*CalendarLead)(nil),           // 87: meridian.control.CalendarLead
+	(*BlockedService)(nil),         // 88: meridian.control.BlockedService
+	(*ServiceLoad)(nil),            // 89: meridian.control.ServiceLoad
+	(*ExportPage)(nil),             // 90: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),      // 91: meridian.control.FateQuestion.Call
+	(*OverdueReplies_Service)(nil), // 92: meridian.control.OverdueReplies.Service
+	(*v1.Class)(nil),               // 93: meridian.v1.Class
+	(*v1.Exported)(nil),            // 94: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),     // 95: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 96: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 97: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 98: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 99: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	11,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -8780,12 +8921,12 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	10,  // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
 	12,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	16,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
-	91,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
+	93,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
 	12,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
 	14,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
 	14,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
 	17,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	92,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	94,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
 	2,   // 39: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
 	36,  // 40: meridian.control.Mirror.start:type_name -> meridian.control.Seal
 	36,  // 41: meridian.control.Changes.seal:type_name -> meridian.control.Seal
@@ -8805,61 +8946,64 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	49,  // 55: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
 	4,   // 56: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
 	50,  // 57: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	68,  // 58: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	69,  // 59: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
-	70,  // 60: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	71,  // 61: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	93,  // 62: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	65,  // 63: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	66,  // 64: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	62,  // 65: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	59,  // 66: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	58,  // 67: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	57,  // 68: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	56,  // 69: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	89,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	94,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	64,  // 72: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	5,   // 73: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	11,  // 74: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	73,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
-	77,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
-	88,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	95,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	67,  // 79: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	63,  // 80: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	60,  // 81: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	96,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	1,   // 83: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	76,  // 84: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	74,  // 85: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	75,  // 86: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	81,  // 87: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	52,  // 88: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	52,  // 89: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	81,  // 90: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	74,  // 91: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	87,  // 92: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	86,  // 93: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	84,  // 94: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
-	85,  // 95: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	82,  // 96: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	82,  // 97: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	82,  // 98: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	83,  // 99: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	81,  // 100: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	80,  // 101: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	79,  // 102: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	78,  // 103: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	6,   // 104: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	90,  // 105: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
-	7,   // 106: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	97,  // 107: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	70,  // 58: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	71,  // 59: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	72,  // 60: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	73,  // 61: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	95,  // 62: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	67,  // 63: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	68,  // 64: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	64,  // 65: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	61,  // 66: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	60,  // 67: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	59,  // 68: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	57,  // 69: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
+	56,  // 70: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	12,  // 71: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
+	91,  // 72: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	96,  // 73: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	66,  // 74: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	5,   // 75: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	11,  // 76: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	75,  // 77: meridian.control.Report.health:type_name -> meridian.control.Health
+	79,  // 78: meridian.control.Report.load:type_name -> meridian.control.Load
+	90,  // 79: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	97,  // 80: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	69,  // 81: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	65,  // 82: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	62,  // 83: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	98,  // 84: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	1,   // 85: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	58,  // 86: meridian.control.Report.eras:type_name -> meridian.control.Eras
+	78,  // 87: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	76,  // 88: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	77,  // 89: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	83,  // 90: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	52,  // 91: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	52,  // 92: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	83,  // 93: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	76,  // 94: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	89,  // 95: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	88,  // 96: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	86,  // 97: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	87,  // 98: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	84,  // 99: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	84,  // 100: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	84,  // 101: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	85,  // 102: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	83,  // 103: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	82,  // 104: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	81,  // 105: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	80,  // 106: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	6,   // 107: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	92,  // 108: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	7,   // 109: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	99,  // 110: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	111, // [111:111] is the sub-list for method output_type
+	111, // [111:111] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -8921,18 +9065,19 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Log)(nil),
 		(*Question_Inspect)(nil),
 		(*Question_Fate)(nil),
+		(*Question_Eras)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[53].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[62].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[69].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[73].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[55].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[64].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[71].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[75].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   83,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,8 @@ const (
 	Protocol = "meridian-pipeline/2"
 	// ErasHeader is in the answer to the upgrade, if the gateway takes calls that have eras.
 	ErasHeader = "Meridian-Eras"
+	// EraQuestionsHeader is there if it also answers questions for them: see Call.AsksForEra.
+	EraQuestionsHeader = "Meridian-Era-Questions"
 	// DoubtsHeader is there if it takes calls that are marked as in doubt.
 	DoubtsHeader = "Meridian-Doubts"
 	// RateHeader is there if the token has a rate, and gives it. Pings don't count toward that rate.
@@ -82,8 +84,17 @@ type Call struct {
 // IsAck reports whether c is no call, but only acknowledges the outcomes up to its own number. It has no method and no
 // stamp, so it can never run. Its outcome is Expired once the service has dropped them all.
 func (c *Call) IsAck() bool {
-	return c.Received == c.Number && len(c.Method)+len(c.Body) == 0 && c.FirstSent == 0
+	return c.Received == c.Number && len(c.Method)+len(c.Body) == 0 && c.FirstSent == 0 && !c.AsksForEra()
 }
+
+// AsksForEra reports whether c is no call, but only asks which era a first call to its address is to carry. Its outcome is Replied, with
+// that era, or else the refusal that such a call would get.
+func (c *Call) AsksForEra() bool {
+	return c.UsesEras && len(c.Address) > 0 && len(c.Method)+len(c.Session)+len(c.Body) == 0
+}
+
+// IsUpkeep reports whether c is an acknowledgement or a question, neither of which counts as a call.
+func (c *Call) IsUpkeep() bool { return c.IsAck() || c.AsksForEra() }
 
 // IsPing reports whether c is no call, but only asks for an answer, which shows that the gateway has read all before it.
 func (c *Call) IsPing() bool { return len(c.Address)+len(c.Method)+len(c.Session)+len(c.Body) == 0 }

@@ -28,8 +28,11 @@ import (
 const eraLength = grid.Time(time.Second)
 
 // Era returns the service's era, which is never 0.
-func (t *Table) Era() grid.Era {
-	return t.series().Era(uint64(t.service.Clock()/eraLength) + 1)
+func (t *Table) Era() grid.Era { return t.EraAt(t.service.Clock()) }
+
+// EraAt returns the era that the service has when its clock shows this.
+func (t *Table) EraAt(clock grid.Time) grid.Era {
+	return t.series().Era(uint64(clock/eraLength) + 1)
 }
 
 // recent reports whether an era has begun, and the service has forgotten no session that has had a call run since.
