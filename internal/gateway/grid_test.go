@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -127,6 +128,9 @@ func (g *testGrid) take(gateway uint16, group grid.GroupID, frame []byte) map[ui
 	return replies
 }
 
+// testEra is that of every service.
+const testEra = 77
+
 func (g *testGrid) report(body []byte) *control.Report {
 	var q control.Question
 	var query request.Query
@@ -134,6 +138,9 @@ func (g *testGrid) report(body []byte) *control.Report {
 	proto.Unmarshal(q.GetRegistry(), &query)
 	report := &control.Report{Rows: new(control.Rows), Load: new(control.Load)}
 	g.named += len(q.GetResolve().GetAddresses()) + len(q.GetLoad().GetServices())
+	if asked := q.GetEras().GetServices(); asked != nil {
+		report.Eras = &control.Eras{Eras: slices.Repeat([]uint64{testEra}, len(asked))}
+	}
 	if query.GetRevocations() {
 		report.Registry = control.Append(nil, request.NewResponse(&request.Revocations{Ids: g.revoked, TenantsVersion: uint64(len(g.tenants))}, nil))
 		if g.behind && !q.Confirmed {
