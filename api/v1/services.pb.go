@@ -364,6 +364,7 @@ type CallIdentity struct {
 	FirstSentUnixMs int64                  `protobuf:"varint,3,opt,name=first_sent_unix_ms,json=firstSentUnixMs,proto3" json:"first_sent_unix_ms,omitempty"` // the same in every resend
 	// The last era that the service had given when the call was first sent, or 0. It is the same in every resend.
 	// Without it, a service whose clocks were once ahead may answer "expired" to a fresh call: see docs/http.md.
+	// A request with no method or body, whose identity has only this field, runs nothing, and is answered with the era for a first call.
 	Era           *uint64 `protobuf:"varint,4,opt,name=era,proto3,oneof" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

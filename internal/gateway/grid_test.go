@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"strconv"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -45,6 +45,8 @@ type testGrid struct {
 	loss      float64         // of frames of calls and answers
 	deaf      *router.Router  // it is given no answer to a call
 	mute      bool            // no question is answered
+	noErasFor *router.Router  // it is told no era
+	eraless   int             // attempts at calls that had no era
 	peers     int             // how many gateways know of each other
 }
 
@@ -108,7 +110,11 @@ func (g *testGrid) take(gateway uint16, group grid.GroupID, frame []byte) map[ui
 	case grid.FrameAsk:
 		id, body, _ := grid.DecodeExchange(frame[1:])
 		if !g.mute && (group != grid.Registry || !g.noAnswers) {
-			replies[gateway] = grid.AppendExchange(nil, grid.FrameResponse, id, control.Append(nil, g.report(body)))
+			report := g.report(body)
+			if g.routers[gateway] == g.noErasFor {
+				report.Eras = nil
+			}
+			replies[gateway] = grid.AppendExchange(nil, grid.FrameResponse, id, control.Append(nil, report))
 		}
 	case grid.FrameSubmit:
 		id, _, _ := grid.DecodeExchange(frame[1:])
@@ -172,6 +178,9 @@ func (g *testGrid) report(body []byte) *control.Report {
 }
 
 func (g *testGrid) deliver(group grid.GroupID, c grid.ClientCall, replies map[uint16][]byte) {
+	if c.Era == 0 && c.Received < c.Number {
+		g.eraless++
+	}
 	s := g.services[c.To-1]
 	session := s.sessions[c.Session]
 	if session == nil {
