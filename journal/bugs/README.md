@@ -503,7 +503,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P811](P811-a-migration-overtook-clients.md): a migration overtook the clients' calls that were waiting.
 - [L1421](L1421-a-queued-schedule-lost-its-place.md): a schedule whose first step was queued lost its place to a later timer.
 - [P1463](P1463-outcomes-pass-those-put-off.md): later outcomes passed those that full disks had put off.
-- [P1507](P1507-a-past-timer-goes-behind-those-due.md): a timer for a past time goes behind those that are due (open).
+- [P1507](P1507-a-past-timer-goes-behind-those-due.md): a timer for a past time goes behind those that are due.
 
 ## What was needed after a restart was only in memory
 

@@ -42,6 +42,7 @@ type service struct {
 	address string
 	access
 	state
+	passing []timerName // see placeTimers
 }
 
 // state is what a handler may change, and what a failed one leaves as it was.

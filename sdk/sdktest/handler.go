@@ -13,12 +13,11 @@ import (
 // A handling is the sdk.Host of one message. It works on a copy of the service's state.
 type handling struct {
 	state
-	grid      *Grid
-	service   *service
-	caller    caller
-	answer    answer  // of the current call, until it is deferred
-	fired     *timer  // the one whose handler this is
-	pastTimes []int64 // of the timers that it has set, if those have come
+	grid    *Grid
+	service *service
+	caller  caller
+	answer  answer // of the current call, until it is deferred
+	fired   *timer // the one whose handler this is
 
 	// These are queued if the handler succeeds.
 	calls, ownReply, replies []func()
@@ -48,7 +47,7 @@ func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handl
 	if g.onItsClock(func() { err = handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial)) }); err != nil || h.stoppedBy != nil {
 		return err
 	}
-	h.queueTimers()
+	h.placeTimers()
 	s.state = h.state
 	g.queue = append(g.queue, slices.Concat(h.calls, h.ownReply, h.replies)...)
 	return nil
@@ -94,6 +93,7 @@ func (g *Grid) runOutcome(s *service, callee, method string, o sdk.Outcome) {
 func (g *Grid) runTimer(s *service, name string) {
 	t := s.timers[name]
 	delete(s.timers, name)
+	s.noteFiring(t)
 	g.noteFailure(s, t.method, g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
 		if h.fired = &t; s.Timers[t.method] == nil {
 			return unknown(t.method)
@@ -109,6 +109,7 @@ func (g *Grid) endDeferred(s *service, ticket uint64) {
 	fired := call.timer
 	call.at = math.MaxInt64
 	s.deferred[ticket] = call
+	s.noteFiring(fired)
 	err := g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
 		if h.fired = &fired; s.Timeouts[call.method] == nil {
 			panic(unknown(call.method))

@@ -23,9 +23,10 @@ const (
 
 // Its other limits.
 const (
-	maxEffects = 1024      // of one handler: its calls, its replies, and its changes to timers, each
-	maxTimers  = 1024      // of one service
-	maxTimeout = time.Hour // how far ahead a deferred reply's timeout may be
+	maxEffects       = 1024      // of one handler: its calls, its replies, and its changes to timers, each
+	maxTimers        = 1024      // of one service
+	maxPassingTimers = 32        // that are set for past times, ahead of one that is due
+	maxTimeout       = time.Hour // how far ahead a deferred reply's timeout may be
 )
 
 var (

@@ -17,7 +17,6 @@ type timer struct {
 	setBy, setIn uint64 // the handler's serial and its entry, if the time had come by then
 	turn         uint64 // that entry, if it counts as set for that very time
 	askedFor     int64  // its own time
-	queued       bool
 }
 
 func (t timer) compare(o timer) int {
@@ -43,7 +42,7 @@ func (h *handling) newTimer(at int64, method string, body []byte) timer {
 	h.countTimerChange()
 	g, t := h.grid, timer{at: at, askedFor: at, method: method, body: clone(body)}
 	if at <= g.now {
-		t.setBy, t.setIn, h.pastTimes = g.serial, g.entry, append(h.pastTimes, at)
+		t.setBy, t.setIn = g.serial, g.entry
 	}
 	if at == g.now {
 		t.turn = g.entry
@@ -51,35 +50,52 @@ func (h *handling) newTimer(at int64, method string, body []byte) timer {
 	return t
 }
 
-// queueTimers puts those that the handler has set for times that have passed behind any that is due already,
-// unless they belong to a schedule that is catching up.
-func (h *handling) queueTimers() {
-	g := h.grid
-	if slices.Sort(h.pastTimes); h.pastTimes == nil {
-		return
+// A timerName is that of a timer, or the ticket of a timeout.
+type timerName struct {
+	text   string
+	ticket uint64
+}
+
+// placeTimers orders those that the handler has set for times that have passed. Each goes by its time, unless one is due already, and
+// too many have passed that one, or one with this name has. It then counts as set for the present.
+func (h *handling) placeTimers() {
+	g, s := h.grid, h.service
+	first, found := s.firstTimer()
+	hasCome := found && first.at <= g.now
+	if !hasCome {
+		s.passing = nil
 	}
-	queues := (h.fired == nil || h.pastTimes[0] <= h.fired.askedFor) && g.hasTimerDue(h.service)
-	queued := func(t timer) timer {
-		if t.setBy == g.serial && queues {
-			t.at, t.turn, t.queued = g.now, g.entry, true
-		} else if f := h.fired; t.setBy == g.serial && f != nil && f.askedFor < t.at && t.at < f.at { // a queued schedule's next step
-			t.at, t.turn, t.queued = f.at, f.turn, true
-		} else if t.setBy == g.serial && f != nil && f.askedFor < t.at && t.at < g.now { // a schedule that is behind waits for no entry
+	oneIsDue, passed := hasCome && (first.setIn != g.entry || first.askedFor < first.at), s.passing
+	placed := func(name timerName, t timer) timer {
+		switch {
+		case t.setBy != g.serial || t.at == g.now:
+		case h.fired != nil && h.fired.askedFor < t.at: // a schedule that is behind waits for no entry
 			t.setIn = 0
+		case oneIsDue && (slices.Contains(passed, name) || len(passed) >= maxPassingTimers):
+			t.at, t.turn = g.now, g.entry
+		case !slices.Contains(s.passing, name):
+			s.passing = append(s.passing, name)
 		}
 		return t
 	}
 	for name, t := range h.timers {
-		h.timers[name] = queued(t)
+		h.timers[name] = placed(timerName{text: name}, t)
 	}
 	for ticket, call := range h.deferred {
-		call.timer = queued(call.timer)
+		call.timer = placed(timerName{ticket: ticket}, call.timer)
 		h.deferred[ticket] = call
 	}
 }
 
-// hasTimerDue reports whether a service's first timer or timeout could run in this entry, or any has been queued.
-func (g *Grid) hasTimerDue(s *service) bool {
+// noteFiring lets any name pass again once a timer runs that was not set for a past time.
+func (s *service) noteFiring(t timer) {
+	if t.setBy == 0 {
+		s.passing = nil
+	}
+}
+
+// firstTimer returns the earliest of a service's timers and timeouts.
+func (s *service) firstTimer() (first timer, found bool) {
 	all := slices.Collect(maps.Values(s.timers))
 	for _, call := range s.deferred {
 		if call.named {
@@ -87,8 +103,7 @@ func (g *Grid) hasTimerDue(s *service) bool {
 		}
 	}
 	if len(all) == 0 {
-		return false
+		return first, false
 	}
-	first := slices.MinFunc(all, func(a, b timer) int { return cmp.Or(a.compare(b), cmp.Compare(a.setIn, b.setIn)) })
-	return first.at <= g.now && first.setIn != g.entry || slices.ContainsFunc(all, func(t timer) bool { return t.queued })
+	return slices.MinFunc(all, func(a, b timer) int { return cmp.Or(a.compare(b), cmp.Compare(a.setIn, b.setIn)) }), true
 }

@@ -22,6 +22,8 @@ type Host struct {
 	StoredBytes DiskBytes `default:"8GiB" draw:"4KiB.."`
 	// MaxTimers is how many timers it may have.
 	MaxTimers Count `default:"1024" draw:"1.."`
+	// MaxPassingTimers is how many of them may be set for past times ahead of one that is due. The last handler's may be more.
+	MaxPassingTimers Count `default:"32" draw:"1.."`
 	// MaxSavedBytes is how many bytes of outcomes it keeps for clients. Further calls are refused. Replies that were put
 	// off may take as much again, and all of it has to be copied when the service moves.
 	MaxSavedBytes DiskBytes `default:"128MiB" draw:"1B.."`

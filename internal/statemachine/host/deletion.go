@@ -176,6 +176,9 @@ func (w *shard) scanKept(s *service, from []byte, visit func(key, value []byte) 
 }
 
 func (d *deletion) save() *layout.Deletion {
+	if d == nil {
+		return nil
+	}
 	return &layout.Deletion{From: d.from, Sum: layout.SumOf(d.sum), Strips: d.strips}
 }
 

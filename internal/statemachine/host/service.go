@@ -62,6 +62,7 @@ type service struct {
 
 	// Seldom.
 	timers     timers.Table
+	passing    timers.Passing
 	retries    timers.Retries
 	storedHead store.Sum
 	unlogged   holdUp // this replica's own

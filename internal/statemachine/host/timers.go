@@ -1,11 +1,15 @@
 package host
 
 import (
+	"github.com/zeebo/xxh3"
+
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/tickets"
+	"meridian/internal/statemachine/machine"
 )
 
 // A timeout is a timer that belongs to a deferred reply. It is stored, charged, moved and tried
@@ -31,8 +35,11 @@ func (s *service) nextTimer() grid.Time {
 func (w *shard) fireTimer(s *service) int64 {
 	name, _ := s.timers.Next()
 	timer := s.timers.Take(name)
+	if movedOn := timer.NotBefore == 0 || s.timers.Len() == 0; movedOn {
+		s.passing = nil
+	}
 	t := w.prepare(s, fromTimers, sandbox.KindTimer, timer.Method, timer.Body)
-	t.firedAt, t.place = timer.AskedFor(), timer.At
+	t.firedAt = timer.AskedFor()
 	if t.serves, t.freed = timer.Serves, timer.Charge(name); name.Ticket != 0 {
 		t.message.Kind, t.message.Context = sandbox.KindTimeout, wire.Fixed(nil, uint64(name.Ticket))
 	}
@@ -52,14 +59,38 @@ func (w *shard) fireTimer(s *service) int64 {
 	return e.Fuel
 }
 
-// queuesPastTimers reports whether a handler's timers for times that have passed go behind others that are due already, or have
-// been queued so. Or timers for the time 0 could stay ahead for ever. A schedule that is catching up keeps its place, since that ends.
-func (t *handler) queuesPastTimers(e *executor.Effects) bool {
-	s := t.service
-	for _, timer := range e.Timers {
-		if !timer.Cancel && timer.NotBefore != 0 && (t.source != fromTimers || timer.At <= t.firedAt) {
-			return s.nextTimer() <= s.calendar || s.timers.HasQueued()
-		}
+// commitTimers carries out a handler's changes to its timers. Those for past times take their places by their times, as far as
+// timers.Passing allows. The next step of a schedule that is behind always does, since a schedule catches up.
+func (w *shard) commitTimers(by *handler, e *executor.Effects, serves tickets.ID) {
+	if len(e.Timers) == 0 {
+		return
 	}
-	return false
+	s := by.service
+	_, first := s.timers.Next()
+	present := s.calendar + 1 // the place of those that this entry has queued
+	if first > present {
+		s.passing = nil
+	}
+	// All of one handler's timers are judged by the state before it, so that they keep their order among themselves.
+	oneIsDue, passed := s.nextTimer() <= s.calendar || first == present, s.passing
+	for _, t := range e.Timers {
+		w.stateHash = machine.Mix(w.stateHash, xxh3.HashSeed(t.Body, xxh3.HashSeed(t.Method, xxh3.HashStringSeed(t.Name.Text, uint64(t.At)))))
+		if t.Cancel {
+			s.timers.Take(t.Name)
+			continue
+		}
+		t.Serves = serves
+		switch {
+		case t.At >= s.calendar:
+		case by.source == fromTimers && by.firedAt < t.At:
+			t.NotBefore = s.calendar // later timers wait for a schedule that is behind, so it doesn't wait for the next entry
+		case oneIsDue && (passed.Has(t.Name) || w.limits.MaxPassingTimers.Reached(len(passed))):
+			t.Queue()
+		default:
+			s.passing.Add(t.Name, w.limits.MaxPassingTimers.Get())
+		}
+		s.timers.Set(t.Name, t.Timer)
+		w.ledger.Written += int64(len(t.Body))
+		s.ChargeWrite(len(t.Body))
+	}
 }

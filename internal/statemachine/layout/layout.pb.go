@@ -369,6 +369,7 @@ func (x *Host) GetOldCopies() map[uint64]*OldCopy {
 type Service struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Deletion      *Deletion              `protobuf:"bytes,1,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	PassingTimers []uint64               `protobuf:"fixed64,9,rep,packed,name=passing_timers,json=passingTimers,proto3" json:"passing_timers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +407,13 @@ func (*Service) Descriptor() ([]byte, []int) {
 func (x *Service) GetDeletion() *Deletion {
 	if x != nil {
 		return x.Deletion
+	}
+	return nil
+}
+
+func (x *Service) GetPassingTimers() []uint64 {
+	if x != nil {
+		return x.PassingTimers
 	}
 	return nil
 }
@@ -1713,9 +1721,10 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aV\n" +
 	"\x0eOldCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.meridian.layout.OldCopyR\x05value:\x028\x01\"@\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.meridian.layout.OldCopyR\x05value:\x028\x01\"g\n" +
 	"\aService\x125\n" +
-	"\bdeletion\x18\x01 \x01(\v2\x19.meridian.layout.DeletionR\bdeletion\"G\n" +
+	"\bdeletion\x18\x01 \x01(\v2\x19.meridian.layout.DeletionR\bdeletion\x12%\n" +
+	"\x0epassing_timers\x18\t \x03(\x06R\rpassingTimers\"G\n" +
 	"\x03Sum\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +

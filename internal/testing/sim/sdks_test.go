@@ -44,7 +44,7 @@ var sdkCases = []struct{ scripts, want string }{
 	{"timer a -9: note a, timer b -8: note b; timer c -1: note c", "done | a b c"},
 	{"timer a -9: note a, again a 6; timer b -1: note b", "done | a b a"},
 	{"timer a -9: note a, again a 9; timer b -1: note b, again b 9", "done | a b a b a b"},
-	{"timer a -5: note a, timer y -9: note y, timer x -8: note x; timer z -1: note z", "done | a z y x"},
+	{"timer a -5: note a, timer y -9: note y, timer x -8: note x; timer z -1: note z", "done | a y x z"},
 	{"timers 0 1024 | timers 0 1 | timers 1024 1025", "done | done | rejected: too many timers, or too large a timer |"},
 	{"timers 0 1024 | cancel 500; timers 1024 1524", "done | done |"},
 	{"cancel 1024 | cancel 1025", "done | " + tooMuch + " |"},

@@ -68,16 +68,13 @@ func (t Timer) AppendValue(b []byte) []byte {
 // A Table is one service's timers.
 type Table struct {
 	schedule[Name, Timer]
-	timeouts, queued int
+	timeouts int
 }
 
 // Init prepares an empty table. The service counts its chances: see Failure.
 func (t *Table) Init(space *record.Space, account *budgets.Account, chances *uint64) {
 	t.init(space, account, budgets.Timers, chances)
-	t.counted = func(name Name, timer Timer, sign int) {
-		if at, askedFor, failure := timer.due(); askedFor < at && failure == nil {
-			t.queued += sign
-		}
+	t.counted = func(name Name, _ Timer, sign int) {
 		if name.Ticket != 0 {
 			t.timeouts += sign
 		}
@@ -86,9 +83,6 @@ func (t *Table) Init(space *record.Space, account *budgets.Account, chances *uin
 
 // Named counts the timers that are not timeouts.
 func (t *Table) Named() int { return t.Len() - t.timeouts }
-
-// HasQueued reports whether any has been through Timer.Queue, and has not been tried.
-func (t *Table) HasQueued() bool { return t.queued > 0 }
 
 // HasTimeout reports whether a ticket has a timer.
 func (t *Table) HasTimeout(id tickets.ID) bool { return t.Find(Name{Ticket: id}) != nil }
