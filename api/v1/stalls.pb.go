@@ -140,14 +140,17 @@ func (x *CallChain) GetAddresses() []string {
 
 // An Explanation says where the time of one call went.
 type Explanation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Caller        string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"` // empty for a client
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
-	Wait          *durationpb.Duration   `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
-	Cause         string                 `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`           // the stage that took most time
-	Shares        []*WaitShare           `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`         // the largest first; they add up to the wait
-	Unanswered    []string               `protobuf:"bytes,7,rep,name=unanswered,proto3" json:"unanswered,omitempty"` // nodes on the call's path whose records could not be had
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Caller     string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"` // empty for a client
+	Address    string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Start      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	Wait       *durationpb.Duration   `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	Cause      string                 `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`           // the stage that took most time
+	Shares     []*WaitShare           `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`         // the largest first; they add up to the wait
+	Unanswered []string               `protobuf:"bytes,7,rep,name=unanswered,proto3" json:"unanswered,omitempty"` // nodes on the call's path whose records could not be had
+	// Empty if a call waited. Otherwise it was work of the service at address, on which a deferred reply may depend: a
+	// "timer", or another service's "message".
+	Work          string `protobuf:"bytes,8,opt,name=work,proto3" json:"work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,10 +234,17 @@ func (x *Explanation) GetUnanswered() []string {
 	return nil
 }
 
+func (x *Explanation) GetWork() string {
+	if x != nil {
+		return x.Work
+	}
+	return ""
+}
+
 type WaitShare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of: gateway, queue, commit, flush, apply, mailbox, stream, freeze, election, garbage collection,
-	// not running, unexplained.
+	// not running, deferred, unexplained.
 	Stage         string               `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	Node          string               `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`     // such as 3/0, registry/2 or gateway/0; empty if it is not known
 	Detail        string               `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"` // for people to read; the wording may change
@@ -302,7 +312,8 @@ func (x *WaitShare) GetTime() *durationpb.Duration {
 }
 
 // The grid remembers the slowest call to each service in each second, if that took 15 ms or more: of the
-// clients' calls through this gateway, and of a sample of the calls between services.
+// clients' calls through this gateway, and of a sample of the calls between services. The time for which
+// a service defers its reply is no wait, and is left out.
 type SlowCallsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -465,7 +476,7 @@ const file_api_v1_stalls_proto_rawDesc = "" +
 	"\x04wait\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12.\n" +
 	"\x06onward\x18\x04 \x03(\v2\x16.meridian.v1.CallChainR\x06onward\")\n" +
 	"\tCallChain\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x86\x02\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x9a\x02\n" +
 	"\vExplanation\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x120\n" +
@@ -475,7 +486,8 @@ const file_api_v1_stalls_proto_rawDesc = "" +
 	"\x06shares\x18\x06 \x03(\v2\x16.meridian.v1.WaitShareR\x06shares\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\a \x03(\tR\n" +
-	"unanswered\"|\n" +
+	"unanswered\x12\x12\n" +
+	"\x04work\x18\b \x01(\tR\x04work\"|\n" +
 	"\tWaitShare\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -22,7 +23,8 @@ func slowCommand() *cobra.Command {
 		Short: "Show a service's slowest recent calls, and where their time went",
 		Long: `Slow shows the slowest calls to and from a service, and divides each wait among the
 stages and nodes where it was spent. It knows the clients' calls that went through this
-gateway, and a sample of the calls between services. docs/stalls.md describes the stages.`,
+gateway, and a sample of the calls between services. The time for which a service defers
+its reply is no wait. docs/stalls.md describes the stages.`,
 		Example: `  meridian slow visits
   meridian slow visits --last 10m --limit 5`,
 		Args:              arguments("ADDRESS"),
@@ -82,11 +84,11 @@ func writeSlowCalls(w io.Writer, slow *apiv1.SlowCallsResponse, indent string) {
 const smallestShare = 0.03
 
 func writeExplanation(w io.Writer, e *apiv1.Explanation, indent string) {
-	caller, wait := e.Caller, e.Wait.AsDuration()
-	if caller == "" {
-		caller = "a client"
+	waiter, wait := fmt.Sprintf("from %s to %s", cmp.Or(e.Caller, "a client"), e.Address), e.Wait.AsDuration()
+	if e.Work != "" {
+		waiter = fmt.Sprintf("of a %s for %s", e.Work, e.Address)
 	}
-	fmt.Fprintln(w, printable(fmt.Sprintf("%s%s, from %s to %s at %s: mostly %s", indent, durationText(wait), caller, e.Address,
+	fmt.Fprintln(w, printable(fmt.Sprintf("%s%s, %s at %s: mostly %s", indent, durationText(wait), waiter,
 		e.Start.AsTime().Local().Format(time.DateTime+".000"), e.Cause)))
 	t, rest, others := newTable(w), time.Duration(0), 0
 	for _, s := range e.Shares {

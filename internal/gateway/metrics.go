@@ -45,7 +45,7 @@ func newMetrics(g *Gateway) (*metrics, error) {
 	}
 	m.requests = add.NewCounterVec(counter("api_requests_total", "Requests let in to the API."), []string{"procedure"})
 	m.seconds = add.NewHistogram(prometheus.HistogramOpts{
-		Name: prefix + "call_seconds", Help: "The time that single calls take; pipelined ones are not timed.",
+		Name: prefix + "call_seconds", Help: "The time that single calls take, with any for which their services defer the reply; pipelined ones are not timed.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 17),
 	})
 	m.pipelines = add.NewGauge(gauge("pipelines", "Open pipelines."))

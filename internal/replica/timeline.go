@@ -116,7 +116,11 @@ func (t *applyTimes) Answered(c host.TimedCall) {
 	if sent := t.recent[c.SentIn%uint64(len(t.recent))]; sent.index == c.SentIn {
 		c.Wait = t.recorder.Now().Sub(sent.at)
 	}
-	t.recorder.Call(c.Caller, c.Callee, c.Wait)
+	t.recorder.Call(c.Caller, c.Callee, c.Wait-c.Deferred, c.Deferred)
+}
+
+func (t *applyTimes) Late(service grid.ServiceID, late time.Duration) {
+	t.recorder.LateTimer(service, late)
 }
 
 // readTimeline answers on a lane of its own, which waits neither for calls nor for the disk.

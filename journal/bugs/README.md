@@ -456,6 +456,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## An error or a report said more than was known
 
+- [N2](N2-a-long-poll-was-blamed-on-a-move.md): a long poll was recorded as the longest wait of a quick move.
 - [N3](N3-slow-missed-a-backlog-at-the-gateway.md): `slow` called an ordinary backlog unexplained.
 - [L28](L28-reset-connection-reads-as-refusal.md): the Go client reported a change that was made as "nothing was changed".
 - [L2020](L2020-a-cut-reply-passed-for-the-whole.md): the TypeScript client returned part of a reply as the whole.

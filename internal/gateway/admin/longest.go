@@ -50,7 +50,6 @@ type watchedMove struct {
 
 	longest timeline.Span
 	pending bool               // the registry may not have a wait as long as that
-	others  []timeline.Span    // the service's slow calls of that time, while it is pending
 	call    *apiv1.Explanation // of that, once it has been explained
 }
 
@@ -102,7 +101,7 @@ func (w *waitRecorder) search(x *explainer) {
 	var open []*watchedMove
 	for _, m := range w.moves {
 		if from, to := x.periodOf(m.view); m.service.ID != 0 && m.searched < to {
-			// Searches overlap, so that a client's call is found together with the calls that it led to.
+			// Searches overlap, since a wait may be recorded a little after its end.
 			q.From = min(q.From, max(from, m.searched.Add(-recordEvery), now.Add(-forgetAfter)))
 			q.Services, open = append(q.Services, m.service.ID), append(open, m)
 		}
@@ -122,7 +121,7 @@ func (w *waitRecorder) search(x *explainer) {
 		m.searched = now
 		for _, call := range byService[m.service.ID] {
 			if call.End >= from && call.Start <= to && call.Length() > m.longest.Length() {
-				m.longest, m.pending, m.others, m.call = call, true, byService[m.service.ID], nil
+				m.longest, m.pending, m.call = call, true, nil
 			}
 		}
 	}
@@ -169,7 +168,7 @@ func (w *waitRecorder) explain(x *explainer) {
 	if list, err := x.ListMoves(hurried, connect.NewRequest(&apiv1.ListMovesRequest{Ids: ids[:min(len(ids), 4*maxExplained)]})); err == nil {
 		for _, view := range list.Msg.Moves {
 			if m := w.moves[view.Id]; m != nil && view.LongestWait.GetWait().AsDuration() >= m.longest.Length() {
-				m.pending, m.others = false, nil
+				m.pending = false
 			}
 		}
 	}
@@ -177,24 +176,18 @@ func (w *waitRecorder) explain(x *explainer) {
 	ids = ids[:min(len(ids), maxExplained)]
 	for _, id := range ids {
 		m, now := w.moves[id], x.cfg.Timeline.Now()
-		explain := x.explain
-		if !w.budget.allows(now) {
-			if !m.overdue(now) {
-				continue
-			}
-			explain = x.leaveUnexplained
+		switch group := grid.GroupID(m.view.Destination); {
+		case w.budget.allows(now):
+			m.call = abridge(x.explainWait(m.longest, group))
+		case m.overdue(now):
+			m.call = x.partiesTo(m.longest, group).name(m.longest, x.unexplained(m.longest, "there were too many slow calls to explain them all"))
+		default:
+			continue
 		}
-		m.call = abridge(x.explainSlowCall(m.longest, m.others, grid.GroupID(m.view.Destination), explain))
 		if w.budget.spend(now, x.spansRead.Swap(0)); !process.Sleep(x.ctx, explainOver/maxExplained) {
 			return
 		}
 	}
-}
-
-// leaveUnexplained gives only the length of a wait.
-func (x *explainer) leaveUnexplained(call stall.Call) *apiv1.Explanation {
-	cause := stall.Cause{Stage: stall.Unexplained, Detail: "there were too many slow calls to explain them all"}
-	return x.describe(call.Start, call.End, []stall.Share{{Cause: cause, Time: call.End.Sub(call.Start)}})
 }
 
 // A spanBudget bounds the work of explaining. That grows with the spans that are read, and so with a wait's length and the
@@ -239,7 +232,7 @@ func (w *waitRecorder) submit(x *explainer) {
 	}
 	for _, wait := range waits.Waits {
 		m := w.moves[wait.Move]
-		m.pending, m.others, m.call = false, nil, nil
+		m.pending, m.call = false, nil
 	}
 }
 

@@ -62,7 +62,7 @@ func (s *Server) Explain(ctx context.Context, r *connect.Request[apiv1.ExplainRe
 		}
 		call.Onward = append(call.Onward, callees)
 	}
-	explanation := x.explain(call)
+	explanation := x.explain(call, stall.Explain)
 	explanation.Address = r.Msg.Address
 	s.censor(ctx).explanation(explanation)
 	return connect.NewResponse(explanation), nil
@@ -115,17 +115,16 @@ func (x *explainer) slowest(address string, from, to grid.Time, limit int, kept 
 	service := services[address]
 	all, remembered := x.slowCalls(timeline.Query{From: from, To: to, Services: []grid.ServiceID{service.ID}, SlowCalls: true})
 	var keptSpan timeline.Span
-	candidates := all
 	if kept != nil {
 		start := x.onTimeline(kept.Start.AsTime())
 		keptSpan = timeline.Span{Start: start, End: start.Add(kept.Wait.AsDuration())}
-		candidates = append([]timeline.Span{keptSpan}, all...)
+		all = append([]timeline.Span{keptSpan}, all...)
 	}
-	response := &apiv1.SlowCallsResponse{Calls: inParallel(slowestApart(candidates, limit), func(span timeline.Span) *apiv1.Explanation {
+	response := &apiv1.SlowCallsResponse{Calls: inParallel(slowestApart(all, limit), func(span timeline.Span) *apiv1.Explanation {
 		if span == keptSpan {
 			return kept
 		}
-		return x.explainSlowCall(span, all, service.Route.Owner, x.explain)
+		return x.explainWait(span, service.Route.Owner)
 	})}
 	if remembered > from && (kept == nil || limit > 1) {
 		response.RememberedFrom = x.timestamp(remembered)
@@ -239,58 +238,61 @@ func (x *explainer) slowCalls(q timeline.Query) (calls []timeline.Span, remember
 			}
 		}
 	}
-	return calls, remembered
+	return timeline.Waits(calls, q.From), remembered
 }
 
-// explainSlowCall takes the service's other slow calls too. A gateway doesn't know which calls a client's
-// call led to, so those that the service made within its wait stand in for them.
-func (x *explainer) explainSlowCall(span timeline.Span, others []timeline.Span, anyGroup grid.GroupID, explain func(stall.Call) *apiv1.Explanation) *apiv1.Explanation {
-	caller, door, callees := grid.ServiceID(span.Number), span.Service, []grid.ServiceID(nil)
-	if caller != 0 {
-		door, callees = caller, []grid.ServiceID{span.Service}
+// explainWait explains one of the spans that slowCalls returns.
+func (x *explainer) explainWait(span timeline.Span, anyGroup grid.GroupID) *apiv1.Explanation {
+	rows := x.partiesTo(span, anyGroup)
+	caller, callee := rows[grid.ServiceID(span.Number)], rows[span.Service]
+	if callee == nil || caller == nil && span.Number != 0 {
+		return rows.name(span, x.unexplained(span, ""))
 	}
-	for _, o := range others {
-		if caller == 0 && grid.ServiceID(o.Number) == door && liesWithin(o, span) && len(callees) < maxSlowCalls {
-			callees = append(callees, o.Service)
+	call, divide := stall.Call{Start: span.Start, End: span.End, Service: serviceOf(callee)}, stall.Explain
+	if span.Kind == timeline.HeldUp {
+		divide = func(c stall.Call, source stall.Source) []stall.Share {
+			return stall.ExplainHeldUp(span, c.Service, source)
 		}
+	} else if caller != nil {
+		call.Service, call.FromService, call.Onward = serviceOf(caller), true, [][]stall.Service{{serviceOf(callee)}}
 	}
-	ids := &control.Addresses{Services: []uint32{uint32(door)}}
-	for _, id := range callees {
-		ids.Services = append(ids.Services, uint32(id))
+	return rows.name(span, x.explain(call, divide))
+}
+
+// parties are the rows of the services that a wait concerns.
+type parties map[grid.ServiceID]*control.Row
+
+func (x *explainer) partiesTo(span timeline.Span, anyGroup grid.GroupID) parties {
+	ids := &control.Addresses{Services: []uint32{uint32(span.Service)}}
+	if span.Number != 0 {
+		ids.Services = append(ids.Services, uint32(span.Number))
 	}
 	report, _ := x.ask(x.ctx, anyGroup, &control.Question{Kind: &control.Question_Resolve{Resolve: ids}}, 2*glanceTimeout)
-	rows := map[grid.ServiceID]*control.Row{}
+	rows := parties{}
 	for _, row := range report.GetRows().GetRows() {
 		rows[grid.ServiceID(row.Service)] = row
 	}
-	explanation := x.describe(span.Start, span.End, []stall.Share{{Cause: stall.Cause{Stage: stall.Unexplained}, Time: span.Length()}})
-	if rows[door] != nil {
-		call := stall.Call{Start: span.Start, End: span.End, Service: serviceOf(rows[door]), FromService: caller != 0}
-		for _, id := range callees {
-			if rows[id] != nil {
-				call.Onward = append(call.Onward, []stall.Service{serviceOf(rows[id])})
-			}
-		}
-		explanation = explain(call)
-	}
-	explanation.Caller, explanation.Address = rows[caller].GetAddress(), rows[span.Service].GetAddress()
-	return explanation
+	return rows
 }
 
-// liesWithin allows for the two being on different nodes' clocks. A call that waited for another is hardly longer than that,
-// and on a busy machine the clocks are compared less exactly.
-func liesWithin(inner, outer timeline.Span) bool {
-	slack := inner.Length() / 10
-	return inner.Start.Add(slack) >= outer.Start && inner.End.Add(-slack) <= outer.End
+func (rows parties) name(span timeline.Span, e *apiv1.Explanation) *apiv1.Explanation {
+	e.Caller, e.Address, e.Work = rows[grid.ServiceID(span.Number)].GetAddress(), rows[span.Service].GetAddress(), span.Note
+	return e
 }
 
-func (x *explainer) explain(call stall.Call) *apiv1.Explanation {
+// unexplained gives only the length of a wait.
+func (x *explainer) unexplained(span timeline.Span, why string) *apiv1.Explanation {
+	return x.describe(span.Start, span.End, []stall.Share{{Cause: stall.Cause{Stage: stall.Unexplained, Detail: why}, Time: span.Length()}})
+}
+
+// explain reads the timelines that divide asks for.
+func (x *explainer) explain(call stall.Call, divide func(stall.Call, stall.Source) []stall.Share) *apiv1.Explanation {
 	q := timeline.Query{Services: []grid.ServiceID{call.Service.ID}}
 	for _, callee := range slices.Concat(call.Onward...) {
 		q.Services = append(q.Services, callee.ID)
 	}
 	unanswered := map[string]bool{}
-	shares := stall.Explain(call, func(group grid.GroupID, from, to grid.Time) (timelines []stall.Timeline) {
+	shares := divide(call, func(group grid.GroupID, from, to grid.Time) (timelines []stall.Timeline) {
 		if q.From, q.To = from, to; group == grid.Gateways {
 			timelines = []stall.Timeline{x.ownTimeline(q)}
 		} else {

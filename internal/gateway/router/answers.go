@@ -78,6 +78,7 @@ func (t *tracker) settle(c *call, a *grid.Answer) {
 			if t.acknowledged(c); c.avoided {
 				t.noteOnward(c, a)
 			}
+			t.recordTaken(c)
 			if c.service.setState(c, taken); a.Onward.Wait > 0 {
 				t.noteOnwardWait(c, a.Onward)
 			}

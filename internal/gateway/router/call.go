@@ -83,6 +83,8 @@ type call struct {
 	takenAt  time.Duration    // when it first was, since it was last told of a gap; or 0
 	backoff  time.Duration
 
+	waitingFrom time.Duration // since when it has waited for the grid, or never while it waits for its service: see waits.go
+
 	onwardUntil time.Duration // when the calls that its handler has made should have begun, if they wait long
 
 	outcomeMayBeLost bool // some of its group's answers have been lost since it was last taken
@@ -228,7 +230,7 @@ func (t *tracker) newCall(f *flow, in *Call) *call {
 		c.era = in.Era
 	}
 	c.ticket.kind = f.service.kind
-	c.arrived, c.sentAt, c.late = t.now, t.now, t.pastDeadline(c)
+	c.arrived, c.waitingFrom, c.sentAt, c.late = t.now, t.now, t.now, t.pastDeadline(c)
 	return c
 }
 
@@ -410,10 +412,7 @@ func (t *tracker) takenWait(c *call) time.Duration {
 }
 
 func (t *tracker) finish(c *call, o Outcome) {
-	if waited := t.now - c.arrived; c.eras != AsksForEra || waited > t.limits.QueueTarget.Get() { // a slow question delays a call
-		t.history.record(&c.service.waits, t.now, waited)
-		t.cfg.Timeline.Call(0, c.service.id, waited)
-	}
+	t.recordEnd(c)
 	t.noteDoubt(c, o.Code)
 	c.ticket.end(o.Code.Ran(), c.state == taken)
 	if c.claimant != nil {

@@ -19,7 +19,9 @@ type unprovenRefusal struct {
 // takeCarried takes an answer from a group to which the call was not sent.
 func (t *tracker) takeCarried(s *service, from *group, a *grid.Answer) {
 	switch c := s.flows.find(a.Session).call(a.Number); {
-	case a.Status < grid.Expired || c == nil || !slices.Contains(c.open, a.Attempt):
+	case c != nil && a.Status < grid.Expired:
+		c.waitingFrom = min(c.waitingFrom, t.now) // a deferred reply has been given, so the rest is the move's delay
+	case c == nil || !slices.Contains(c.open, a.Attempt):
 	case from == s.group:
 		t.settle(c, a)
 	case len(s.unproven) < (s.sent+len(s.held))*t.limits.MaxOpen.Get(): // so that a liar takes little memory

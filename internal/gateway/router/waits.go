@@ -18,11 +18,11 @@ const (
 	maxSpellsShown = 6000 // of one service: ten minutes' worth
 )
 
-// A Spell sums up the calls to one service that ended within one SpellLength.
+// A Spell sums up the waits of the calls to one service that ended within one SpellLength.
 type Spell struct {
 	Age     time.Duration // of its start
 	Calls   int
-	Longest time.Duration // from a call's arrival at this router until its outcome, resends included
+	Longest time.Duration // from a call's arrival at this router until its outcome or its deferral, resends included
 }
 
 // history shows what a move has cost a service's callers.
@@ -89,19 +89,56 @@ const shortestHold = time.Millisecond
 
 // recordAttempt tells the timeline why a call is sent only now.
 func (t *tracker) recordAttempt(c *call) {
-	s, spans, held := c.service, t.cfg.Timeline, t.now-c.arrived
-	if held <= shortestHold {
+	if c.state == held {
+		c.waitingFrom = min(c.waitingFrom, t.now)
+	}
+	s, spans, late := c.service, t.cfg.Timeline, t.now-c.waitingFrom
+	if late <= shortestHold {
 		return
 	}
-	if c == s.calls.first {
-		spans.Add(timeline.Span{Kind: timeline.Resent, Start: spans.Now().Add(-held), Service: s.id})
+	sampled := (c.waitingFrom - s.waits.lastHeld).Abs() >= max(late/timeline.HeldBackGrain, shortestHold)
+	if sampled {
+		s.waits.lastHeld = c.waitingFrom
 	}
-	sampled := (c.arrived - s.waits.lastHeld).Abs() >= max(held/timeline.HeldBackGrain, shortestHold)
+	if oldest := s.calls.first; c == oldest || sampled && oldest.wasTaken {
+		spans.Add(timeline.Span{Kind: timeline.Resent, Start: spans.Now().Add(-late), Service: s.id})
+	}
 	if sampled && s.window.Limited() && c.needsTurn() {
-		inBacklog := min(held, t.now-s.queue.Since) // before that it may have waited for a leader
-		spans.Add(timeline.Span{Kind: timeline.HeldBack, Start: spans.Now().Add(-inBacklog), Number: uint64(held - inBacklog), Service: s.id})
-		s.waits.lastHeld = c.arrived
+		inBacklog := min(late, t.now-s.queue.Since) // before that it may have waited for a leader
+		spans.Add(timeline.Span{Kind: timeline.HeldBack, Start: spans.Now().Add(-inBacklog), Number: uint64(late - inBacklog), Service: s.id})
 	}
+}
+
+// A call waits until its service takes it. If the reply is deferred, the time that follows is the service's own. The call waits
+// again only if that reply can't reach it: from when the router has to drop it, or sends the call to a new owner or leader.
+
+// longDeferral is the time from which a deferred reply is recorded, so that nothing else is blamed for it.
+const longDeferral = 500 * time.Millisecond
+
+// recordTaken ends a call's wait. If a resend finds it still deferred, then that has delayed nothing.
+func (t *tracker) recordTaken(c *call) {
+	if !c.wasTaken {
+		t.recordWait(c)
+	}
+	c.waitingFrom = never
+}
+
+func (t *tracker) recordEnd(c *call) {
+	if c.waitingFrom != never {
+		t.recordWait(c)
+	}
+	if spans := t.cfg.Timeline; c.takenAt != 0 && t.now-c.takenAt >= longDeferral {
+		spans.Add(timeline.Span{Kind: timeline.Deferred, Start: spans.Now().Add(c.arrived - t.now), Number: uint64(c.takenAt - c.arrived), Service: c.service.id})
+	}
+}
+
+func (t *tracker) recordWait(c *call) {
+	wait := t.now - c.waitingFrom
+	if c.eras == AsksForEra && wait <= t.limits.QueueTarget.Get() { // only a slow question delays a call
+		return
+	}
+	t.history.record(&c.service.waits, t.now, wait)
+	t.cfg.Timeline.Call(0, c.service.id, wait, 0)
 }
 
 // Waits gives done what is remembered of the calls to a service over the last while. All of the service's

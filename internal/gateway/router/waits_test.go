@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"meridian/internal/protocol/grid"
 )
 
 func TestWaitsAreKeptForBusyAndMovingServices(t *testing.T) {
@@ -60,5 +62,56 @@ func BenchmarkRecordAWait(b *testing.B) {
 	services := make([]waits, 1024)
 	for i := 0; b.Loop(); i++ {
 		h.record(&services[i%len(services)], time.Duration(i)*4*time.Microsecond, time.Millisecond)
+	}
+}
+
+// N2.
+func TestADeferredCallWaitsOnlyWhileItsReplyCannotReachIt(t *testing.T) {
+	const toBeTaken, afterwards = 20 * time.Millisecond, 50 * time.Millisecond
+	away := grid.Route{Owner: 1, Epoch: 2}
+	moved := func(s *script) {
+		s.receive(node(0, 0), (&grid.Answer{Service: 'a', Status: grid.Moved, Route: away}).Append([]byte{byte(grid.FrameAnswers)}))
+	}
+	reply := func(s *script, from grid.GroupID, route grid.Route) {
+		s.receive(node(from, 0), (&grid.Answer{Service: 'a', Number: 2, Status: grid.Replied, Route: route}).Append([]byte{byte(grid.FrameAnswers)}))
+	}
+	for name, c := range map[string]struct {
+		end  func(*script)
+		want time.Duration
+	}{
+		"at home": {func(s *script) { reply(s, 0, home) }, toBeTaken},
+		"after a move": {func(s *script) {
+			moved(s)
+			s.pass(afterwards)
+			taken := grid.Answer{Service: 'a', Number: 2, Status: grid.Taken, Route: away, Attempt: s.open[2][len(s.open[2])-1]}
+			s.receive(node(1, 0), taken.Append([]byte{byte(grid.FrameAnswers)}))
+			s.passLed(time.Second)
+			reply(s, 1, away)
+		}, toBeTaken},
+		"before the move is known": {func(s *script) {
+			reply(s, 1, away)
+			s.pass(afterwards)
+			moved(s)
+			s.pass(afterwards)
+			reply(s, 1, away)
+		}, 2 * afterwards},
+	} {
+		s := newScript(t)
+		s.Waits("a", 0, func([]Spell) {}) // so that all are kept
+		s.call("a", 2)
+		s.pass(toBeTaken)
+		s.acknowledge(0, grid.Taken, short, 2)
+		s.passLed(5 * time.Second)
+		c.end(s)
+		s.wantOutcomes("2:replied")
+		var longest time.Duration
+		s.Waits("a", time.Minute, func(spells []Spell) {
+			for _, spell := range spells {
+				longest = max(longest, spell.Longest)
+			}
+		})
+		if s.pass(0); longest != c.want {
+			t.Errorf("a reply %s: the longest wait is %v, not %v", name, longest, c.want)
+		}
 	}
 }

@@ -28,7 +28,7 @@ var fixed = map[string]string{
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
 	"the size of a buffer":               `host.gatheredTurns host.keptBufferBytes host.messageStart machine.foreseenMessages mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
 	"it shapes only what is reported": `transfer.accountIntervals host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
-		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.send
+		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.shortestHold router.longDeferral
 		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed host.namedOverdue`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers consensus.growthTicks replica.budgetMemory replica.turnsPerRest replica.shortStep host.recordsPerMicrosecond sessions.deferredRecordBytes host.calendarSlack host.leastRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.scanWeight budgets.StepWork host.calleeWork
 		budgets.OutcomeWork budgets.RecordWork budgets.ReviewWork budgets.ReadByteWork budgets.UndoByteWork budgets.WriteByteWork host.tolerance host.fullWeight

@@ -59,8 +59,10 @@ type Message struct {
 	Backlog  Backlog // of the sender, in an outcome or a KindBacklog
 	// CallersEpoch is, in an inquiry or a KindLost, the epoch that the caller had when it asked.
 	CallersEpoch Epoch
-	Method       []byte // of a call
-	Body         []byte
+	// Deferred is, in an outcome, for how long the callee put off its reply, to the microsecond. It serves only to time calls.
+	Deferred time.Duration
+	Method   []byte // of a call
+	Body     []byte
 }
 
 // A Backlog is what a callee says of its mailbox. It is zero unless callers should send less.
@@ -97,18 +99,20 @@ func (l Backlog) append(b []byte) []byte {
 	return b
 }
 
+// microseconds bounds a time that another group has sent.
+func microseconds(n uint64) time.Duration {
+	return time.Duration(min(n, uint64(MaxSpan.Microseconds()))) * time.Microsecond
+}
+
 // ReadBacklog reads the field that follows the sender in an outcome or a KindBacklog.
 func ReadBacklog(r *wire.Reader) Backlog {
-	span := func(micros uint64) time.Duration {
-		return time.Duration(min(micros, uint64(MaxSpan.Microseconds()))) * time.Microsecond
-	}
 	word := r.Uint()
-	b := Backlog{Wait: span(word &^ hasBeyond >> 1), Full: word&1 == 1}
+	b := Backlog{Wait: microseconds(word &^ hasBeyond >> 1), Full: word&1 == 1}
 	if word&hasBeyond != 0 {
-		b.Beyond = Beyond{uint8(r.Uint()), GroupID(min(r.Uint(), MaxGroups-1)), span(r.Uint())}
+		b.Beyond = Beyond{uint8(r.Uint()), GroupID(min(r.Uint(), MaxGroups-1)), microseconds(r.Uint())}
 	}
 	if b.Wait > 0 {
-		b.Each = span(r.Uint())
+		b.Each = microseconds(r.Uint())
 	}
 	return b
 }
@@ -129,6 +133,9 @@ func Restamp(b, message []byte, epoch Epoch) []byte {
 	return append(appendHeader(b, kind, to, epoch), rest...)
 }
 
+// statusBits are the low bits of the number that holds an outcome's Status and Deferred.
+const statusBits = 8
+
 // Append encodes m. Its length is left to the container.
 func (m *Message) Append(b []byte) []byte {
 	b = appendHeader(b, m.Kind, m.To, m.Epoch)
@@ -144,7 +151,7 @@ func (m *Message) Append(b []byte) []byte {
 		}
 		b = wire.Bytes(wire.Uint(wire.Uint(wire.Uint(b, distance), m.Number-m.Received), m.Deadline), m.Method)
 	case KindOutcome:
-		b = wire.Uint(b, m.Status)
+		b = wire.Uint(b, uint64(m.Deferred.Microseconds())<<statusBits|uint64(m.Status))
 	case KindInquiry, KindLost:
 		b = wire.Uint(b, m.CallersEpoch)
 	case KindLacks:
@@ -169,7 +176,8 @@ func (m *Message) Decode(b []byte) error {
 		m.Received = m.Number - r.Uint()
 		m.Deadline, m.Method = Time(r.Uint()), r.Bytes()
 	case KindOutcome:
-		m.Status = Status(r.Uint())
+		word := r.Uint()
+		m.Status, m.Deferred = Status(word), microseconds(word>>statusBits)
 	case KindInquiry, KindLost:
 		m.CallersEpoch = Epoch(r.Uint())
 	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindWhichLack, KindMigrate:

@@ -58,6 +58,7 @@ type service struct {
 	tickets  tickets.Table
 	sessions sessions.Table
 	sampled  sampledCall // this replica's own
+	lastTurn turnTimes
 	usage    usage
 
 	// Seldom.

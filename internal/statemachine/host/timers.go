@@ -38,6 +38,7 @@ func (w *shard) fireTimer(s *service) int64 {
 	if movedOn := timer.NotBefore == 0 || s.timers.Len() == 0; movedOn {
 		s.passing = nil
 	}
+	w.observeTimer(s, name, &timer)
 	t := w.prepare(s, fromTimers, sandbox.KindTimer, timer.Method, timer.Body)
 	t.firedAt = timer.AskedFor()
 	if t.serves, t.freed = timer.Serves, timer.Charge(name); name.Ticket != 0 {

@@ -258,8 +258,10 @@ func TestAFreezeThatAPausedRegistryHoldsIsNamed(t *testing.T) {
 	}
 }
 
-func (f *fixture) order(to uint32) (move uint64) {
-	response, err := f.client.Grid().Order(f.Context(), connect.NewRequest(&apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: "callee", Group: to}}}))
+func (f *fixture) order(to uint32) (move uint64) { return f.orderOf("callee", to) }
+
+func (f *fixture) orderOf(address string, to uint32) (move uint64) {
+	response, err := f.client.Grid().Order(f.Context(), connect.NewRequest(&apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: address, Group: to}}}))
 	f.must(err)
 	if len(response.Msg.Moves) == 0 {
 		f.Fatal(response.Msg.Refusals)

@@ -37,6 +37,7 @@ const (
 	Election          Stage = "election"
 	GarbageCollection Stage = "garbage collection"
 	NotRunning        Stage = "not running"
+	Deferred          Stage = "deferred"
 	Unexplained       Stage = "unexplained"
 )
 
@@ -88,7 +89,22 @@ const firstEntries = 8
 // Explain divides a call's wait among its causes, the largest first. The shares add up to the wait.
 func Explain(c Call, source Source) []Share {
 	r := newReplay(c, source)
-	g := r.group(r.group(c.Service.Route.Owner).ownerAt(c.Service, c.Start))
+	reply, deferred := r.deferredReply()
+	if !deferred {
+		return r.explain()
+	}
+	r.call.End = reply.Start.Add(time.Duration(reply.Number))
+	own := Share{Cause{Stage: Deferred, Detail: "the service had put off its reply"}, c.End.Sub(r.call.End)}
+	return largestFirst(append(r.explain(), own))
+}
+
+// owner returns the group that ran the call's service at a time.
+func (r *replay) owner(t grid.Time) *group {
+	return r.group(r.group(r.call.Service.Route.Owner).ownerAt(r.call.Service, t))
+}
+
+func (r *replay) explain() []Share {
+	g := r.owner(r.call.Start)
 	var paths []path
 	for _, guess := range []guess{{}, {late: true}, {forwarded: true}, {late: true, forwarded: true}} {
 		if guess.forwarded && !r.metCopy {
@@ -203,6 +219,10 @@ func (l *ledger) shares() []Share {
 	for cause, time := range l.times {
 		shares = append(shares, Share{cause, time})
 	}
+	return largestFirst(shares)
+}
+
+func largestFirst(shares []Share) []Share {
 	slices.SortFunc(shares, func(a, b Share) int {
 		return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(a.Stage, b.Stage), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Detail, b.Detail))
 	})

@@ -1,6 +1,10 @@
 package timeline
 
-import "meridian/internal/protocol/grid"
+import (
+	"time"
+
+	"meridian/internal/protocol/grid"
+)
 
 // A Mailbox describes a service whose messages an entry has left waiting.
 type Mailbox struct {
@@ -10,6 +14,11 @@ type Mailbox struct {
 	Peer    grid.GroupID // a frozen service's destination
 	Handled uint64       // the messages that the service has ever handled
 	Waiting int
+
+	// Of a frozen service: its move, and its first Work, which is a Message, a Timer that is due in some time, or "".
+	Move  grid.MoveID
+	Work  string
+	DueIn time.Duration
 }
 
 // Mailboxes turns what each entry leaves waiting into spans. A mailbox is served in order, so it is enough
@@ -30,6 +39,7 @@ type mailboxKey struct {
 type waiting struct {
 	notedAt grid.Time
 	spans   []openSpan // oldest first
+	work    Span       // the first that a freeze holds up, if it has a Kind; it may begin in the future
 }
 
 type openSpan struct {
@@ -51,6 +61,9 @@ func (m *Mailboxes) Note(r *Recorder, now grid.Time, box Mailbox) {
 		m.open[key] = w
 	}
 	w.notedAt = now
+	if due := now.Add(box.DueIn); box.Work != "" && (w.work.Kind == 0 || due < w.work.Start) {
+		w.work = Span{Kind: HeldUp, Start: due, Entry: uint64(box.Move), Service: box.Service, Note: box.Work}
+	}
 	for key.why == Backlog && len(w.spans) > 0 && w.spans[0].until <= box.Handled {
 		w.endOldest(r, now)
 	}
@@ -77,6 +90,9 @@ func (m *Mailboxes) EndEntry(r *Recorder, now grid.Time) {
 		if w.notedAt != now {
 			for len(w.spans) > 0 {
 				w.endOldest(r, now)
+			}
+			if w.work.End = now; w.work.Kind != 0 && w.work.Start < now {
+				r.Add(w.work)
 			}
 			delete(m.open, key)
 		}

@@ -76,7 +76,8 @@ const (
 	Moved
 	// Elected lasts from when a replica last heard from a leader until it became the leader.
 	Elected
-	// SlowCall is a call to Service from the service Number, or from a client if that is 0.
+	// SlowCall is a wait of a call to Service from the service Number, or from a client if that is 0. The time for which
+	// Service deferred its reply is no part of it.
 	SlowCall
 	// Forgotten ends an answer about slow calls. Those before it have been dropped from the ring.
 	Forgotten
@@ -109,6 +110,13 @@ const (
 
 	// HeldBack lasts while a gateway keeps a call in Service's backlog. The call came Number nanoseconds before that. See HeldBackGrain.
 	HeldBack
+	// Deferred lasts from a call's arrival at a gateway until its deferred reply. Service took the call after Number nanoseconds.
+	Deferred
+	// HeldUp lasts from when Service had work to do, which Note names, until it could do that. If a freeze held the work,
+	// Entry is the move, and the span ends when the source heard the decision. See Waits.
+	HeldUp
+	// TookOver is a destination's beginning to run Service, by the move Entry.
+	TookOver
 )
 
 // HeldBackGrain thins the HeldBack spans: a call gets one only if it came this part of its hold after the last that did.
@@ -124,13 +132,14 @@ const (
 	electionRing
 	gatewayRing
 	heldCallRing
+	freezeRing
 	rings
 )
 
-// ringBytes bounds the memory of a timeline, at 23 MiB. It is allocated as it fills.
+// ringBytes bounds the memory of a timeline, at about 23 MiB. It is allocated as it fills.
 var ringBytes = [rings]int{
 	entryRing: 8 << 20, mailboxRing: 2 << 20, slowCallRing: 2 << 20, moveRing: 1 << 20, electionRing: 2 * blockBytes,
-	gatewayRing: 8 << 20, heldCallRing: 2 << 20,
+	gatewayRing: 8 << 20, heldCallRing: 2 << 20, freezeRing: 256 << 10,
 }
 
 func (k Kind) ring() int {
@@ -145,8 +154,10 @@ func (k Kind) ring() int {
 		return electionRing
 	case CallsSent, CallsReceived, AnswersSent, AnswersReceived:
 		return gatewayRing
-	case HeldBack:
+	case HeldBack, Deferred:
 		return heldCallRing
+	case HeldUp, TookOver:
+		return freezeRing
 	}
 	return entryRing
 }
@@ -164,7 +175,7 @@ type Recorder struct {
 
 // New returns a Recorder that reads a clock which never goes back.
 func New(clock func() grid.Time) *Recorder {
-	return &Recorder{clock: clock, slow: slowCalls{slowest: map[grid.ServiceID]Span{}}}
+	return &Recorder{clock: clock, slow: slowCalls{slowest: map[slowKey]Span{}}}
 }
 
 // Now reads the timeline's clock.
@@ -212,7 +223,7 @@ func (r *Recorder) Serving(now grid.Time) bool {
 type Query struct {
 	From, To grid.Time
 	Services []grid.ServiceID // spans of other services are left out
-	// SlowCalls asks for the slow calls to and from the services, in place of all other spans.
+	// SlowCalls asks for the slow calls to and from the services, and what else Waits takes, in place of all other spans.
 	SlowCalls bool
 }
 
@@ -248,6 +259,7 @@ func (r *Recorder) Read(q Query) []byte {
 		forgotten := r.rings[slowCallRing].forgotten
 		r.mu.Unlock()
 		read(slowCallRing, q.From, q.To)
+		read(freezeRing, q.From.Add(-longestTakeover), q.To)
 		if forgotten > q.From {
 			answer.add(Span{Kind: Forgotten, Start: forgotten, End: forgotten})
 		}

@@ -33,7 +33,7 @@ func TestAFullRingForgetsOnlyItsOwnOldestSpans(t *testing.T) {
 	r.Add(Span{Kind: Flushed})
 	for range ringBytes[slowCallRing] / 4 {
 		now += grid.Time(slowPeriod)
-		r.Call(1, 2, time.Second)
+		r.Call(1, 2, time.Second, 0)
 	}
 	if bytes := len(r.rings[slowCallRing].blocks) * blockBytes; bytes > ringBytes[slowCallRing] {
 		t.Errorf("the ring has grown to %d bytes", bytes)
@@ -69,5 +69,32 @@ func BenchmarkAdd(b *testing.B) {
 	r := New(func() grid.Time { return grid.Time(time.Since(born)) })
 	for i := uint64(0); b.Loop(); i++ {
 		r.Add(Span{Kind: Sent, Peer: 3, Number: i})
+	}
+}
+
+func TestWorkThatAFreezeHoldsWaitsUntilTheTakeover(t *testing.T) {
+	for name, c := range map[string]struct {
+		dueIn    time.Duration
+		takeover Span
+		want     time.Duration // of a freeze from 100 until 200
+	}{
+		"aborted":               {30 * time.Millisecond, Span{Entry: 8, End: 900 * ms}, 70 * time.Millisecond},
+		"a slow destination":    {98 * time.Millisecond, Span{Entry: 7, End: 900 * ms}, 702 * time.Millisecond},
+		"a slow source":         {0, Span{Entry: 7, End: 120 * ms}, 20 * time.Millisecond},
+		"a quick takeover":      {0, Span{Entry: 7, End: 105 * ms}, 0},
+		"not due in the freeze": {time.Second, Span{Entry: 7, End: 200 * ms}, 0},
+	} {
+		r, boxes := New(func() grid.Time { return 1000 * ms }), Mailboxes{}
+		boxes.Note(r, 100*ms, Mailbox{Service: 1, Why: Frozen, Move: 7, Work: Timer, DueIn: c.dueIn})
+		boxes.EndEntry(r, 200*ms)
+		c.takeover.Kind, c.takeover.Service = TookOver, 1
+		r.Add(c.takeover)
+		var got time.Duration
+		for _, wait := range Waits(read(r, Query{To: grid.Never, Services: []grid.ServiceID{1}, SlowCalls: true}), 0) {
+			got += wait.Length()
+		}
+		if got != c.want {
+			t.Errorf("%s: it waited %v, not %v", name, got, c.want)
+		}
 	}
 }

@@ -34,7 +34,7 @@ export function slowestCall({ call, forgotten }) {
   for (const s of call.shares) stages.set(s.stage, (stages.get(s.stage) ?? 0) + ms(s.time));
   return h("div.slowest", {},
     h("p", {}, h("b", {}, `Slowest call: ${time(wait)}, mostly ${call.cause}`),
-      h("span.quiet", {}, `from ${call.caller ?? "a client"} to ${call.address}`)),
+      h("span.quiet", {}, call.work ? `of a ${call.work} for ${call.address}` : `from ${call.caller ?? "a client"} to ${call.address}`)),
     h("div.shares", { role: "img", "aria-label": "The wait by stage" }, [...stages].map(([stage, spent]) =>
       h(`i.${tone(stage)}`, { style: `flex:${spent / wait}`, title: `${stage}: ${time(spent)}` }))),
     h("ul", {}, call.shares.slice(0, rows).filter((s) => ms(s.time) >= wait / 30).map((s) => h(`li.${tone(s.stage)}`, {},
