@@ -21,7 +21,7 @@ can only be in the gap of a jump that is longer than the time since. Clients tha
 space has fewer states than there are sets of first calls, so two sets leave the same state, and a call that is a resend after one is fresh after the other. When the clocks show its stamp, the service must refuse it in both, or run it twice in one.
 Nor can it refuse new sessions in place of forgetting: it can't tell a wrong time from the true one, so it could never forget any. More room only takes more sessions. So a call now also carries a number that the service has chosen: its [era](../eras.md).
 
-**That is still open for a call with no era,** and `TestFreshCallsAreServedWhenTheTrueTimeReachesForgottenStamps` (`host`) is expected to fail. A second reader checked the argument above, and three ways round it.
+**That can't be cured for a call with no era.** A second reader checked the argument above, and three ways round it.
 A filter of forgotten names only takes more sessions to fill. A gateway can't lend an era to a client's identity, since it would lend a new one to the resend. And to forget the spans once clocks are right would run a resend twice,
 which `TestCallsWithErasAreServedWhenTheTrueTimeReachesForgottenStamps` forbids. So the safe answer stays: `expired` says only that the call may have run, and won't now.
 
@@ -30,6 +30,9 @@ A client with eras could avoid the loss of its first refusal by fetching an era 
 A prototype of that was built in the Go client, and not kept. It gave each first call an era that never begins. The service refuses that and names its own, so a lost refusal leaves no doubt.
 57 of the client's tests passed, and 8 failed. In its model a call ran and was told that it was refused. The likely cause is that the prototype trusted the refusal also where a gateway takes no eras, so this doesn't rule the design out.
 It could not help a call with no era.
+
+**Our own clients now [ask for an era first](../eras.md#asking-before-a-first-call),** with a question that is no attempt and makes no entry. That the time of a first call would double was a wrong guess: it rose by about a third on one machine.
+`TestFreshCallsAreServedWhenTheTrueTimeReachesForgottenStamps` (`host`) was expected to fail. It now shows that a first attempt with such an era runs, and that one with no era is still told `expired`.
 
 **The tests.** In `internal/testing/sim`: `TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock`, and `TestAServiceThatIsShortOfRoomForgetsItsSessionsAfterAnOutage` for the other side;
 `TestAServiceThatIsShortOfRoomServesOnceClocksAreRightAgain`, `TestFreshCallsAreServedOnceClocksAreRightAgain` and `TestFreshCallsAreServedAfterAMoveOnceClocksAreRightAgain`. In `host`:
