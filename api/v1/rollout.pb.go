@@ -27,7 +27,7 @@ const (
 type NodeRollout_State int32
 
 const (
-	NodeRollout_STATE_UNSPECIFIED NodeRollout_State = 0 // it has not answered: it is down, cut off, or too old to switch
+	NodeRollout_STATE_UNSPECIFIED NodeRollout_State = 0 // it has not answered: it is down, or cut off
 	NodeRollout_STATE_IDLE        NodeRollout_State = 1
 	NodeRollout_STATE_WORKING     NodeRollout_State = 2
 	NodeRollout_STATE_MISSING     NodeRollout_State = 3 // it lacks the program, and the detail says where that goes
@@ -332,7 +332,7 @@ type Staging struct {
 	Attempt       uint64                 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"` // a node does the work once for each
 	Program       []byte                 `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`   // its SHA-256
 	Formats       string                 `protobuf:"bytes,3,opt,name=formats,proto3" json:"formats,omitempty"`   // that it must say it has
-	Fence         bool                   `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`      // instead: refuse, for good, the peers and the programs that can't take part in an upgrade
+	Reserve       bool                   `protobuf:"varint,4,opt,name=reserve,proto3" json:"reserve,omitempty"`  // instead: set aside the room on disk that an order needs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,9 +388,9 @@ func (x *Staging) GetFormats() string {
 	return ""
 }
 
-func (x *Staging) GetFence() bool {
+func (x *Staging) GetReserve() bool {
 	if x != nil {
-		return x.Fence
+		return x.Reserve
 	}
 	return false
 }
@@ -457,7 +457,6 @@ type NodeRollout struct {
 	Program       []byte                 `protobuf:"bytes,5,opt,name=program,proto3" json:"program,omitempty"` // the SHA-256 of the one that it runs
 	Formats       string                 `protobuf:"bytes,6,opt,name=formats,proto3" json:"formats,omitempty"`
 	Commit        string                 `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
-	Fenced        bool                   `protobuf:"varint,8,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	Ready         bool                   `protobuf:"varint,9,opt,name=ready,proto3" json:"ready,omitempty"`                              // a replica has caught up, and a gateway can pass calls on
 	Order         uint64                 `protobuf:"varint,10,opt,name=order,proto3" json:"order,omitempty"`                             // the id of the order that it has yet to obey, or 0
 	StandingIn    bool                   `protobuf:"varint,11,opt,name=standing_in,json=standingIn,proto3" json:"standing_in,omitempty"` // a gateway's earlier process still has connections
@@ -542,13 +541,6 @@ func (x *NodeRollout) GetCommit() string {
 		return x.Commit
 	}
 	return ""
-}
-
-func (x *NodeRollout) GetFenced() bool {
-	if x != nil {
-		return x.Fenced
-	}
-	return false
 }
 
 func (x *NodeRollout) GetReady() bool {
@@ -646,15 +638,15 @@ const file_api_v1_rollout_proto_rawDesc = "" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12\x1f\n" +
 	"\vholds_moves\x18\x03 \x01(\bR\n" +
 	"holdsMoves\x12\x14\n" +
-	"\x05moves\x18\x04 \x01(\rR\x05moves\"m\n" +
+	"\x05moves\x18\x04 \x01(\rR\x05moves\"q\n" +
 	"\aStaging\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x18\n" +
-	"\aformats\x18\x03 \x01(\tR\aformats\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\bR\x05fence\"G\n" +
+	"\aformats\x18\x03 \x01(\tR\aformats\x12\x18\n" +
+	"\areserve\x18\x04 \x01(\bR\areserve\"G\n" +
 	"\rSignedStaging\x12\x18\n" +
 	"\astaging\x18\x01 \x01(\fR\astaging\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb7\x03\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa5\x03\n" +
 	"\vNodeRollout\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -662,8 +654,7 @@ const file_api_v1_rollout_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x18\n" +
 	"\aprogram\x18\x05 \x01(\fR\aprogram\x12\x18\n" +
 	"\aformats\x18\x06 \x01(\tR\aformats\x12\x16\n" +
-	"\x06commit\x18\a \x01(\tR\x06commit\x12\x16\n" +
-	"\x06fenced\x18\b \x01(\bR\x06fenced\x12\x14\n" +
+	"\x06commit\x18\a \x01(\tR\x06commit\x12\x14\n" +
 	"\x05ready\x18\t \x01(\bR\x05ready\x12\x14\n" +
 	"\x05order\x18\n" +
 	" \x01(\x04R\x05order\x12\x1f\n" +
@@ -676,7 +667,7 @@ const file_api_v1_rollout_proto_rawDesc = "" +
 	"\rSTATE_WORKING\x10\x02\x12\x11\n" +
 	"\rSTATE_MISSING\x10\x03\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x04\x12\x13\n" +
-	"\x0fSTATE_REHEARSED\x10\x05\"x\n" +
+	"\x0fSTATE_REHEARSED\x10\x05J\x04\b\b\x10\t\"x\n" +
 	"\x12NodeRolloutMessage\x120\n" +
 	"\x05stage\x18\x01 \x01(\v2\x1a.meridian.v1.SignedStagingR\x05stage\x120\n" +
 	"\x06answer\x18\x02 \x01(\v2\x18.meridian.v1.NodeRolloutR\x06answerB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"

@@ -21,15 +21,10 @@ import (
 	"meridian/internal/replica/formats"
 )
 
-const buildTheBridge = `Such nodes must first run the bridge, a build with their formats that can switch. In a clone of Meridian's repository:
-  git clone . ../bridge && git -C ../bridge checkout $(cat deploy/bridge-commit)
-  CGO_ENABLED=0 go build -C ../bridge -o "$PWD/meridian-bridge" ./cmd/meridian`
-
 // abortedMovesFile is in the grid's folder while a rollout has yet to order again the moves that it has aborted.
 const abortedMovesFile = "aborted-moves.json"
 
 type rolloutFlags struct {
-	via                string
 	majority, withdraw bool
 }
 
@@ -47,7 +42,6 @@ On a local grid it brings each node the program, and starts those that are stopp
 machines, first put it beside the old one, as /usr/local/bin/meridian.next. The command needs
 the grid's folder, with whose key it signs the order. docs/upgrading.md has the steps.`,
 		Example: `  meridian rollout
-  meridian rollout --via ./meridian-bridge    # a local grid that is too old to switch
   meridian rollout --dir grid --majority      # without the machines that are down`,
 		Args: arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -59,12 +53,10 @@ the grid's folder, with whose key it signs the order. docs/upgrading.md has the 
 		},
 	}
 	f := cmd.Flags()
-	f.StringVar(&flags.via, "via", "", "a build of the bridge, for a local grid that is too old to switch")
 	// Gains a rollout while machines are down; no time was measured. Off, since nothing has checked that those have the program,
 	// and their groups switch with less to spare. Turn it on if they won't be back soon. See journal/rolling-out.md.
 	f.BoolVar(&flags.majority, "majority", false, "go on without a minority of each group, and without groups that are wholly down")
 	f.BoolVar(&flags.withdraw, "withdraw", false, "give up a rollout that was interrupted before its order, so that moves start again")
-	cmd.MarkFlagsMutuallyExclusive("withdraw", "via")
 	cmd.MarkFlagsMutuallyExclusive("withdraw", "majority")
 	return cmd
 }
@@ -88,7 +80,7 @@ func rollOut(ctx context.Context, cmd *cobra.Command, flags rolloutFlags) (err e
 	if err != nil {
 		return err
 	}
-	r := &rollout.Rollout{Sign: plan.Sign, Vouch: plan.SignUnsigned, DebtFile: filepath.Join(gridDir(cmd), abortedMovesFile), Note: func(format string, args ...any) {
+	r := &rollout.Rollout{Sign: plan.Sign, DebtFile: filepath.Join(gridDir(cmd), abortedMovesFile), Note: func(format string, args ...any) {
 		fmt.Fprintln(cmd.ErrOrStderr(), printable(fmt.Sprintf(format, args...)))
 	}}
 	if flags.withdraw {
@@ -124,7 +116,7 @@ func rollOut(ctx context.Context, cmd *cobra.Command, flags rolloutFlags) (err e
 		r.Note("Left behind: %s", line)
 	}
 	if len(result.Behind) > 0 {
-		r.Note(`Those follow once they run a build that can switch, and have the program. If one doesn't, run "meridian rollout" again.`)
+		r.Note(`Those follow once they run, and have the program. If one doesn't, run "meridian rollout" again.`)
 	}
 	return report(cmd, map[string]any{
 		"commit": version.Commit, "formats": version.Formats, "sha256": r.Program, "changed": result.Changed, "left_behind": append([]string{}, result.Behind...),
@@ -139,7 +131,7 @@ func rollOutLocally(ctx context.Context, cmd *cobra.Command, flags rolloutFlags,
 	if slices.Compare(g.Formats(), formats.Current) > 0 {
 		return rollout.Older(g.Formats())
 	}
-	local, err := g.BeginRollout(ctx, flags.via, flags.majority, r.Note)
+	local, err := g.BeginRollout(ctx, flags.majority, r.Note)
 	if err != nil {
 		return err
 	}
@@ -202,12 +194,7 @@ func explainRollout(err error) error {
 		lines[i] = printable(line)
 	}
 	text := errors.New(strings.Join(lines, "\n"))
-	switch {
-	case errors.Is(err, localgrid.ErrNeedsBridge), errors.Is(err, program.ErrTooOld):
-		return advise(text, "%s\nThen: meridian rollout --via ./meridian-bridge", buildTheBridge)
-	case errors.Is(err, rollout.ErrTooOld):
-		return advise(text, "%s\nInstall that, and restart one node of each group at a time: see docs/deploy.md. --via can do so only for a local grid.", buildTheBridge)
-	case errors.Is(err, rollout.ErrNotAll):
+	if errors.Is(err, rollout.ErrNotAll) {
 		return advise(text, "Mend that and run the command again, or give --majority to go on without them.")
 	}
 	return text

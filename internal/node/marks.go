@@ -39,8 +39,6 @@ type marks struct {
 	owner string
 	// follows says that the node's group has gone on to this build. Data of any earlier one is then only an old disk, or the halt's.
 	follows bool
-	// fenced says that the node was fenced when it started. An emptied disk gets that mark again.
-	fenced bool
 }
 
 func newMarks(folder topology.Folder, config *topology.Config) (marks, error) {
@@ -53,9 +51,8 @@ func newMarks(folder topology.Folder, config *topology.Config) (marks, error) {
 		return marks{}, fmt.Errorf("%s is not PEM", folder.Path(topology.AuthorityFile))
 	}
 	digest := sha256.Sum256(certificate.Bytes)
-	programs := program.OpenStore(folder)
-	m := marks{home: folder, data: folder.Path(config.Data), owner: fmt.Sprintf("replica-%s-of-grid-%x", topology.FolderName(config.ID()), digest[:8]), fenced: programs.Fenced()}
-	order, err := programs.Mark()
+	m := marks{home: folder, data: folder.Path(config.Data), owner: fmt.Sprintf("replica-%s-of-grid-%x", topology.FolderName(config.ID()), digest[:8])}
+	order, err := program.OpenStore(folder).Mark()
 	m.follows = slices.Equal(order.To, formats.Current)
 	return m, err
 }
@@ -116,6 +113,9 @@ func (m marks) compare(set versions.Set) error {
 	if m.takesOver(set) {
 		return nil
 	}
+	if err := formats.CheckAge("the data in "+m.data, set); err != nil {
+		return fmt.Errorf("%w: %w", errForeign, err)
+	}
 	if err := versions.Compare("the data in "+m.data, set, "this build", formats.Current); err != nil {
 		return fmt.Errorf("%w: %w. Run the build that wrote it", errForeign, err)
 	}
@@ -124,15 +124,8 @@ func (m marks) compare(set versions.Set) error {
 
 // write marks folders that have passed check. The data folder must be marked before anything is kept in it.
 func (m marks) write(folders ...string) error {
-	names := []string{ownerPrefix + m.owner, formats.Mark()}
-	if m.fenced {
-		names = append(names, formats.Fence)
-	}
-	return writeMarks(folders, names...)
+	return writeMarks(folders, ownerPrefix+m.owner, formats.Mark())
 }
-
-// fence adds formats.Fence.
-func (m marks) fence() error { return writeMarks(m.folders(), formats.Fence) }
 
 func writeMarks(folders []string, names ...string) error {
 	for _, dir := range folders {

@@ -37,6 +37,9 @@ func Rehearse(folder topology.Folder, config *topology.Config, r program.Rehears
 	if slices.Compare(r.From, formats.Current) > 0 {
 		return versions.Compare("the running build", r.From, "this one", formats.Current)
 	}
+	if err := formats.CheckAge("the running build", r.From); err != nil {
+		return err
+	}
 	if config.ID().Group == grid.Gateways {
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()

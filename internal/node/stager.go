@@ -69,7 +69,7 @@ func (s *stager) answer(ctx context.Context, instruction *apiv1.SignedStaging) *
 	default:
 		a.State, err = apiv1.NodeRollout_STATE_REHEARSED, s.obey(ctx, instruction)
 	}
-	switch a.Fenced = u.fenced.Load(); {
+	switch {
 	case err == nil:
 		return a
 	case errors.Is(err, errWorking):
@@ -109,8 +109,8 @@ func (s *stager) obey(ctx context.Context, signed *apiv1.SignedStaging) error {
 		return errors.New("the instruction names no program")
 	}
 	switch {
-	case wanted.Fence:
-		return s.node.upgrader.fence()
+	case wanted.Reserve:
+		return s.node.upgrader.reserve()
 	case s.last == nil:
 	case s.last.attempt == wanted.Attempt:
 		return s.last.result()

@@ -38,7 +38,7 @@ func (n *node) listenOrInherit(name, address string) (net.Listener, error) {
 	}
 	// The stand-in of a gateway that has just been killed may hold the port for a moment longer.
 	for began := time.Now(); ; time.Sleep(admissionPoll) {
-		if listener, err := listen(name, address); err == nil || !n.isGateway() || !n.programs.Fenced() || time.Since(began) > handBackTimeout {
+		if listener, err := listen(name, address); err == nil || !n.isGateway() || !n.programs.Reserved() || time.Since(began) > handBackTimeout {
 			return listener, err
 		}
 	}

@@ -111,9 +111,6 @@ func (s *surveyor) ask(ctx context.Context, q question) *apiv1.NodeRollout {
 	}
 }
 
-// Fenced implements admin.Upgrader.
-func (s *surveyor) Fenced() bool { return s.node.upgrader.fenced.Load() }
-
 // Verify implements admin.Upgrader.
 func (s *surveyor) Verify(order *upgrade.Order) error { return s.node.upgrader.verify(order) }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +20,7 @@ const programPoll = 250 * time.Millisecond
 
 // An upgrader gives a node's upgrade.Agent a disk and a network, and carries out its decision to switch.
 //
-// Each step is logged as "upgrade", in this order: staged, rehearsed, fenced, ordered, switching, marked, forwarding (only by
+// Each step is logged as "upgrade", in this order: staged, rehearsed, reserved, ordered, switching, marked, forwarding (only by
 // a gateway), exec, and then by the new program started and opened.
 type upgrader struct {
 	node        *node
@@ -31,9 +30,6 @@ type upgrader struct {
 	orders      chan *upgrade.Order           // holds the latest that is due
 	trouble     atomic.Pointer[error]         // why that has not been obeyed
 	logged      uint64                        // the last order that save has seen
-
-	fencing sync.Mutex
-	fenced  atomic.Bool
 }
 
 func newUpgrader(n *node, credentials *pki.Credentials) *upgrader {
@@ -45,9 +41,6 @@ func logStep(log *slog.Logger, step string) { log.Info("upgrade", "step", step) 
 // start needs the node's transport.
 func (u *upgrader) start() {
 	n := u.node
-	if u.fenced.Store(n.programs.Fenced()); u.fenced.Load() {
-		n.transport.Fence()
-	}
 	// A node that has never switched saves reading its program at each start. At worst it switches once to the one that it runs.
 	var running program.Sum
 	if mark, _ := n.programs.Mark(); mark.Program != "" {
@@ -88,9 +81,6 @@ func (u *upgrader) greet(peer grid.NodeID) {
 }
 
 func (u *upgrader) save(data []byte) error {
-	if err := u.fence(); err != nil { // it was down while the others did
-		u.node.log.Warn("can't mark the disk against builds that can't switch", "error", err)
-	}
 	if err := u.node.programs.Save(data); err != nil {
 		return err
 	}
@@ -101,25 +91,15 @@ func (u *upgrader) save(data []byte) error {
 	return nil
 }
 
-// fence makes this node refuse the builds that can't switch, and makes those refuse its disk. They would run the entries
-// of a rollout differently.
-func (u *upgrader) fence() error {
-	u.fencing.Lock()
-	defer u.fencing.Unlock()
-	n := u.node
-	if u.fenced.Load() {
+// reserve sets aside the room on disk that an order needs.
+func (u *upgrader) reserve() error {
+	if u.node.programs.Reserved() {
 		return nil
 	}
-	if n.transport.Fence(); !n.isGateway() {
-		if err := (marks{data: n.folder.Path(n.config.Data)}).fence(); err != nil {
-			return err
-		}
-	}
-	if err := n.programs.Fence(); err != nil {
+	if err := u.node.programs.Reserve(); err != nil {
 		return err
 	}
-	u.fenced.Store(true)
-	logStep(n.log, "fenced")
+	logStep(u.node.log, "reserved")
 	return nil
 }
 

@@ -22,8 +22,6 @@ import (
 type Upgrader interface {
 	// Survey asks every node how far it is, and gives each the instruction, unless that is nil. It waits for none for long.
 	Survey(context.Context, *apiv1.SignedStaging) []*apiv1.NodeRollout
-	// Fenced reports whether this node refuses the builds that can't switch.
-	Fenced() bool
 	// Verify checks an order's signature.
 	Verify(*upgrade.Order) error
 	// AskEarlierBuild asks a replica that has yet to switch for its health, or gives it the operator's word on its disk. It
@@ -45,7 +43,7 @@ func (s *Server) Rollout(ctx context.Context, r *connect.Request[apiv1.RolloutRe
 		}
 		return connect.NewResponse(&apiv1.RolloutResponse{Registry: orderOf(state), Nodes: s.cfg.Upgrader.Survey(ctx, r.Msg.GetStage())}), nil
 	}
-	step, err := s.rolloutStep(ctx, r.Msg)
+	step, err := s.rolloutStep(r.Msg)
 	if err != nil {
 		return nil, err
 	}
@@ -65,11 +63,7 @@ func (s *Server) Rollout(ctx context.Context, r *connect.Request[apiv1.RolloutRe
 }
 
 // rolloutStep checks what the registry can't.
-func (s *Server) rolloutStep(ctx context.Context, r *apiv1.RolloutRequest) (*request.RolloutStep, error) {
-	// A gateway that was down when the others were fenced may be the only one through which the rollout can be withdrawn.
-	if !s.cfg.Upgrader.Fenced() && (r.GetWithdraw() == 0 || !s.rolloutState(ctx).GetHoldsMoves()) {
-		return nil, errorf(connect.CodeFailedPrecondition, "this gateway has not been told of a rollout: run meridian rollout")
-	}
+func (s *Server) rolloutStep(r *apiv1.RolloutRequest) (*request.RolloutStep, error) {
 	step, order := &request.RolloutStep{AbortMoves: r.AbortMoves}, new(upgrade.Order)
 	switch kind := r.Step.(type) {
 	case *apiv1.RolloutRequest_Withdraw:

@@ -1,6 +1,7 @@
 package localgrid
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -59,6 +60,9 @@ func (g *Grid) checkFormats(binary string) error {
 		}
 	}
 	if 2*differing >= len(disks) {
+		if slices.Equal(versions.Parse(string(output)), formats.Current) {
+			refusal = cmp.Or(formats.CheckAge("the grid's data", g.Formats()), refusal)
+		}
 		return fmt.Errorf("nothing was changed: %w", refusal)
 	}
 	return nil

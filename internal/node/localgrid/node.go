@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"meridian/internal/identity/topology"
-	"meridian/internal/node/program"
 	"meridian/internal/protocol/grid"
 )
 
@@ -115,9 +114,7 @@ func (n *Node) Restart() error {
 	return n.grid.writeManifest()
 }
 
-func (n *Node) launch() error { return n.launchWith(program.Handover{}) }
-
-func (n *Node) launchWith(handover program.Handover) error {
+func (n *Node) launch() error {
 	n.changes.Lock()
 	defer n.changes.Unlock()
 	if n.Running() {
@@ -133,9 +130,6 @@ func (n *Node) launchWith(handover program.Handover) error {
 	cmd.Stdout, cmd.Stderr, cmd.Env = output, output, append(os.Environ(), o.Env...)
 	if o.Cores > 0 && n.ID.Group != grid.Gateways {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(o.Cores))
-	}
-	if len(handover.Files) > 0 {
-		handover.Attach(cmd)
 	}
 	if err := spawn(cmd, n.cpus, o.Detach); err != nil {
 		return err

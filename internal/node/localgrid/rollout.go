@@ -1,7 +1,6 @@
 package localgrid
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,14 +10,13 @@ import (
 	"time"
 
 	"meridian/internal/node/program"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/versions"
+	"meridian/internal/replica/formats"
 )
 
 // maxRevivals bounds how often one rollout starts a node, which may be unable to run.
 const maxRevivals = 10
-
-// ErrNeedsBridge is part of BeginRollout's error for a grid that can't switch, if it was given no build that can.
-var ErrNeedsBridge = errors.New("the grid has nodes that are too old to switch to another build")
 
 // A Rollout does for a local grid what an operator and systemd do on real machines: it brings each node the program, and
 // starts those that aren't running. No other program can change the grid until End.
@@ -29,9 +27,9 @@ type Rollout struct {
 	revivals map[*Node][]time.Time
 }
 
-// BeginRollout returns when the grid runs, on a build that can switch, and every node has this program in its folder. Via is such a
-// build with the grid's formats, or empty. With leaveStopped it starts no node of a grid that is partly running.
-func (g *Grid) BeginRollout(ctx context.Context, via string, leaveStopped bool, note func(format string, args ...any)) (_ *Rollout, err error) {
+// BeginRollout returns when the grid runs, and every node has this program in its folder. With leaveStopped it starts no node
+// of a grid that is partly running.
+func (g *Grid) BeginRollout(ctx context.Context, leaveStopped bool, note func(format string, args ...any)) (_ *Rollout, err error) {
 	r := &Rollout{grid: g, revivals: map[*Node][]time.Time{}}
 	if r.release, err = g.claim(); err != nil {
 		return nil, err
@@ -43,19 +41,57 @@ func (g *Grid) BeginRollout(ctx context.Context, via string, leaveStopped bool, 
 	}()
 	retired, running := g.Retired(), slices.ContainsFunc(g.Nodes(), (*Node).Running)
 	r.nodes = slices.DeleteFunc(g.Nodes(), func(n *Node) bool { return retired[n.ID.Group] || running && leaveStopped && !n.Running() })
-	b, err := g.planBridge(via, r.nodes)
-	if err != nil {
+	if err := g.checkOwnProgram(); err != nil {
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
 	if err := program.Copy(program.Self(), r.staged()); err != nil {
 		return nil, err
 	}
-	for _, path := range slices.Compact([]string{r.staged(), b.path, cmp.Or(b.via, b.path)}) { // a node that is down may need them all
+	for _, path := range []string{r.staged(), g.binary()} { // a node that is down needs both
 		if err := g.handOut(path); err != nil {
 			return nil, err
 		}
 	}
-	return r, b.cross(ctx, note)
+	return r, r.startIdle(ctx, note)
+}
+
+// checkOwnProgram sees to it that the grid has a program to start its nodes with. This one replaces a lost one, if it can read the disks.
+func (g *Grid) checkOwnProgram() error {
+	needed := g.Formats()
+	if err := formats.CheckAge("the grid", needed); err != nil {
+		return err
+	}
+	_, err := program.Inspect(g.binary())
+	switch {
+	case err == nil:
+		return nil
+	case slices.Equal(needed, formats.Current):
+		return program.Copy(program.Self(), g.binary())
+	}
+	return fmt.Errorf("the grid's own program is lost or damaged: %w. Put a build with the formats %v there", err, needed)
+}
+
+// startIdle starts the nodes that are stopped. It fails only if no replica at all will run.
+func (r *Rollout) startIdle(ctx context.Context, note func(string, ...any)) error {
+	idle := slices.DeleteFunc(slices.Clone(r.nodes), (*Node).Running)
+	if len(idle) == 0 {
+		return nil
+	}
+	note("Starting the nodes that are stopped: %d.", len(idle))
+	r.grid.options.Partly = true
+	var ports claims
+	defer ports.release()
+	if err := r.grid.launchAll(idle, &ports); err != nil {
+		note("Not all can start: %v", err)
+	}
+	if len(idle) < len(r.nodes) {
+		return nil // the rollout waits for them, and may have to finish first
+	}
+	err := awaitRest(ctx, idle)
+	if slices.ContainsFunc(idle, func(n *Node) bool { return n.ID.Group != grid.Gateways && n.Running() }) {
+		return nil
+	}
+	return errors.Join(err, each(idle, (*Node).Kill))
 }
 
 func (g *Grid) binary() string    { return filepath.Join(g.Dir(), binaryFile) }

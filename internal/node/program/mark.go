@@ -153,6 +153,6 @@ func (s *Store) findBuild(data versions.Set) (string, error) {
 	if newer {
 		return "", fmt.Errorf("%w: put a build with the formats %v at %s", ErrMissing, data, strings.Join(places, " or "))
 	}
-	return "", fmt.Errorf("if this node has missed a rollout, put a build with the formats %v that can switch (for d62a20c, the bridge) "+
+	return "", fmt.Errorf("if this node has missed a rollout, put a build with the formats %v "+
 		"at %s: it runs that until it has heard the order", data, strings.Join(places, " or "))
 }

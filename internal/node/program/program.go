@@ -75,9 +75,6 @@ func OwnSum() (sum Sum, err error) {
 	return own.sum, err
 }
 
-// ErrTooOld is Inspect's error for a build that can't take part in an upgrade.
-var ErrTooOld = errors.New("it is a build of Meridian that is too old to switch to another")
-
 // Inspect runs a program, to learn its version.
 func Inspect(path string) (v formats.Version, err error) {
 	if err := CheckWhole(path); err != nil {
@@ -85,21 +82,16 @@ func Inspect(path string) (v formats.Version, err error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	ask := func(command string) error {
-		cmd := exec.CommandContext(ctx, path, command, "--json")
-		cmd.WaitDelay = time.Second
-		output, err := cmd.Output()
-		if err == nil && (json.Unmarshal(output, &v) != nil || len(v.Formats) == 0) {
-			err = errors.New("it names no formats")
-		}
-		return err
+	cmd := exec.CommandContext(ctx, path, "version", "--json")
+	cmd.WaitDelay = time.Second
+	output, err := cmd.Output()
+	if err == nil && (json.Unmarshal(output, &v) != nil || len(v.Formats) == 0) {
+		err = errors.New("it names no formats")
 	}
-	if err = ask("version"); err == nil {
-		return v, nil
-	} else if ask("formats") == nil {
-		return v, fmt.Errorf("%s: %w", path, ErrTooOld)
+	if err != nil {
+		return v, fmt.Errorf("%s is no build of Meridian that runs on this machine: %w", path, err)
 	}
-	return v, fmt.Errorf("%s is no build of Meridian that runs on this machine: %w", path, err)
+	return v, nil
 }
 
 // Copy puts a program at a path, durably and all at once. Processes that run the one that was there are not disturbed.

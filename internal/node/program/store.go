@@ -20,12 +20,13 @@ import (
 //	SUM/meridian         a program that the node has run, or may be told to
 //	start-SUM-FROM-TO    the Mark
 //	replaced-SUM         a program that a rollout has replaced, though it has the formats of the Mark
-//	fenced               a rollout has begun, so builds that can't switch are refused
 //	rollouts             what the node's upgrade.Agent has saved, in a topology.Reserve
 //
 // What decides which program starts is in the names of empty files: see formats.Mark.
 type Store struct {
 	folder topology.Folder
+
+	opening sync.Mutex // Reserve and Save may both find no record
 
 	mu     sync.Mutex
 	hashed map[string]hashedFile // by path
@@ -40,7 +41,6 @@ type hashedFile struct {
 const (
 	storeFolder = "programs"
 	fileName    = "meridian" // which is also what the process is called
-	fencedFile  = "fenced"
 	savedFile   = "rollouts"
 
 	// NextSuffix turns the path that a node is started by into that at which it looks for a new program.
@@ -170,17 +170,15 @@ func (s *Store) Prune(keep ...Sum) {
 	}
 }
 
-// Fence records that a rollout has begun, and sets aside the space for Save: a group that has halted can free none.
-func (s *Store) Fence() error {
-	if _, err := s.openRecord(); err != nil {
-		return err
-	}
-	return s.write(fencedFile, nil)
+// Reserve sets aside the space for Save: a group that has halted can free none.
+func (s *Store) Reserve() error {
+	_, err := s.openRecord()
+	return err
 }
 
-// Fenced reports whether Fence has ever been called.
-func (s *Store) Fenced() bool {
-	_, err := os.Stat(s.path(fencedFile))
+// Reserved reports whether that space is there, as it is once a rollout has begun.
+func (s *Store) Reserved() bool {
+	_, err := s.record().Read()
 	return err == nil
 }
 
@@ -195,6 +193,8 @@ func (s *Store) record() *topology.Reserve {
 
 // openRecord makes the file if there is none that it can read.
 func (s *Store) openRecord() (*topology.Reserve, error) {
+	s.opening.Lock()
+	defer s.opening.Unlock()
 	record := s.record()
 	if _, err := record.Read(); err == nil {
 		return record, nil

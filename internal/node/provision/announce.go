@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -77,24 +76,6 @@ func OnlyLacksSignature(err error) bool {
 func (p *Plan) vouch(m topology.Member) (*apiv1.Replica, error) {
 	m, err := p.authority.Vouch(m)
 	return &apiv1.Replica{Group: m.Node.Group.String(), Index: uint32(m.Node.Index), Address: m.Address, Generation: m.Generation, Signature: []byte(m.Signature)}, err
-}
-
-// SignUnsigned signs the replacements that d62a20c has told the registry of, which no node believes as they are. The plan and the
-// registry must agree on one: a stale plan could else readmit a machine that has ended, and the registry's word alone is worth nothing.
-func (p *Plan) SignUnsigned(listed *apiv1.DirectoryResponse) (signed []*apiv1.Replica, err error) {
-	for _, m := range Listed(listed) {
-		own, _ := p.Grid.Find(m.ID())
-		retired := slices.ContainsFunc(listed.Groups, func(g *apiv1.Group) bool { return g.Retired && grid.GroupID(g.Group) == m.Node.Group })
-		if m.Generation == 1 || m.Signature != "" || retired || own.Generation != m.Generation || own.Address != m.Address {
-			continue
-		}
-		replica, err := p.vouch(m)
-		if err != nil {
-			return nil, err
-		}
-		signed = append(signed, replica)
-	}
-	return signed, nil
 }
 
 // MissingGroups returns the groups of a topology that the registry has never had.

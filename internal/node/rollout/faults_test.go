@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"meridian/internal/node/localgrid"
+	"meridian/internal/node/program"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/formats"
 )
@@ -67,10 +68,18 @@ func TestAStoppedGridIsStartedUnlessAProgramIsBad(t *testing.T) {
 	l.must(l.grid.Stop())
 	cut := func(code []byte) []byte { return code[:len(code)-1000] }
 	l.fails("cut short", l.edited(l.next, cut), "rollout")
-	l.fails("cut short", l.next, "rollout", "--via", l.edited(l.old, cut))
-	l.fails("changed since it was built", l.next, "rollout", "--via", l.edited(l.next, flipABit)) // l.old is from go run, which leaves no checksum
-	l.fails("no such file", l.next, "rollout", "--via", filepath.Join(l.dir, "nothing"))
-	l.fails("no build of Meridian", l.next, "rollout", "--via", l.edited(l.old, func([]byte) []byte { return []byte("#!/bin/sh\necho 'This is some other program.'\n") }))
+	own := filepath.Join(l.dir, "meridian")
+	for _, bad := range []struct{ phrase, path string }{
+		{"cut short", l.edited(l.old, cut)},
+		{"changed since it was built", l.edited(l.next, flipABit)}, // l.old is from go run, which leaves no checksum
+		{"no build of Meridian", l.edited(l.old, func([]byte) []byte { return []byte("#!/bin/sh\necho 'This is some other program.'\n") })},
+	} {
+		l.must(program.Copy(bad.path, own))
+		l.fails(bad.phrase, l.next, "rollout")
+	}
+	l.must(os.Remove(own))
+	l.fails("Put a build with the formats "+formats.Current.String()+" there", l.next, "rollout")
+	l.must(program.Copy(l.old, own))
 	for _, n := range l.grid.Nodes() {
 		if n.Running() {
 			t.Fatalf("node %v has been started", n.ID)
@@ -101,7 +110,8 @@ func TestANodeFromABackupFollowsByWayOfTheEarlierBuild(t *testing.T) {
 	l.run("The grid is ready", l.next, "rollout")
 	l.must(n.Rewind())
 	l.must(os.RemoveAll(filepath.Join(l.dir, "nodes", "0-1", "programs")))
-	l.run("", l.next, "rollout", "--via", l.old)
+	l.must(program.Copy(l.old, filepath.Join(l.dir, "meridian.previous")))
+	l.run("", l.next, "rollout")
 	l.allRun(l.next)
 }
 
@@ -126,7 +136,7 @@ func TestAMendedBuildTakesThePlaceOfOneThatCouldNotRun(t *testing.T) {
 	l.run("The grid is ready", l.next, "rollout")
 	l.must(l.grid.Stop())
 	l.must(filepath.WalkDir(filepath.Join(l.dir, "data"), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !formats.IsMark(entry.Name()) || entry.Name() == formats.Fence {
+		if err != nil || !formats.IsMark(entry.Name()) {
 			return err
 		}
 		return os.Rename(path, filepath.Join(filepath.Dir(path), formats.Mark()))

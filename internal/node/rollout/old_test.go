@@ -8,6 +8,7 @@ import (
 
 	"meridian/client"
 	"meridian/internal/node/rollout"
+	"meridian/internal/replica/formats"
 )
 
 func TestAGatewayThatLacksTheProcedureIsCalledTooOld(t *testing.T) {
@@ -21,7 +22,7 @@ func TestAGatewayThatLacksTheProcedureIsCalledTooOld(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	if _, err := (&rollout.Rollout{API: c.Grid()}).Run(t.Context()); !errors.Is(err, rollout.ErrTooOld) {
+	if _, err := (&rollout.Rollout{API: c.Grid()}).Run(t.Context()); !errors.Is(err, formats.ErrTooOld) {
 		t.Error(err)
 	}
 }

@@ -72,8 +72,7 @@ func (g *fakeGrid) run(ctx context.Context, tolerance Tolerance) (Result, error)
 	defer cancel()
 	return (&Rollout{
 		API: g, Program: newProgram, Tolerance: tolerance, DebtFile: g.debtFile, Note: func(string, ...any) {},
-		Sign:  func([]byte) ([]byte, error) { return []byte("signed"), nil },
-		Vouch: func(*apiv1.DirectoryResponse) ([]*apiv1.Replica, error) { return nil, nil },
+		Sign: func([]byte) ([]byte, error) { return []byte("signed"), nil },
 	}).Run(ctx)
 }
 
@@ -123,10 +122,6 @@ func (g *fakeGrid) Rollout(ctx context.Context, r *connect.Request[apiv1.Rollout
 		view.Nodes = append(view.Nodes, said)
 	}
 	return connect.NewResponse(view), nil
-}
-
-func (g *fakeGrid) Status(context.Context, *connect.Request[apiv1.StatusRequest]) (*connect.Response[apiv1.StatusResponse], error) {
-	return connect.NewResponse(new(apiv1.StatusResponse)), nil
 }
 
 func (g *fakeGrid) Directory(context.Context, *connect.Request[apiv1.DirectoryRequest]) (*connect.Response[apiv1.DirectoryResponse], error) {

@@ -111,11 +111,11 @@ func (s *site) allRunNext() {
 	s.awaitHealthy()
 }
 
-func (s *site) wantNoFence() {
+func (s *site) wantNothingReserved() {
 	s.Helper()
 	for id := range s.processes {
-		if program.OpenStore(s.plan.Folder(id)).Fenced() {
-			s.Fatalf("node %v has been fenced", id)
+		if program.OpenStore(s.plan.Folder(id)).Reserved() {
+			s.Fatalf("node %v has reserved room for an order", id)
 		}
 	}
 }
@@ -129,7 +129,7 @@ func TestARolloutOnProvisionedMachines(t *testing.T) {
 	s.install(s.next, s.launcher+".next")
 	s.kill(dead)
 	s.fails("give --majority", s.next, "rollout")
-	s.wantNoFence()
+	s.wantNothingReserved()
 
 	s.underLoad(s.config, func() { s.run("Left behind: 0/2", s.next, "rollout", "--majority") })
 	s.start(dead)
@@ -173,9 +173,9 @@ func TestNodesRunOnlyWhatTheAuthorityHasSignedAndWhatHasRehearsed(t *testing.T) 
 	if r := replica(); r.Role != "unreachable" && r.Checkpoint < deployed {
 		t.Errorf("the rehearsal had the checkpoint at %d, which may lack the module that came by %d", r.Checkpoint, deployed)
 	}
-	staging.Fence = true
+	staging.Reserve = true
 	stage(stranger.Sign, staging, apiv1.NodeRollout_STATE_FAILED, "not signed by this grid's authority")
-	s.wantNoFence()
+	s.wantNothingReserved()
 	stage(s.plan.Sign, staging, apiv1.NodeRollout_STATE_REHEARSED, "")
 
 	order := upgrade.NewOrder(staging.Program, formats.Current, []int{99})

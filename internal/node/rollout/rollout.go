@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -46,20 +45,15 @@ const (
 	MinoritiesAndDeadGroups
 )
 
-// ErrTooOld is part of the error for a grid that has nodes which can't switch.
-var ErrTooOld = errors.New("too old to switch to another build")
-
 // ErrNotAll is part of the error for nodes that a greater Tolerance might do without.
 var ErrNotAll = errors.New("not every node is ready")
 
 // A Rollout is one run.
 type Rollout struct {
-	API    apiv1connect.GridClient
-	Client client.Config                        // from which API was made
-	Sign   func(message []byte) ([]byte, error) // with the authority's key
-	// Vouch returns, with that key's signature, those of the registry's replacements that have none.
-	Vouch     func(*apiv1.DirectoryResponse) ([]*apiv1.Replica, error)
-	Program   program.Sum // of this build
+	API       apiv1connect.GridClient
+	Client    client.Config                        // from which API was made
+	Sign      func(message []byte) ([]byte, error) // with the authority's key
+	Program   program.Sum                          // of this build
 	Tolerance Tolerance
 	DebtFile  string                           // outlasts the run: see debt
 	Note      func(format string, args ...any) // tells the operator of progress
@@ -115,12 +109,11 @@ func (r *Rollout) Run(ctx context.Context) (result Result, err error) {
 	order := upgrade.NewOrder(r.Program.Bytes(), from, formats.Current)
 	if slices.Compare(from, formats.Current) > 0 {
 		return result, Older(from)
+	} else if formats.TooOld(from) {
+		return result, fmt.Errorf("nothing was changed: %w", formats.CheckAge("the grid", from))
 	} else if !needed {
 		if result.Behind, err = r.awaitSwitch(ctx, order); err == nil {
 			_, err = r.withdraw(ctx) // the nodes may have got the program in another way, since a run was killed
-		}
-		if err == nil {
-			err = r.signReplacements(ctx)
 		}
 		return result, err
 	}
@@ -137,21 +130,8 @@ func (r *Rollout) Run(ctx context.Context) (result Result, err error) {
 	}
 	r.Note("Switching.")
 	result.Changed = true
-	if result.Behind, err = r.carryOut(ctx, order); err == nil {
-		err = r.signReplacements(ctx)
-	}
+	result.Behind, err = r.carryOut(ctx, order)
 	return result, err
-}
-
-// signReplacements comes last, since the registry of d62a20c and of the bridge keeps no signature.
-func (r *Rollout) signReplacements(ctx context.Context) error {
-	signed, err := r.Vouch(r.listed)
-	for _, replica := range signed {
-		if _, err := retry(ctx, r, r.API.SetReplica, &apiv1.SetReplicaRequest{Replica: replica, Issued: true}); err != nil {
-			return fmt.Errorf("the grid has switched, but run the command again: signing the replacement of %s/%d: %w", replica.Group, replica.Index, err)
-		}
-	}
-	return err
 }
 
 // isNeeded reports whether some node runs another program, and has no order yet.
@@ -190,21 +170,18 @@ func (r *Rollout) withdraw(ctx context.Context) (prepared bool, err error) {
 	return prepared, r.settleDebt(ctx)
 }
 
-// stage has every node rehearse with the program. Only when that has worked are they fenced, which can't be undone.
+// stage has every node rehearse with the program. Only when that has worked do they set aside room for the order.
 func (r *Rollout) stage(ctx context.Context, from versions.Set) error {
-	if err := r.checkNoneTooOld(ctx); err != nil {
-		return err
-	}
 	r.Note("Each node is trying the new program.")
 	staging := &apiv1.Staging{Attempt: rand.Uint64(), Program: r.Program.Bytes(), Formats: formats.Current.String()}
-	for _, staging.Fence = range []bool{false, true} {
+	for _, staging.Reserve = range []bool{false, true} {
 		signed := &apiv1.SignedStaging{Staging: control.Append(nil, staging)}
 		var err error
 		if signed.Signature, err = r.Sign(signed.Signed()); err != nil {
 			return err
 		}
 		patience := unreadyTimeout
-		if staging.Fence { // they have been waited for before
+		if staging.Reserve { // they have been waited for before
 			patience = 0
 		}
 		if err := r.awaitStaging(ctx, signed, from, patience); err != nil {
@@ -212,41 +189,6 @@ func (r *Rollout) stage(ctx context.Context, from versions.Set) error {
 		}
 	}
 	return nil
-}
-
-// checkNoneTooOld looks for the nodes that a fence would cut off while they serve. They ignore a rollout's questions, and answer others.
-func (r *Rollout) checkNoneTooOld(ctx context.Context) error {
-	old := slices.DeleteFunc(slices.Clone(r.Client.Gateways), func(url string) bool { return !r.gatewayIsTooOld(ctx, url) })
-	const looks = 3 // a replica may die, or start, between two questions
-	suspected := map[string]int{}
-	for look := 0; look == 0 || look < looks && len(suspected) > 0; look++ {
-		status, statusErr := retry(ctx, r, r.API.Status, new(apiv1.StatusRequest))
-		view, err := r.ask(ctx, new(apiv1.RolloutRequest))
-		if err := errors.Join(statusErr, err); err != nil {
-			return err
-		}
-		for _, g := range status.Groups {
-			for _, replica := range g.Replicas {
-				name := fmt.Sprintf("%s/%d", g.Name, replica.Index)
-				if replica.Role == "unreachable" || slices.ContainsFunc(view.Nodes, func(n *apiv1.NodeRollout) bool { return n.Node == name && answered(n) }) {
-					continue
-				}
-				if suspected[name]++; suspected[name] == looks {
-					old = append(old, name)
-				}
-			}
-		}
-	}
-	if slices.Sort(old); len(old) > 0 {
-		return fmt.Errorf("these nodes are %w: %s", ErrTooOld, strings.Join(old, ", "))
-	}
-	return nil
-}
-
-func (r *Rollout) gatewayIsTooOld(ctx context.Context, url string) bool {
-	// One that knows the procedure refuses this at once.
-	err := askGateway(ctx, r, url, apiv1connect.GridClient.Rollout, &apiv1.RolloutRequest{Step: new(apiv1.RolloutRequest_Prepare)})
-	return connect.CodeOf(err) == connect.CodeUnimplemented
 }
 
 // carryOut gives a signed order, which the registry may have already, and waits for the nodes to obey it.
@@ -312,7 +254,7 @@ func (r *Rollout) ask(ctx context.Context, request *apiv1.RolloutRequest) (*apiv
 
 func tooOld(err error) error {
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return fmt.Errorf("the grid's gateway is %w", ErrTooOld)
+		return fmt.Errorf("the grid's gateway knows no rollouts: %w", formats.ErrTooOld)
 	}
 	return err
 }

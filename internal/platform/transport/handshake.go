@@ -212,8 +212,6 @@ func (t *Transport) handshake(tcp *net.TCPConn, side func(net.Conn, *tls.Config)
 	state := c.tls.ConnectionState()
 	if c.protocol = state.NegotiatedProtocol; c.protocol == "" {
 		return nil, fmt.Errorf("the peer doesn't speak %s", t.protocols()[0])
-	} else if t.fences(c) {
-		return nil, errLegacy
 	}
 	c.peer, err = pki.Member(state.PeerCertificates[0])
 	return c, err

@@ -110,7 +110,7 @@ func (l *link) drain(c *conn) {
 // l.mu so that no Refresh is missed. To a peer that has dialled, that packet is the welcome.
 func (l *link) attach(c *conn) bool {
 	t := l.transport
-	if t.ctx.Err() != nil || t.replaced(c.peer) || t.fences(c) {
+	if t.ctx.Err() != nil || t.replaced(c.peer) {
 		return false
 	}
 	if l.conn != nil {

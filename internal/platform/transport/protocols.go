@@ -2,7 +2,6 @@ package transport
 
 import (
 	"crypto/tls"
-	"errors"
 	"slices"
 	"strings"
 
@@ -13,15 +12,13 @@ import (
 // protocolVersion is that of all that is sent on a connection.
 const protocolVersion = 10
 
-// TLS negotiates one of three protocols, so builds that can't share a log never exchange a frame of one.
+// TLS negotiates one of two protocols, so builds that can't share a log never exchange a frame of one.
 const (
 	// upgradeProtocol is spoken by every build, whatever its formats. It carries only the frames for which
 	// grid.FrameKind.CrossesFormats holds. Its handshake and its packets are frozen.
 	upgradeProtocol = "meridian-upgrade/1"
 	// nodePrefix begins the protocol of builds with the same formats.
 	nodePrefix = "meridian-node/"
-	// legacyPrefix begins the only protocol of a build that can't switch to another.
-	legacyPrefix = "meridian/"
 )
 
 // spoken is the version of all that this node sends.
@@ -31,16 +28,16 @@ func (t *Transport) spoken() versions.Set {
 
 // protocols has the best first.
 func (t *Transport) protocols() []string {
-	spoken := t.spoken().String()
-	return []string{nodePrefix + spoken, legacyPrefix + spoken, upgradeProtocol}
+	return []string{nodePrefix + t.spoken().String(), upgradeProtocol}
 }
-
-var errLegacy = errors.New("the peer's build can't take part in an upgrade, and one has begun: restart it with the bridge")
 
 // checkFormats says which side is the older, where TLS would only say that they have nothing in common.
 func (t *Transport) checkFormats(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if slices.Contains(hello.SupportedProtos, t.protocols()[0]) {
+		return nil, nil
+	}
 	for _, name := range hello.SupportedProtos {
-		text, is := strings.CutPrefix(name, legacyPrefix)
+		text, is := strings.CutPrefix(name, nodePrefix)
 		if !is {
 			continue
 		}
@@ -51,17 +48,6 @@ func (t *Transport) checkFormats(hello *tls.ClientHelloInfo) (*tls.Config, error
 		t.complain("only a rollout's messages pass to a peer", "from", hello.Conn.RemoteAddr().String(), "reason", err.Error())
 	}
 	return nil, nil
-}
-
-// Fence refuses, from now on, the peers whose build can't switch to another.
-func (t *Transport) Fence() {
-	if !t.fenced.Swap(true) {
-		t.Refresh()
-	}
-}
-
-func (t *Transport) fences(c *conn) bool {
-	return strings.HasPrefix(c.protocol, legacyPrefix) && t.fenced.Load()
 }
 
 // carries reports whether a packet may pass. Both ends check, so neither relies on the other's build.

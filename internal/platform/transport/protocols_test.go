@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"fmt"
 	"testing"
 
 	"meridian/internal/protocol/grid"
@@ -30,26 +29,4 @@ func TestOnlyAnUpgradesFramesPassBetweenFormats(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestAFenceEndsOnlyTheConnectionsOfBuildsThatCannotSwitch(t *testing.T) {
-	a, old := meet(t, fmt.Sprint(legacyPrefix, protocolVersion))
-	old.reach(t, a, "before")
-	a.Fence()
-	for _, pair := range [][2]*peer{{a, old}, {old, a}} {
-		from, to := pair[0], pair[1]
-		losses := from.losses.Load()
-		eventually(t, "it was refused", func() bool {
-			from.Send(to.id(), grid.Urgent, []byte("after"))
-			return from.losses.Load() > losses+2
-		})
-		for len(to.inbox) > 0 {
-			if string(to.next(t).frame) == "after" {
-				t.Fatal("a frame has passed the fence")
-			}
-		}
-	}
-	a, b := newPair(t, peerOptions{})
-	a.Fence()
-	b.reach(t, a, "hello")
 }

@@ -93,7 +93,6 @@ type Transport struct {
 	tls        *tls.Config
 	dialer     dial.Dialer
 	cut        atomic.Pointer[topology.Cut]
-	fenced     atomic.Bool
 	complaints rate.Sometimes
 	counts     struct{ sent, received, dropped, broken atomic.Uint64 }
 
@@ -212,7 +211,7 @@ func (t *Transport) Refresh() {
 			newest, _ := t.config.Directory.Find(l.peer)
 			_, _ = c.writeNow(c.membersPacket(kindReplaced, newest))
 		}
-		if c := l.conn; c != nil && (t.replaced(c.peer) || t.retired(c.peer) || t.fences(c) || len(news) > 0 && !l.enqueue(c.membersPacket(kindMembers, news...))) {
+		if c := l.conn; c != nil && (t.replaced(c.peer) || t.retired(c.peer) || len(news) > 0 && !l.enqueue(c.membersPacket(kindMembers, news...))) {
 			l.detach()
 		}
 		l.mu.Unlock()

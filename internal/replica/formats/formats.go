@@ -5,6 +5,8 @@
 package formats
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -20,6 +22,24 @@ import (
 // Current is the set of this build.
 var Current versions.Set = slices.Concat(machine.Formats, host.Formats, registry.Formats, store.Formats, wal.Formats)
 
+// lastRelease is the set of 4810e2f4, the oldest build that this one takes a grid over from.
+var lastRelease = versions.Set{26, 7, 19, 6, 6, 4}
+
+// ErrTooOld says what to do with a grid that is older than that.
+var ErrTooOld = errors.New("this build takes over only a grid of the release 4810e2f4 or later. First run `meridian rollout` with " +
+	`that release's program, and then with this one: see "From an older release" in docs/upgrading.md`)
+
+// TooOld reports whether a grid or a disk with these formats must first be taken to the last release. The empty set is not known to be.
+func TooOld(s versions.Set) bool { return len(s) > 0 && slices.Compare(s, lastRelease) < 0 }
+
+// CheckAge returns an ErrTooOld if TooOld holds for the formats of what is named.
+func CheckAge(what string, s versions.Set) error {
+	if TooOld(s) {
+		return fmt.Errorf("%s (formats %v) is too old: %w", what, s, ErrTooOld)
+	}
+	return nil
+}
+
 // markPrefix begins the name of an empty file in a replica's data folder. A name needs no space, and no flipped
 // bit in a file changes it.
 const markPrefix = "formats-"
@@ -30,9 +50,8 @@ func Mark() string { return MarkOf(Current) }
 // MarkOf returns the name of the mark of the builds that have these formats.
 func MarkOf(s versions.Set) string { return markPrefix + s.String() }
 
-// Fence is the name of a further mark, which keeps d62a20c off a disk once a rollout has begun. That build can't switch to
-// another, and takes this for the mark of later formats. The zero sorts it first, where its `meridian up` looks.
-const Fence = markPrefix + "024.7.19.6.6.4.1"
+// firstReleasesBar is a file that earlier builds have left beside their marks, to keep the first release off the disk. It names no formats.
+const firstReleasesBar = markPrefix + "024.7.19.6.6.4.1"
 
 // IsMark reports whether a file's name is that of a mark, of any build.
 func IsMark(name string) bool { return strings.HasPrefix(name, markPrefix) }
@@ -41,7 +60,7 @@ func IsMark(name string) bool { return strings.HasPrefix(name, markPrefix) }
 func Marked(dir string) (sets []versions.Set, err error) {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if text, is := strings.CutPrefix(entry.Name(), markPrefix); is && entry.Name() != Fence {
+		if text, is := strings.CutPrefix(entry.Name(), markPrefix); is && entry.Name() != firstReleasesBar {
 			sets = append(sets, versions.Parse(text))
 		}
 	}

@@ -1051,7 +1051,7 @@ func (x *LongestWait) GetCall() *v1.Explanation {
 	return nil
 }
 
-// A RolloutStep may be repeated. A build that can't switch would refuse it, and so diverge: none may be given while one is running.
+// A RolloutStep may be repeated.
 type RolloutStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:

@@ -10,36 +10,21 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/sync/errgroup"
-
 	"meridian/internal/node/localgrid/gridtest"
 )
 
 const (
-	root          = "../../../.."
-	releaseCommit = "d62a20c" // the first release
-	// These files name commits.
-	bridgePin, releasePin = "deploy/bridge-commit", "deploy/release-commit"
+	root = "../../../.."
+	// releasePin is the file that names the last release.
+	releasePin = "deploy/release-commit"
+	// firstRelease can't switch to another build. firstsBridge has its formats and can: the last release takes it there first.
+	firstRelease, firstsBridge, secondRelease = "d62a20c", "adc533b1", "a3ed2929"
 )
 
 func TestMain(m *testing.M) { gridtest.Main(m) }
 
 // builds has the paths of programs.
-type builds struct{ release, bridge, present, callers string }
-
-// build returns the first release, with its bridge.
-func build(t *testing.T) builds {
-	bridge := pinned(t, bridgePin)
-	dir := t.TempDir()
-	b := builds{filepath.Join(dir, "release"), filepath.Join(dir, "bridge"), gridtest.Binary(t), filepath.Join(dir, "callers")}
-	var both errgroup.Group
-	both.Go(func() error { return buildCommit(bridge, b.bridge) })
-	both.Go(func() error { return b.buildRelease(releaseCommit) })
-	if err := both.Wait(); err != nil {
-		t.Fatal(err)
-	}
-	return b
-}
+type builds struct{ release, present, callers string }
 
 func buildLastRelease(t *testing.T) builds {
 	commit, dir := pinned(t, releasePin), t.TempDir()
@@ -58,10 +43,11 @@ func (b builds) buildRelease(commit string) error {
 	return shell(".", `cp -r testdata/callers "$1.src" && go build -C "$1.src" -trimpath -buildvcs=false -o "$2" ./callers`, b.release, b.callers)
 }
 
-// buildPinned returns the path of the program that a file of the repository names.
-func buildPinned(t *testing.T, pin string) string {
-	path := filepath.Join(t.TempDir(), "pinned")
-	if err := buildCommit(pinned(t, pin), path); err != nil {
+// buildOf returns the path of a commit's program.
+func buildOf(t *testing.T, commit string) string {
+	needHistory(t)
+	path := filepath.Join(t.TempDir(), commit[:7])
+	if err := buildCommit(commit, path); err != nil {
 		t.Fatal(err)
 	}
 	return path
@@ -77,7 +63,7 @@ func pinned(t *testing.T, pin string) string {
 }
 
 func needHistory(t *testing.T) {
-	if err := shell(root, `git cat-file -e "$1"`, releaseCommit); err != nil && os.Getenv("CI") == "" {
+	if err := shell(root, `git cat-file -e "$1"`, firstRelease); err != nil && os.Getenv("CI") == "" {
 		t.Skipf("this needs a clone with its history: %v", err)
 	}
 }

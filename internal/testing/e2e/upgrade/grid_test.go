@@ -33,8 +33,8 @@ type oldGrid struct {
 	api        apiv1connect.GridClient
 }
 
-func startOldGrid(t *testing.T, flags string) *oldGrid {
-	return startGrid(t, build(t), "up --detach --port 0 "+flags)
+func startLastRelease(t *testing.T, flags string) *oldGrid {
+	return startGrid(t, buildLastRelease(t), "up --detach --port 0 "+flags)
 }
 
 // startGrid is given the release's command that makes the grid.
@@ -139,11 +139,8 @@ func (g *oldGrid) waitUntil(what string, condition func() bool) {
 
 func (g *oldGrid) rollOut() {
 	g.Helper()
-	began, command := time.Now(), "rollout"
-	if g.bridge != "" {
-		command += " --via " + g.bridge
-	}
-	said := g.run(g.present, "%s", command)
+	began := time.Now()
+	said := g.run(g.present, "rollout")
 	g.Logf("the rollout began at %s, and took %v:\n%s", began.Format(time.StampMilli), time.Since(began).Round(time.Millisecond), said)
 }
 

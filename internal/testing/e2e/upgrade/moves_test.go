@@ -82,7 +82,7 @@ func (g *oldGrid) move(id uint64) *apiv1.Move {
 func (l *ledgers) finish(ids []uint64) {
 	for _, id := range ids {
 		move := l.letEnd(id)
-		if strings.Contains(move.AbortReason, "switch to another build") {
+		for strings.Contains(move.AbortReason, "switch to another build") {
 			move = l.letEnd(l.orderedAgain(move))
 		}
 		here, there := move.Destination, move.Source

@@ -38,6 +38,10 @@ func TestRecordedDisksOpen(t *testing.T) {
 			g.must(n.ForgetLaterLogs()) // its folder has run with other disks than the recorded ones
 		}
 		g.setClocks(time.Until(r.Crashed)) // so that sessions and deferred replies have not expired
+		if formats.TooOld(r.formats()) {
+			g.wantTooOld()
+			g.run(buildOf(t, pinned(t, releasePin)), "rollout")
+		}
 		if g.release == g.present {
 			g.run(g.present, "up --detach")
 		} else {
@@ -72,6 +76,21 @@ func TestAGroupIsRevivedFromRecordedBackups(t *testing.T) {
 			t.Errorf("%s has had %s calls, and had 1 in the backup", tenantsLedger, calls)
 		}
 	})
+}
+
+// Each file is the export of a greeter who has met Ann, and is named for the release that wrote it.
+func TestRecordedExportsAreImported(t *testing.T) {
+	present := gridtest.Binary(t)
+	g := startSmallGrid(t, present)
+	for _, release := range []string{firstRelease, secondRelease, "4810e2f4"} {
+		path, err := filepath.Abs(filepath.Join("testdata/recorded", release+".export"))
+		g.must(err)
+		g.run(present, "import %s --address door-%s --group 0", path, release)
+		g.run(present, "move door-%s --to 1", release)
+		if reply := g.call("door-"+release, "greet", "ann"); reply != "welcome back, ann" {
+			t.Errorf("the export of %s replies %q", release, reply)
+		}
+	}
 }
 
 func (g *oldGrid) setClocks(offset time.Duration) {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/protocol/versions"
 	"meridian/internal/replica/formats"
 )
 
@@ -42,7 +43,7 @@ func recordingPath(formats string) string { return filepath.Join("testdata/recor
 
 // startSmallGrid gives each group one replica, since one with peers would quietly fetch what it can't read.
 func startSmallGrid(t *testing.T, release string) *oldGrid {
-	return startGrid(t, builds{release: release, bridge: release, present: gridtest.Binary(t)}, "up --detach --port 0 --groups 3 --replicas 1")
+	return startGrid(t, builds{release: release, present: gridtest.Binary(t)}, "up --detach --port 0 --groups 3 --replicas 1")
 }
 
 // record writes the recording of this build's formats.
@@ -99,6 +100,10 @@ func eachRecording(t *testing.T, test func(*testing.T, recording)) {
 	}
 }
 
+func (r recording) formats() versions.Set {
+	return versions.Parse(strings.TrimSuffix(filepath.Base(r.path), ".zip"))
+}
+
 func (r recording) isPresent() bool { return r.path == recordingPath(formats.Current.String()) }
 
 // program returns a build that can run the recording's logs: this one, or else that of the commit that has recorded them.
@@ -107,10 +112,9 @@ func (r recording) program(t *testing.T) string {
 		return gridtest.Binary(t)
 	}
 	needHistory(t)
-	path := filepath.Join(t.TempDir(), "release")
 	commit, err := exec.Command("git", "log", "-1", "--format=%H", "--", r.path).Output()
-	if err := cmp.Or(err, buildCommit(strings.TrimSpace(string(commit)), path)); err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
-	return path
+	return buildOf(t, strings.TrimSpace(string(commit)))
 }

@@ -9,12 +9,6 @@ import (
 	"testing"
 )
 
-// These tests begin with the last release, which needs no bridge.
-
-func startLastRelease(t *testing.T, flags string) *oldGrid {
-	return startGrid(t, buildLastRelease(t), "up --detach --port 0 "+flags)
-}
-
 func TestTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	upgradeHistoryUnderLoad(t, 3, false, nil)
 }
@@ -23,6 +17,7 @@ func TestTheLastReleasesReplicasThatAreKilledAtEachStepComeBack(t *testing.T) {
 	upgradeHistoryUnderLoad(t, 7, true, oneAtEachStep())
 }
 
+// Each group ends up with four replicas of seven, and must serve without trust-disks.
 func TestTheLastReleasesReplicasThatAreKilledAtEachStepAreDoneWithout(t *testing.T) {
 	upgradeHistoryUnderLoad(t, 7, false, oneAtEachStep())
 }
@@ -34,10 +29,6 @@ func upgradeHistoryUnderLoad(t *testing.T, replicas int, restart bool, kills []k
 	l.upgradeUnderLoad(restart, kills)
 	h.audit(g)
 	h.auditTokens(g)
-}
-
-func TestAllThatTheLastReleaseStoredOpensAfterACrash(t *testing.T) {
-	upgradeStopped(startLastRelease(t, "--groups 3 --replicas 3"), (*oldGrid).crash)
 }
 
 func TestTheLastReleasesBackupsAndExportsAreOfUse(t *testing.T) {

@@ -19,22 +19,13 @@ var (
 	longest = flag.Duration("longest", 0, "fail if a call waits longer")
 )
 
-// steps are what a node logs as it goes through a rollout.
+// steps are what a node of the last release logs as it goes through a rollout.
 var steps = []string{"staged", "rehearsed", "fenced", "ordered", "switching", "marked", "exec", "started", "opened"}
 
 var groups = []grid.GroupID{0, 1, grid.Registry}
 
 func TestARunningGridIsUpgradedAndThenCooled(t *testing.T) {
 	upgradeUnderLoad(t, false, nil)
-}
-
-func TestReplicasThatAreKilledAtEachStepComeBack(t *testing.T) {
-	upgradeUnderLoad(t, true, oneAtEachStep())
-}
-
-// Each group ends up with four replicas of seven, and must serve without trust-disks.
-func TestReplicasThatAreKilledAtEachStepAreDoneWithout(t *testing.T) {
-	upgradeUnderLoad(t, false, oneAtEachStep())
 }
 
 func TestLeadersAreKilledAtEveryStep(t *testing.T) {
@@ -65,15 +56,17 @@ func oneAtEachStep() (kills []kill) {
 // hot is how many ledgers get most of the calls.
 const hot = 4
 
-// upgradeUnderLoad begins with the first release's grid of sevens.
+// upgradeUnderLoad begins with the last release's grid of sevens.
 func upgradeUnderLoad(t *testing.T, restart bool, kills []kill) {
-	startOldGrid(t, "--groups 2 --replicas 7 --gateways 2").deployLedgers(2, 2*hot).upgradeUnderLoad(restart, kills)
+	startLastRelease(t, "--groups 2 --replicas 7 --gateways 2").deployLedgers(2, 2*hot).upgradeUnderLoad(restart, kills)
 }
 
 // upgradeUnderLoad upgrades a grid while it serves, and then has its hot group give away the busiest services.
+// Each ledger owes replies meanwhile, which it has put off with a plain Defer.
 func (l *ledgers) upgradeUnderLoad(restart bool, kills []kill) {
 	g, t := l.oldGrid, l.T
 	stop := l.startCallers("-plain", fmt.Sprint("-hot=", hot))
+	d := l.runUpDebts(5)
 
 	endKills := g.killAtSteps(kills, restart)
 	g.rollOut()
@@ -86,6 +79,8 @@ func (l *ledgers) upgradeUnderLoad(restart bool, kills []kill) {
 			t.Errorf("%s, one of the busiest, is on group %d", address, group)
 		}
 	}
+	l.collectReplies(d)
+	l.awaitAlarms(d)
 	revive()
 	g.awaitPresentBuild()
 	if wait := stop(); *longest > 0 && wait > *longest {

@@ -13,11 +13,11 @@ import (
 )
 
 func TestAllThatTheReleaseStoredOpensAfterACleanStop(t *testing.T) {
-	upgradeStopped(startOldGrid(t, "--groups 3 --replicas 3"), func(g *oldGrid) { g.run(g.release, "down") })
+	upgradeStopped(startLastRelease(t, "--groups 3 --replicas 3"), func(g *oldGrid) { g.run(g.release, "down") })
 }
 
 func TestAllThatTheReleaseStoredOpensAfterACrash(t *testing.T) {
-	upgradeStopped(startOldGrid(t, "--groups 3 --replicas 3"), (*oldGrid).crash)
+	upgradeStopped(startLastRelease(t, "--groups 3 --replicas 3"), (*oldGrid).crash)
 }
 
 func upgradeStopped(g *oldGrid, stopGrid func(*oldGrid)) {
