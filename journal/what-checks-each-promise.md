@@ -26,7 +26,7 @@ the simulation held them, and tests on real processes that each try one case. A 
 | D86 | the Go client leaves a paused gateway | record: `gateway`, for the answers. The time: a test of `client` |
 | D87 | every promise holds through a rollout, and no call fails | record: **`rollout`**. From d62a20c, with kills at each step: tests in `e2e/upgrade` |
 | D88 | all that the release before has stored opens whole | test: `TestAllThatTheReleaseStoredOpensAfterACrash` |
-| D89 | a switch is no restart | test: `TestReplicasThatAreKilledAtEachStepAreDoneWithout` |
+| D89 | a switch is no restart | test: `TestTheLastReleasesReplicasThatAreKilledAtEachStepAreDoneWithout` |
 | D90 | a node that was down follows | record: **`rollout`**; test: `TestNodesAndGroupsThatWereDownFollowWhenTheyReturn` |
 | D91 | no move is under way at the switch, and queued ones start afterwards | record: **`rollout`**, in which every move must end; tests in `node/rollout` |
 | D92 | a backup is a state that the whole grid could have had, with every call that was confirmed before it | record: **`restore`** |

@@ -16,4 +16,4 @@ Holding answers on the old command's behalf was rejected: it would keep L811 to 
 **The old program's other commands.** Its `revive`, `restore` and `rollout` refuse newer formats by themselves. Its `backup prune` reaches no grid, so nothing can refuse it.
 Its other requests can't be told from those of any program that uses the API.
 
-**The test.** `TestTheLastReleasesProgramTakesNoBackupAfterTheRollout` in `e2e/upgrade`.
+**The test.** `TestTheSecondReleasesProgramTakesNoBackupAfterTheRollouts` in `e2e/upgrade`.

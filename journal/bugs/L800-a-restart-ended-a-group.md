@@ -12,9 +12,11 @@ A host that was loaded listed all tenants. So its first entry sent a report that
 
 **Options.** Deleting the list is simpler, but a grid may have 10,000 tenants, and every entry would visit each. Saving it needs a new key, for state that can be derived.
 
-**What it costs.** A new format, so every grid needs a rollout. A group that is stuck needs [one more build](../../docs/upgrading.md#if-a3ed2929-cant-restart-a-group) first.
+**What it costs.** A new format, so every grid needs a rollout. A group that is stuck needs one more build first.
 
 **The tests.** `TestARestartChangesNoReportOfATenantsBytes`. `TestAGroupThatCannotReplayItsLogComesBackByTheRepair` gets a group stuck on a3ed2929, and follows the documented steps.
 `TestATwinThatIsLoadedAfterEveryEntryAgrees` is for the whole kind: with the fix taken out 6 of its first 40 seeds fail, and with it 156 seeds showed no sibling. Its moves all go through the log, and it has no revivals or imports.
 
 **Found by** a model that read the host's saved state and had written none of the code, on real processes.
+
+The repair build and its test went with format 27: [older grids upgrade by way of 4810e2f4](../one-layout.md).

@@ -11,3 +11,5 @@
 **What it costs.** A grid that has come from d62a20c gets the signatures at its next `rollout`, even one that changes nothing.
 
 **The test.** `TestAGroupThatWasDownFindsTheMachinesThatTheFirstReleaseReplaced` (`e2e/upgrade`).
+
+That signing and its test went with format 27: [older grids upgrade by way of 4810e2f4](../one-layout.md), which does it.
