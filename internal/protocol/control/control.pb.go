@@ -8058,7 +8058,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/groups.proto\x1a\x15api/v1/services.proto\"\xb7\r\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/groups.proto\x1a\x15api/v1/services.proto\"\xbf\r\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -8097,7 +8097,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\amigrate\x18\xa4\x03 \x01(\v2\x19.meridian.control.MigrateH\x00R\amigrate\x129\n" +
 	"\bmigrated\x18\xa5\x03 \x01(\v2\x1a.meridian.control.MigratedH\x00R\bmigrated\x12\x1d\n" +
 	"\bslowdown\x18\xea\x03 \x01(\rH\x00R\bslowdownB\x06\n" +
-	"\x04kind\"\x99\x01\n" +
+	"\x04kindJ\x06\b\x90\x03\x10\x91\x03\"\x99\x01\n" +
 	"\x06Losses\x12\x1d\n" +
 	"\n" +
 	"era_series\x18\x03 \x01(\x04R\teraSeries\x120\n" +

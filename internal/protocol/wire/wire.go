@@ -36,6 +36,7 @@ func Bool(b []byte, v bool) []byte {
 }
 
 // Flagged appends a flag and a number as one field, which for the number 0 is a Bool.
+// It is only for those of a service's records that have it already, since their layouts can never change.
 func Flagged(b []byte, flag bool, number uint64) []byte {
 	if flag {
 		return Uint(b, number<<1|1)

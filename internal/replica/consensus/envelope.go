@@ -28,7 +28,7 @@ func (e *envelope) parts() (head, rest []byte) {
 		size, rest = size+16+len(rest), entry.Data
 	}
 	b := append(make([]byte, 0, size), byte(grid.FrameConsensus))
-	b = wire.Bool(wire.Bool(wire.Flagged(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank, uint64(e.age)), e.steady), e.vouched)
+	b = wire.Bool(wire.Bool(wire.Uint(wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank), e.age), e.steady), e.vouched)
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Fixed(b, e.toLife), e.stable), e.admitted), e.floor)
 	b = wire.Uint(wire.Uint(b, e.awaited), len(e.hashes))
 	for _, h := range e.hashes {
@@ -64,10 +64,8 @@ type fields struct {
 
 func decodeEnvelope(content []byte) (envelope, error) {
 	r := wire.Read(content)
-	life, recovering := r.Fixed(), r.Bool()
-	blank, age := r.Flagged()
 	e := envelope{
-		lifeStatus: lifeStatus{life: life, recovering: recovering, blank: blank, age: logAge(age), steady: r.Bool(), vouched: r.Bool()},
+		lifeStatus: lifeStatus{life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), age: logAge(r.Uint()), steady: r.Bool(), vouched: r.Bool()},
 		toLife:     r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(), awaited: r.Uint(),
 	}
 	for n := r.Uint(); n > 0 && r.Err() == nil; n-- {

@@ -136,10 +136,10 @@ func convertCuts(s *store.Store, machine []byte) error {
 func readRestore(r *wire.Reader, machine []byte) *control.Losses {
 	const heededFor, stampLead = int64(5 * time.Minute), int64(time.Minute)
 	lastStamp, steady, founder := int64(r.Uint()), int64(r.Uint()), r.More() && r.Bool()
-	if !r.More() { // format 26 has added the rest, and no earlier restore is recent
-		return nil
+	unwaited, losses := int64(0), new(control.Losses)
+	if r.More() { // format 26 has added these
+		unwaited, losses.EraSeries = int64(r.Uint()), r.Uint()
 	}
-	unwaited, losses := int64(r.Uint()), &control.Losses{EraSeries: r.Uint()}
 	head := wire.Read(machine)
 	_, now, _, wallOffset := head.Uint(), int64(head.Uint()), head.Fixed(), int64(head.Uint())
 	if founder {
@@ -147,6 +147,9 @@ func readRestore(r *wire.Reader, machine []byte) *control.Losses {
 	}
 	if lastStamp != 0 && now-steady <= heededFor+unwaited {
 		losses.Restore = &control.Loss{At: lastStamp + unwaited - stampLead, Steady: steady}
+	}
+	if losses.EraSeries == 0 && losses.Restore == nil {
+		return nil
 	}
 	return losses
 }

@@ -96,20 +96,27 @@ func (h *hostState) readService(id uint32, r *wire.Reader) {
 	}
 	r.Uint() // the clock of its deferred replies
 	skipNumbers(r, 2*r.Count())
-	h.keep(r, skipRestOfMailbox)
+	h.readLines(r)
+	h.keep(r, skipEarlyAndHeldCalls)
 }
 
-func skipRestOfMailbox(r *wire.Reader) {
-	r.Uint()
-	for range r.Count() { // lines of postponed calls
-		skipNumbers(r, 6)
-		skipList(r)
+// readLines reads a mailbox's postponed calls.
+func (h *hostState) readLines(r *wire.Reader) {
+	lookAt, lines := r.Uint(), r.Count()
+	h.rest = wire.Uint(wire.Uint(h.rest, lookAt), lines)
+	for range lines {
+		h.keep(r, func(r *wire.Reader) { skipNumbers(r, 4) })
+		skipNumbers(r, 2) // since when they had waited, for the clock of deferred replies
+		h.keep(r, skipList)
 	}
-	for range r.Count() { // early calls
+}
+
+func skipEarlyAndHeldCalls(r *wire.Reader) {
+	for range r.Count() {
 		skipNumbers(r, 2)
 		r.Bytes()
 	}
-	for range r.Count() { // clients' calls that are held
+	for range r.Count() {
 		r.Fixed() // the session
 		r.Fixed()
 		skipNumbers(r, 2)

@@ -183,7 +183,7 @@ func (h *Host) loadLookups() {
 	h.lookups = lookups{asked: r.Uint(), answered: r.Uint(), askedAt: grid.Time(r.Uint())}
 	for r.More() {
 		id, l := grid.ServiceID(r.Uint()), lookup{question: r.Uint(), first: [2]int{int(r.Uint()), int(r.Uint())}}
-		packed := r.Uint() // format 25 had only rerun here
+		packed := r.Uint()
 		l.ahead, l.rerun = int(packed>>8), uint8(packed)
 		if h.knows(id) && h.rows[id].service != nil {
 			h.rows[id].service.looksUp, h.rows[id].service.lookup = true, l

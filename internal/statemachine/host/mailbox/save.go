@@ -87,7 +87,7 @@ func (m *Mailbox) AppendRest(b []byte, parts *Parts) []byte {
 	b = wire.Uint(wire.Uint(b, m.LookAt), m.lines.Len())
 	for l := range m.Lines {
 		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, l.From), l.Needs.Toward), l.Needs.Bytes), l.Seed)
-		b = parts.appendQueue(append(b, 0, 0), &l.messages)
+		b = parts.appendQueue(b, &l.messages)
 	}
 	b = wire.Uint(b, len(m.early))
 	for _, key := range m.earlyInOrder() {
@@ -107,7 +107,6 @@ func (m *Mailbox) ReadRest(r *wire.Reader, mostAttempts *limits.Count) {
 		l := m.addLine(&Line{
 			From: grid.ServiceID(r.Uint()), Needs: Capacity{grid.ServiceID(r.Uint()), int(r.Uint())}, Seed: r.Uint(),
 		})
-		_, _ = r.Uint(), r.Uint() // in use up to format 26
 		for _, message := range ReadMessages(r) {
 			l.messages.Push(message)
 			m.countInLine(message, +1)
